@@ -1,0 +1,27 @@
+package interisland.consensus;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** What an island's log drives. Every call is on the state loop. */
+public interface Machine {
+  /**
+   * Applies one committed command, exactly once. The effect depends only on the state and the
+   * arguments. A {@link interisland.health.Refusal} goes to the proposer, as the result does.
+   *
+   * @param time mission time when the command was proposed
+   */
+  Object apply(long position, long time, byte[] command);
+
+  /** Follows the commands of each log entry, and is called for entries that have none. */
+  void applied(long position, List<Member> voters);
+
+  /**
+   * Puts buffered state into the store, which is saved next. The task, on a background thread,
+   * writes the machine's own files into the checkpoint's folder.
+   */
+  Runnable checkpoint(Path folder);
+
+  /** Takes on a checkpoint, at start or to catch up. The store already holds it. */
+  void restore(Path folder, long position, List<Member> voters);
+}

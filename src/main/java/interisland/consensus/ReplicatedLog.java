@@ -1,0 +1,30 @@
+package interisland.consensus;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An island's log, as any of its nodes uses it. Any thread may call; futures end on the state loop.
+ */
+public interface ReplicatedLog {
+  /** A node's part in its island. */
+  enum Role {
+    LEADER,
+    FOLLOWER,
+    CATCHING_UP
+  }
+
+  /**
+   * Commits a command of any size and gives the result of applying it on this node. One node's
+   * commands apply in the order proposed, each at most once, across changes of leader. Failure with
+   * the reason UNAVAILABLE leaves the outcome unknown; any other refusal changed nothing.
+   */
+  CompletableFuture<Object> propose(byte[] command);
+
+  /** Ends once this node has applied all that was committed anywhere before the call. */
+  CompletableFuture<Long> barrier();
+
+  Role role();
+
+  /** Whether this node or the leader is too short of disk to take on more from clients. */
+  boolean diskNearlyFull();
+}

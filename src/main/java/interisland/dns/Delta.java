@@ -1,0 +1,42 @@
+package interisland.dns;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The exact change from one serial of a zone to the next: every deletion existed, and every
+ * addition is new once the deletions are made.
+ *
+ * @param soa the SOA after the change; the lists never hold one
+ */
+public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
+  public static Delta read(ByteReader in) {
+    return new Delta(Rr.read(in), readList(in), readList(in));
+  }
+
+  public void write(ByteWriter out) {
+    soa.write(out);
+    for (List<Rr> records : List.of(deletes, adds)) {
+      out.varint(records.size());
+      records.forEach(record -> record.write(out));
+    }
+  }
+
+  public Name apex() {
+    return soa.owner();
+  }
+
+  public int serial() {
+    return Serials.of(soa);
+  }
+
+  private static List<Rr> readList(ByteReader in) {
+    List<Rr> records = new ArrayList<>();
+    for (int left = in.count(in.remaining()); left > 0; left--) {
+      records.add(Rr.read(in));
+    }
+    return records;
+  }
+}

@@ -1,0 +1,193 @@
+package interisland.dns;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import interisland.codec.MalformedException;
+import interisland.health.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.TextParseException;
+
+/** An absolute domain name in lower-case, uncompressed wire form. It sorts in DNSSEC order. */
+public final class Name implements Comparable<Name> {
+  public static final int MAX_BYTES = 255;
+  public static final int MAX_LABEL_BYTES = 63;
+  public static final int TAG_BITS = 24;
+  public static final Name ROOT = new Name(new byte[1]);
+
+  private static final java.lang.invoke.VarHandle LONGS =
+      java.lang.invoke.MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long MIX = 0x9e3779b97f4a7c15L;
+
+  private final byte[] wire;
+  private final long hash;
+
+  private Name(byte[] wire) {
+    this.wire = wire;
+    this.hash = hash(wire, 0, wire.length);
+  }
+
+  /** Parses presentation form. The final dot is optional. */
+  public static Name of(String text) {
+    try {
+      return of(org.xbill.DNS.Name.fromString(text, org.xbill.DNS.Name.root));
+    } catch (TextParseException e) {
+      throw new Refusal(Refusal.Reason.INVALID, "not a domain name: " + e.getMessage());
+    }
+  }
+
+  public static Name of(org.xbill.DNS.Name name) {
+    return new Name(name.toWireCanonical());
+  }
+
+  /** Copies the uncompressed name that starts at the offset, folding its case. */
+  public static Name fromWire(byte[] bytes, int offset) {
+    byte[] wire = Arrays.copyOfRange(bytes, offset, offset + lengthAt(bytes, offset));
+    for (int i = 0; i < wire.length; i++) {
+      if (wire[i] >= 'A' && wire[i] <= 'Z') {
+        wire[i] |= 0x20;
+      }
+    }
+    return new Name(wire);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Name fromWire(byte[] bytes) {
+    return fromWire(bytes, 0);
+  }
+
+  /** The length of the uncompressed name that starts at the offset. */
+  public static int lengthAt(byte[] bytes, int offset) {
+    int limit = Math.min(bytes.length, offset + MAX_BYTES);
+    for (int at = offset;
+        at < limit && (bytes[at] & 0xff) <= MAX_LABEL_BYTES;
+        at += bytes[at] + 1) {
+      if (bytes[at] == 0) {
+        return at + 1 - offset;
+      }
+    }
+    throw new MalformedException("not a domain name in wire form");
+  }
+
+  /** The hash of a lower-case wire name. Link and disk formats depend on its value. */
+  public static long hash(byte[] bytes, int offset, int length) {
+    long hash = length;
+    int end = offset + length;
+    int at = offset;
+    for (; at + Long.BYTES <= end; at += Long.BYTES) {
+      hash = mix(hash, (long) LONGS.get(bytes, at));
+    }
+    long tail = 0;
+    if (length >= Long.BYTES) {
+      tail = (long) LONGS.get(bytes, end - Long.BYTES);
+    } else {
+      for (; at < end; at++) {
+        tail = tail << 8 | (bytes[at] & 0xff);
+      }
+    }
+    return mix(mix(hash, tail), 0);
+  }
+
+  public long hash() {
+    return hash;
+  }
+
+  private static long mix(long hash, long word) {
+    long folded = (hash ^ word) + MIX;
+    return folded * MIX ^ Math.unsignedMultiplyHigh(folded, MIX);
+  }
+
+  /** The top bits of the hash, by which a delta refers to a name that its receiver holds. */
+  public int tag() {
+    return (int) (hash >>> (Long.SIZE - TAG_BITS));
+  }
+
+  /** The bytes themselves, which must not be changed. */
+  @JsonValue
+  public byte[] wire() {
+    return wire;
+  }
+
+  public int length() {
+    return wire.length;
+  }
+
+  public boolean isRoot() {
+    return wire.length == 1;
+  }
+
+  public boolean isWildcard() {
+    return wire[0] == 1 && wire[1] == '*';
+  }
+
+  /** The number of labels, not counting the root. */
+  public int labels() {
+    int count = 0;
+    for (int at = 0; wire[at] != 0; at += wire[at] + 1) {
+      count++;
+    }
+    return count;
+  }
+
+  /** The name without its first label. The root is its own parent. */
+  public Name parent() {
+    return isRoot() ? this : new Name(Arrays.copyOfRange(wire, wire[0] + 1, wire.length));
+  }
+
+  /** Whether this is the other name or lies below it. */
+  public boolean isWithin(Name other) {
+    int at = 0;
+    while (wire.length - at > other.wire.length) {
+      at += wire[at] + 1;
+    }
+    return Arrays.equals(wire, at, wire.length, other.wire, 0, other.wire.length);
+  }
+
+  /** The labels from the root down, each with its length: a name's key starts its descendants'. */
+  public byte[] treeKey() {
+    byte[] key = new byte[wire.length - 1];
+    for (int at = 0; wire[at] != 0; at += wire[at] + 1) {
+      System.arraycopy(wire, at, key, key.length - at - wire[at] - 1, wire[at] + 1);
+    }
+    return key;
+  }
+
+  public org.xbill.DNS.Name toDnsjava() {
+    try {
+      return new org.xbill.DNS.Name(wire);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public int compareTo(Name other) {
+    byte[] a = treeKey();
+    byte[] b = other.treeKey();
+    for (int at = 0; at < a.length && at < b.length; at += a[at] + 1) {
+      int order = Arrays.compareUnsigned(a, at + 1, at + 1 + a[at], b, at + 1, at + 1 + b[at]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(a.length, b.length);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Name name && hash == name.hash && Arrays.equals(wire, name.wire);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  @Override
+  public String toString() {
+    return toDnsjava().toString();
+  }
+}

@@ -1,0 +1,79 @@
+package interisland.dns;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
+
+/**
+ * One record of class IN. The data is in DNSSEC canonical form (RFC 4034, 6.2), so equal records
+ * have equal bytes. Records sort by owner, type, data and TTL.
+ */
+public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparable<Rr> {
+  public static Rr of(org.xbill.DNS.Record record) {
+    return new Rr(
+        Name.of(record.getName()),
+        record.getType(),
+        (int) record.getTTL(),
+        record.rdataToWireCanonical());
+  }
+
+  public static Rr read(ByteReader in) {
+    return new Rr(
+        Name.fromWire(in.sized()), in.count(0xffff), in.count(Integer.MAX_VALUE), in.sized());
+  }
+
+  public void write(ByteWriter out) {
+    out.sized(owner.wire()).varint(type).varint(ttl).sized(data);
+  }
+
+  /** Whether the two differ at most in their TTLs. */
+  public boolean sameData(Rr other) {
+    return type == other.type && Arrays.equals(data, other.data) && owner.equals(other.owner);
+  }
+
+  public org.xbill.DNS.Record toDnsjava() {
+    org.xbill.DNS.Record record =
+        org.xbill.DNS.Record.newRecord(owner.toDnsjava(), type, DClass.IN, ttl, data);
+    if (record == null) {
+      throw new MalformedException("bad data in a record of type " + type + " at " + owner);
+    }
+    return record;
+  }
+
+  @Override
+  public int compareTo(Rr other) {
+    int order =
+        owner.equals(other.owner)
+            ? Integer.compare(type, other.type)
+            : owner.compareTo(other.owner);
+    if (order == 0) {
+      order = Arrays.compareUnsigned(data, other.data);
+    }
+    return order == 0 ? Integer.compare(ttl, other.ttl) : order;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Rr rr && ttl == rr.ttl && sameData(rr);
+  }
+
+  @Override
+  public int hashCode() {
+    return (owner.hashCode() * 31 + type) * 31 + Arrays.hashCode(data);
+  }
+
+  /** Presentation form: {@code name ttl IN TYPE data}. */
+  @Override
+  public String toString() {
+    return owner
+        + " "
+        + ttl
+        + " IN "
+        + org.xbill.DNS.Type.string(type)
+        + " "
+        + toDnsjava().rdataToString();
+  }
+}

@@ -1,0 +1,25 @@
+package interisland.dns;
+
+import java.nio.ByteBuffer;
+
+/** SOA serials, which are 32 bits and wrap (RFC 1982). They label versions and never order them. */
+public final class Serials {
+  private static final int FROM_END = 20;
+
+  private Serials() {}
+
+  public static int of(Rr soa) {
+    return ByteBuffer.wrap(soa.data()).getInt(soa.data().length - FROM_END);
+  }
+
+  public static Rr with(Rr soa, int serial) {
+    byte[] data = soa.data().clone();
+    ByteBuffer.wrap(data).putInt(data.length - FROM_END, serial);
+    return new Rr(soa.owner(), soa.type(), soa.ttl(), data);
+  }
+
+  /** False for serials 2^31 apart, which have no order. */
+  public static boolean isNewer(int serial, int than) {
+    return serial - than > 0;
+  }
+}

@@ -1,0 +1,21 @@
+package interisland.federation;
+
+import interisland.dns.Name;
+import java.util.List;
+
+/**
+ * An island or a relay, as the others know it.
+ *
+ * @param number its node number in bundle addresses ({@code ipn:NUMBER.1})
+ * @param suffixes the names that it answers for; none for a relay
+ * @param keys its public keys in text form, oldest first; none for another implementation's agent
+ */
+public record Party(String name, long number, Kind kind, List<Name> suffixes, List<String> keys) {
+  /** What runs there. */
+  public enum Kind {
+    ISLAND,
+    RELAY,
+    /** Another implementation's bundle agent, which only forwards. */
+    AGENT
+  }
+}

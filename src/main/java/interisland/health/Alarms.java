@@ -1,0 +1,39 @@
+package interisland.health;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The conditions on this node that need an operator. Any thread may use it. */
+public final class Alarms {
+  /**
+   * One condition.
+   *
+   * @param kind a fixed word, such as {@code forked-history}
+   * @param subject the zone, island or node that it concerns
+   * @param cause what is wrong and what to do
+   */
+  public record Alarm(String kind, String subject, String cause) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Alarms.class);
+
+  private final Map<String, Alarm> active = new ConcurrentSkipListMap<>();
+
+  public void raise(String kind, String subject, String cause) {
+    if (active.put(kind + " " + subject, new Alarm(kind, subject, cause)) == null) {
+      LOG.warn("{} {}: {}", kind, subject, cause);
+    }
+  }
+
+  public void clear(String kind, String subject) {
+    if (active.remove(kind + " " + subject) != null) {
+      LOG.info("{} {}: cleared", kind, subject);
+    }
+  }
+
+  public List<Alarm> active() {
+    return List.copyOf(active.values());
+  }
+}

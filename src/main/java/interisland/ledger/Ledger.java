@@ -1,0 +1,64 @@
+package interisland.ledger;
+
+import interisland.dns.Name;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * The one commit path of whole zones, whatever the source of a change. It keeps each zone's head
+ * and history. The state loop owns it, and changes are made only while a command is applied.
+ */
+public interface Ledger {
+  /** Hears of each change once it is made. */
+  interface Listener {
+    /** The zone moved on from that head, and these names' records may differ. */
+    void committed(Name apex, Head before, Set<Name> owners);
+
+    /** The zone was added, replaced by a full copy, or removed. */
+    void replaced(Name apex);
+  }
+
+  void listen(Listener listener);
+
+  /** Starts a history with a zone that a builder finished. Equal zones get equal heads. */
+  void create(Zone built, ZoneInfo info, long epoch);
+
+  /** Adds a full copy at its origin's head. Refuses one whose digest differs. */
+  void install(Zone built, ZoneInfo info, Head head);
+
+  /** Drops a zone and its history. */
+  void remove(Name apex);
+
+  /** Starts changes to a whole zone. A draft that is not committed leaves no trace. */
+  Draft draft(Name apex);
+
+  /**
+   * Makes a draft's transactions part of the zone and its history. Use one draft a zone at a time.
+   */
+  void commit(Draft draft);
+
+  /** The sequence from which history is unbroken up to the head. */
+  long oldestSequence(Name apex);
+
+  /**
+   * The transactions that follow a sequence, in order, up to about this many bytes but at least
+   * one. None if that sequence is the head, or is no longer kept.
+   */
+  List<Step> history(Name apex, long afterSequence, int maxBytes);
+
+  /** The head that the zone had at a sequence from {@link #oldestSequence} on. */
+  Head headAt(Name apex, long sequence);
+
+  /** The latest kept sequence whose SOA has this serial. */
+  OptionalLong sequenceOf(Name apex, int serial);
+
+  /** The size of the history that follows a sequence, as {@link #history} counts it. */
+  long historyBytes(Name apex, long afterSequence);
+
+  /** Allows the history up to a sequence to go. A recent part stays anyway, for IXFR. */
+  void release(Name apex, long throughSequence);
+}

@@ -1,0 +1,52 @@
+package interisland.post;
+
+import java.util.OptionalLong;
+
+/**
+ * Letters between islands: authenticated, encrypted, and delivered exactly once and in order on
+ * each channel, whatever happens to nodes, links and relays. It is part of the replicated state.
+ */
+public interface Post {
+  int MAX_LETTER_BYTES = 1 << 20;
+
+  /** In order of priority. Each has one owner. */
+  enum Channel {
+    /** Subscriptions and acknowledgements of feeds. */
+    CONTROL,
+    /** Keys, parties and plans. */
+    DIRECTORY,
+    REQUEST,
+    REPLY,
+    DELTA,
+    COPY
+  }
+
+  /** Takes a channel's letters, while a command is applied. */
+  interface Reader {
+    /**
+     * The letter comes from that island, but may hold anything. Throwing discards it, with an
+     * alarm.
+     */
+    void read(String from, byte[] letter);
+
+    /**
+     * That island was restored or rebuilt, and has forgotten us. Letters in flight either way are
+     * gone, so send again what is still wanted.
+     */
+    default void restarted(String island) {}
+  }
+
+  void listen(Channel channel, Reader reader);
+
+  /** Queues a letter. Only while a command is applied. */
+  void send(String to, Channel channel, byte[] letter);
+
+  /**
+   * How many bytes the link could take now or within seconds, beyond those queued; 0 between
+   * contacts. For the leader, which writes letters no sooner than they can leave.
+   */
+  long room(String to, Channel channel);
+
+  /** When, by the plan, an immediate answer to a letter sent at this mission time would be back. */
+  OptionalLong roundTrip(String to, long time);
+}

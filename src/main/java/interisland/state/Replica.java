@@ -1,0 +1,44 @@
+package interisland.state;
+
+import interisland.consensus.ReplicatedLog;
+import interisland.health.Alarms;
+import interisland.store.Store;
+import interisland.time.Loop;
+import interisland.time.MissionClock;
+import interisland.zone.ZoneEditor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** What a subject has of its node. The state is the state loop's; the rest suits any thread. */
+public interface Replica {
+  String island();
+
+  /** Rises each time that the island is founded or restored. */
+  long epoch();
+
+  /** The replicated store. It needs no sync, as the log and checkpoints make it durable. */
+  Store store();
+
+  ZoneEditor zones();
+
+  /** The log entry being applied, or last applied. */
+  long position();
+
+  /** The mission time of the command being applied: the only time that a command may use. */
+  long time();
+
+  /** See {@link ReplicatedLog#propose}. The future ends after the entry's view is built. */
+  <R> CompletableFuture<R> propose(Command<R> command);
+
+  ReplicatedLog log();
+
+  /** The state loop. */
+  Loop loop();
+
+  /** For slow work that touches no replicated state, such as compression. */
+  Executor background();
+
+  MissionClock clock();
+
+  Alarms alarms();
+}

@@ -1,0 +1,17 @@
+package interisland.time;
+
+/**
+ * The time of contacts, delays, ages and expiry, in Unix milliseconds. In a lab it runs fast and
+ * skips, so wait for a mission time by polling. Any thread may read it, cheaply.
+ */
+@FunctionalInterface
+public interface MissionClock {
+  MissionClock SYSTEM = System::currentTimeMillis;
+
+  long now();
+
+  /** Mission seconds per real second. */
+  default double speed() {
+    return 1;
+  }
+}

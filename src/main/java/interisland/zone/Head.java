@@ -1,0 +1,29 @@
+package interisland.zone;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone's place in its history.
+ *
+ * @param epoch the origin's epoch when this history began; two epochs share no history
+ * @param sequence counts the transactions, and never wraps
+ * @param chain a hash over every transaction so far; empty in a partial replica
+ * @param digest an order-free hash of the records; empty in a partial replica
+ */
+public record Head(long epoch, long sequence, byte[] chain, byte[] digest) {
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Head head
+        && epoch == head.epoch
+        && sequence == head.sequence
+        && Arrays.equals(chain, head.chain)
+        && Arrays.equals(digest, head.digest);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(epoch, sequence, Arrays.hashCode(chain));
+  }
+}

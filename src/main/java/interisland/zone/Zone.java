@@ -1,0 +1,42 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of one zone. It never changes, any thread may read it, and it lives while it is held.
+ */
+public interface Zone {
+  Name apex();
+
+  ZoneInfo info();
+
+  Head head();
+
+  /** Whether every name is here. A partial replica holds only verdicts. */
+  boolean whole();
+
+  /** Null only for a partial replica that has had no reply yet. */
+  @Nullable Rr soa();
+
+  /**
+   * What the zone says about a name within it. Null if a partial replica does not hold the name.
+   */
+  @Nullable Verdict verdict(Name name);
+
+  /**
+   * The records that a name owns in a whole zone, sorted, the SOA aside. Cuts hide nothing here.
+   */
+  List<Rr> at(Name owner);
+
+  /** The names that own records other than the SOA and have this {@link Name#tag}, in any order. */
+  List<Name> owners(int tag);
+
+  /** Every name that owns records other than the SOA, or that has a verdict, in any order. */
+  Iterable<Name> names();
+
+  /** How many names {@link #names} gives. */
+  long size();
+}

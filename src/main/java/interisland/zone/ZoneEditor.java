@@ -1,0 +1,62 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the next {@link Zones}. The state loop owns it. A change costs in proportion to itself, and
+ * readers of earlier snapshots never see it. Records of whole zones change only through the ledger.
+ */
+public interface ZoneEditor {
+  /** A whole zone under construction, which nothing sees until it is installed. Any one thread. */
+  interface Builder {
+    /** Adds a record, the SOA included, in any order. A repeat is ignored. */
+    void add(Rr record);
+
+    /**
+     * Checks the zone's rules, throwing a refusal that names the owner, and returns its contents.
+     */
+    Zone finish();
+  }
+
+  /** Everything changed so far. It is cheap, and the same object until something changes. */
+  Zones snapshot();
+
+  Builder newBuilder(Name apex);
+
+  /** Adds a zone that a builder finished, replacing any with its apex. */
+  void install(Zone built, ZoneInfo info, Head head);
+
+  /** Adds a partial replica that holds no names, replacing any zone with its apex. */
+  void installPartial(Name apex, ZoneInfo info, Head head);
+
+  void remove(Name apex);
+
+  /** Replaces all that a name owns in a whole zone, the SOA aside, with these sorted records. */
+  void put(Name apex, Name owner, List<Rr> records);
+
+  /** Holds a name in a partial replica, or with null drops it. */
+  void hold(Name apex, Name name, @Nullable Verdict verdict);
+
+  void advance(Name apex, Rr soa, Head head);
+
+  void setInfo(Name apex, ZoneInfo info);
+
+  void setClaims(List<Claim> claims);
+
+  void setConfirmedAt(String origin, long time);
+
+  /**
+   * Captures the present state quickly. The task, on any thread, writes it durably to a new file.
+   */
+  Runnable save(Path file);
+
+  /**
+   * Replaces everything with a saved state. Damage throws {@link
+   * interisland.codec.MalformedException}.
+   */
+  void load(Path file);
+}
