@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 
 /** Runs every loop of a test on the calling thread, in virtual time. */
 public final class Scheduler {
-  private record Task(long at, long order, Process owner, Runnable work) {}
+  private record Task(long at, long order, Host owner, Runnable work) {}
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
@@ -16,7 +16,7 @@ public final class Scheduler {
   private long order;
 
   /** The loop of one simulated process, which can be paused or killed. */
-  public final class Process implements Loop {
+  public final class Host implements Loop {
     private final List<Runnable> held = new ArrayList<>();
     private boolean paused;
     private boolean dead;
@@ -57,8 +57,8 @@ public final class Scheduler {
     }
   }
 
-  public Process newProcess() {
-    return new Process();
+  public Host newHost() {
+    return new Host();
   }
 
   public long millis() {

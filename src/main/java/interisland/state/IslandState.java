@@ -1,0 +1,257 @@
+package interisland.state;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.Cbor;
+import interisland.codec.MalformedException;
+import interisland.consensus.Machine;
+import interisland.consensus.Member;
+import interisland.consensus.ReplicatedLog;
+import interisland.health.Alarms;
+import interisland.health.Refusal;
+import interisland.store.Keyspace;
+import interisland.store.Store;
+import interisland.time.Loop;
+import interisland.time.MissionClock;
+import interisland.zone.ZoneEditor;
+import interisland.zone.Zones;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * An island's replicated state on one node: it hands each committed command to its subject, and
+ * publishes a view after each log entry that changed the zones or the voters. The state loop owns
+ * it.
+ */
+public final class IslandState implements Machine, Replica {
+  /** What the state borrows from its node. */
+  public record Surroundings(Loop loop, Executor background, MissionClock clock, Alarms alarms) {}
+
+  private static final String ZONES_FILE = "zones";
+  private static final int FORMAT = 1;
+  private static final byte[] MARKS = Keyspace.GATEWAY.key(0).toBytes();
+  private static final long LEAD_PAUSE_MS = 100;
+
+  private record Marks(int format, String island, long epoch, long viewPosition) {}
+
+  private final String island;
+  private final Store store;
+  private final ZoneEditor zones;
+  private final ReplicatedLog log;
+  private final Surroundings node;
+  private final Consumer<View> publisher;
+  private final List<Subject<?>> subjects = new ArrayList<>();
+  private final List<Runnable> flushes = new ArrayList<>();
+  private final List<Runnable> reloads = new ArrayList<>();
+  private volatile long epoch;
+  private long position;
+  private long time;
+  private View view;
+
+  public IslandState(
+      String island,
+      Store store,
+      ZoneEditor zones,
+      ReplicatedLog log,
+      Surroundings node,
+      Consumer<View> publisher) {
+    this.island = island;
+    this.store = store;
+    this.zones = zones;
+    this.log = log;
+    this.node = node;
+    this.publisher = publisher;
+    this.view = new View(0, List.of(), zones.snapshot());
+  }
+
+  /**
+   * Adds a subject before the log starts. Subjects reload and finish entries in the order added.
+   */
+  public <S extends Subject<?>> S add(S subject) {
+    subjects.add(subject);
+    keep(subject::flush, subject::reload);
+    return subject;
+  }
+
+  /**
+   * Adds state that has no commands of its own. See {@link Subject#flush} and {@link
+   * Subject#reload}.
+   */
+  public void keep(Runnable flush, Runnable reload) {
+    flushes.add(flush);
+    reloads.add(reload);
+  }
+
+  /** Lets the subjects lead whenever this node does. */
+  public void start() {
+    node.loop()
+        .repeat(
+            LEAD_PAUSE_MS,
+            () -> {
+              if (log.role() == ReplicatedLog.Role.LEADER) {
+                subjects.forEach(Subject::lead);
+              }
+            });
+  }
+
+  /** Begins an epoch, before any log runs: the subjects may then be changed as if by a command. */
+  public void found(long newEpoch, long missionTime) {
+    epoch = newEpoch;
+    time = missionTime;
+    position = 0;
+    view = new View(0, List.of(), zones.snapshot());
+  }
+
+  @Override
+  public <R> CompletableFuture<R> propose(Command<R> command) {
+    for (Subject<?> subject : subjects) {
+      if (subject.commands().isInstance(command)) {
+        byte[] bytes =
+            new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
+        @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
+        CompletableFuture<R> result = (CompletableFuture<R>) log.propose(bytes);
+        return result;
+      }
+    }
+    throw new IllegalArgumentException("no subject takes " + command.getClass());
+  }
+
+  @Override
+  public Object apply(long entry, long missionTime, byte[] command) {
+    begin(entry, missionTime);
+    for (Subject<?> subject : subjects) {
+      if (subject.keyspace().code() == command[0]) {
+        return apply(subject, command);
+      }
+    }
+    throw new MalformedException(
+        "log entry " + entry + " has a command of unknown kind " + command[0]);
+  }
+
+  void begin(long entry, long missionTime) {
+    position = entry;
+    time = missionTime;
+  }
+
+  private static <C extends Command<?>> Object apply(Subject<C> subject, byte[] command) {
+    return subject.apply(Cbor.decode(command, 1, subject.commands()));
+  }
+
+  @Override
+  public void applied(long entry, List<Member> voters) {
+    // An entry without commands has no time of its own, so it leaves the subjects alone.
+    if (position == entry) {
+      finishEntry();
+    }
+    position = entry;
+    Zones now = zones.snapshot();
+    @SuppressWarnings("ReferenceEquality") // a snapshot is the same object until something changes
+    boolean changed = now != view.zones();
+    if (changed || !voters.equals(view.voters())) {
+      publish(new View(entry, voters, now));
+    }
+  }
+
+  /** Lets each subject complete what the last commands, or a founding, began. */
+  public void finishEntry() {
+    subjects.forEach(Subject::finishEntry);
+  }
+
+  @Override
+  public Runnable checkpoint(Path folder) {
+    flushes.forEach(Runnable::run);
+    store.put(MARKS, Cbor.encode(new Marks(FORMAT, island, epoch, view.position())));
+    return zones.save(folder.resolve(ZONES_FILE));
+  }
+
+  @Override
+  public void restore(Path folder, long entry, List<Member> voters) {
+    Marks marks =
+        Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
+    if (marks.format() != FORMAT) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the data is in format " + marks.format() + ", and this version reads format " + FORMAT);
+    }
+    if (!marks.island().equals(island)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the data belongs to island " + marks.island() + ", not to " + island);
+    }
+    zones.load(folder.resolve(ZONES_FILE));
+    epoch = marks.epoch();
+    position = entry;
+    reloads.forEach(Runnable::run);
+    publish(new View(marks.viewPosition(), voters, zones.snapshot()));
+  }
+
+  private void publish(View next) {
+    view = next;
+    publisher.accept(next);
+  }
+
+  /** The newest view. */
+  public View view() {
+    return view;
+  }
+
+  @Override
+  public String island() {
+    return island;
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public ZoneEditor zones() {
+    return zones;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public long time() {
+    return time;
+  }
+
+  @Override
+  public ReplicatedLog log() {
+    return log;
+  }
+
+  @Override
+  public Loop loop() {
+    return node.loop();
+  }
+
+  @Override
+  public Executor background() {
+    return node.background();
+  }
+
+  @Override
+  public MissionClock clock() {
+    return node.clock();
+  }
+
+  @Override
+  public Alarms alarms() {
+    return node.alarms();
+  }
+}

@@ -1,0 +1,99 @@
+package interisland.post;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.state.LocalReplica;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+
+/** A post for tests of its users: letters cross after a delay, and wait while a link is closed. */
+public final class MemoryPost implements Post {
+  /** A letter that was sent. */
+  public record Letter(String from, String to, Channel channel, byte[] bytes) {}
+
+  /** The islands that can write to each other. */
+  public static final class Network {
+    public final List<Letter> sent = new ArrayList<>();
+    public long delayMs = 50;
+    public BiPredicate<String, String> open = (from, to) -> true;
+    private final Map<String, MemoryPost> posts = new HashMap<>();
+
+    /** Adds an island. One that was there before starts afresh, and the others hear of it. */
+    public MemoryPost join(LocalReplica replica) {
+      String island = replica.state.island();
+      MemoryPost post = new MemoryPost(this, replica);
+      MemoryPost old = posts.put(island, post);
+      if (old != null) {
+        old.queued.clear();
+        for (MemoryPost other : new TreeMap<>(posts).values()) {
+          if (!other.equals(post)) {
+            other.queued.removeIf(waiting -> waiting.letter().to().equals(island));
+            other.replica.entry(
+                () -> other.readers.values().forEach(reader -> reader.restarted(island)));
+          }
+        }
+      }
+      return post;
+    }
+  }
+
+  private record Waiting(long dueNanos, Letter letter) {}
+
+  private final Network network;
+  private final LocalReplica replica;
+  private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
+  private final List<Waiting> queued = new ArrayList<>();
+
+  private MemoryPost(Network network, LocalReplica replica) {
+    this.network = network;
+    this.replica = replica;
+    replica.state.loop().repeat(10, this::deliver);
+  }
+
+  private void deliver() {
+    for (Waiting waiting : List.copyOf(queued)) {
+      Letter letter = waiting.letter();
+      MemoryPost to = network.posts.get(letter.to());
+      if (to != null
+          && waiting.dueNanos() <= replica.state.loop().nanos()
+          && network.open.test(letter.from(), letter.to())) {
+        queued.remove(waiting);
+        to.receive(letter);
+      }
+    }
+  }
+
+  /** Hands this island a letter at once, as a test of bad input does. */
+  public void receive(Letter letter) {
+    replica.entry(() -> readers.get(letter.channel()).read(letter.from(), letter.bytes()));
+  }
+
+  @Override
+  public void listen(Channel channel, Reader reader) {
+    readers.put(channel, reader);
+  }
+
+  @Override
+  public void send(String to, Channel channel, byte[] bytes) {
+    assertThat(bytes.length).isLessThanOrEqualTo(MAX_LETTER_BYTES);
+    Letter letter = new Letter(replica.state.island(), to, channel, bytes);
+    network.sent.add(letter);
+    queued.add(new Waiting(replica.state.loop().nanos() + network.delayMs * 1_000_000, letter));
+  }
+
+  @Override
+  public long room(String to, Channel channel) {
+    return network.open.test(replica.state.island(), to) ? MAX_LETTER_BYTES / 2 : 0;
+  }
+
+  @Override
+  public OptionalLong roundTrip(String to, long time) {
+    return OptionalLong.of(time + 2 * network.delayMs);
+  }
+}

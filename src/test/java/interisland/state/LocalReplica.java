@@ -1,0 +1,119 @@
+package interisland.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.consensus.Member;
+import interisland.consensus.ReplicatedLog;
+import interisland.health.Alarms;
+import interisland.health.Refusal;
+import interisland.store.MemoryStore;
+import interisland.time.Loop;
+import interisland.time.MissionClock;
+import interisland.time.Scheduler;
+import interisland.zone.ZoneEditor;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A one-node island for tests of subjects: its log commits each command a moment after it is
+ * proposed, as the scheduler runs. Give subjects {@link #state} as their replica, and add them to
+ * it.
+ */
+public final class LocalReplica implements ReplicatedLog, Views {
+  public static final long EPOCH = 1;
+  private static final List<Member> VOTERS = List.of(new Member("only", "127.0.0.1:1"));
+
+  public final IslandState state;
+  public boolean diskNearlyFull;
+  private final Scheduler scheduler;
+  private long position;
+
+  public LocalReplica(String island, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
+    this.scheduler = scheduler;
+    Loop loop = scheduler.newHost();
+    state =
+        new IslandState(
+            island,
+            new MemoryStore(),
+            zones,
+            this,
+            new IslandState.Surroundings(loop, loop, clock, new Alarms()),
+            view -> {});
+    state.found(EPOCH, clock.now());
+    state.start();
+  }
+
+  /** Runs the scheduler until the future ends, and returns its value or throws its failure. */
+  public <R> R await(CompletableFuture<R> future) {
+    assertThat(scheduler.runUntil(future::isDone, 60_000)).as("the future ends").isTrue();
+    if (future.isCompletedExceptionally() && future.exceptionNow() instanceof Refusal refusal) {
+      throw refusal;
+    }
+    return future.join();
+  }
+
+  /** Makes a change as one log entry, at once. */
+  public void entry(Runnable change) {
+    state.begin(++position, state.clock().now());
+    change.run();
+    state.applied(position, VOTERS);
+  }
+
+  /** Saves a checkpoint and takes it on again, as a restart does. */
+  public void restart(Path emptyFolder) {
+    state.checkpoint(emptyFolder).run();
+    state.restore(emptyFolder, position, VOTERS);
+  }
+
+  @Override
+  public CompletableFuture<Object> propose(byte[] command) {
+    CompletableFuture<Object> result = new CompletableFuture<>();
+    long time = state.clock().now();
+    state
+        .loop()
+        .schedule(
+            1,
+            () -> {
+              try {
+                Object value = state.apply(++position, time, command);
+                state.applied(position, VOTERS);
+                result.complete(value);
+              } catch (Refusal refusal) {
+                state.applied(position, VOTERS);
+                result.completeExceptionally(refusal);
+              }
+            });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Long> barrier() {
+    return CompletableFuture.supplyAsync(() -> position, state.loop());
+  }
+
+  @Override
+  public Role role() {
+    return Role.LEADER;
+  }
+
+  @Override
+  public boolean diskNearlyFull() {
+    return diskNearlyFull;
+  }
+
+  @Override
+  public CompletableFuture<View> readAtLeast(long wanted) {
+    return CompletableFuture.completedFuture(state.view());
+  }
+
+  @Override
+  public View latest() {
+    return state.view();
+  }
+
+  @Override
+  public boolean mayAnswer() {
+    return true;
+  }
+}
