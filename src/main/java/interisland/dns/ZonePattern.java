@@ -1,0 +1,42 @@
+package interisland.dns;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collection;
+
+/**
+ * A choice of zones: {@code earth.} is that zone, and {@code *.earth.} is every zone below it, at
+ * any depth, but not {@code earth.} itself.
+ */
+public record ZonePattern(Name name) {
+  /** Every zone, the root included. It is written {@code *.}. */
+  public static final ZonePattern ALL = of("*.");
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static ZonePattern of(String text) {
+    return new ZonePattern(Name.of(text));
+  }
+
+  /** The name that every chosen zone is at or below. */
+  public Name base() {
+    return name.isWildcard() ? name.parent() : name;
+  }
+
+  public boolean matches(Name apex) {
+    if (!name.isWildcard()) {
+      return apex.equals(name);
+    }
+    Name base = base();
+    return base.isRoot() || (apex.length() > base.length() && apex.isWithin(base));
+  }
+
+  public static boolean anyMatches(Collection<ZonePattern> patterns, Name apex) {
+    return patterns.stream().anyMatch(pattern -> pattern.matches(apex));
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name.toString();
+  }
+}
