@@ -1,6 +1,7 @@
 package interisland.codec;
 
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -9,15 +10,7 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  */
 public final class Cbor {
   private static final CBORMapper MAPPER =
-      CBORMapper.builder()
-          .changeDefaultVisibility(
-              checker ->
-                  checker
-                      .withGetterVisibility(
-                          com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility.NONE)
-                      .withIsGetterVisibility(
-                          com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility.NONE))
-          .build();
+      CBORMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
 
   private Cbor() {}
 
