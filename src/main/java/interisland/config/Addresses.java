@@ -1,0 +1,42 @@
+package interisland.config;
+
+import interisland.health.Refusal;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+/** Socket addresses as files and command lines give them. */
+public final class Addresses {
+  private Addresses() {}
+
+  /**
+   * Parses {@code 192.0.2.1:53} or {@code [2001:db8::1]:53}. Host names are refused, as a name
+   * server must start without one.
+   */
+  public static InetSocketAddress parse(String text) {
+    int colon = text.lastIndexOf(':');
+    try {
+      String host = text.substring(0, Math.max(colon, 0));
+      int port = Integer.parseInt(text.substring(colon + 1));
+      if (port > 0 && host.contains(":") == host.startsWith("[")) {
+        return new InetSocketAddress(InetAddress.ofLiteral(host), port);
+      }
+    } catch (IllegalArgumentException e) {
+      throw notAnAddress(text);
+    }
+    throw notAnAddress(text);
+  }
+
+  public static String format(InetSocketAddress address) {
+    String host = address.getAddress().getHostAddress();
+    return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
+        + ":"
+        + address.getPort();
+  }
+
+  private static Refusal notAnAddress(String text) {
+    return new Refusal(
+        Refusal.Reason.INVALID,
+        "\"" + text + "\" is not an IP address and port, such as 192.0.2.1:53 or [2001:db8::1]:53");
+  }
+}

@@ -1,0 +1,114 @@
+package interisland.config;
+
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.plan.Contact;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+import org.tomlj.MutableTomlTable;
+
+/** The file that all sites share: the parties, and the contact plan in absolute times. */
+public final class FederationFile {
+  private static final long MAX_NUMBER = 0xffff_fffeL;
+
+  private FederationFile() {}
+
+  public static Federation read(Path file) {
+    return Section.read(file, FederationFile::read);
+  }
+
+  private static Federation read(Section top) {
+    Suffixes suffixes = new Suffixes();
+    Map<Long, String> numbers = new HashMap<>();
+    List<Party> parties =
+        top.entries(
+            "parties",
+            entry ->
+                entry.table(section -> party(Labels.ofEntry(entry), section, suffixes, numbers)));
+    if (parties.isEmpty()) {
+      throw top.fault("a federation needs at least one [parties.NAME] table");
+    }
+    PlanKeys plan = PlanKeys.absolute(new TreeSet<>(numbers.values()));
+    return new Federation(
+        parties,
+        Blackout.cut(
+            PlanKeys.all(top, "contacts", plan::contacts),
+            PlanKeys.all(top, "blackouts", plan::blackouts)));
+  }
+
+  private static Party party(
+      String name, Section section, Suffixes allSuffixes, Map<Long, String> numbers) {
+    long number = section.key("number").whole(1, MAX_NUMBER);
+    String other = numbers.put(number, name);
+    if (other != null) {
+      throw section.key("number").fault(number + " is already the number of " + other);
+    }
+    Party.Kind kind =
+        section.optional("kind").map(v -> v.parsed(FederationFile::kind)).orElse(Party.Kind.ISLAND);
+    List<Name> suffixes = allSuffixes.read(section, name);
+    if (kind != Party.Kind.ISLAND && !suffixes.isEmpty()) {
+      throw section.key("suffixes").fault("only an island answers for names");
+    }
+    List<String> keys = section.list("keys", Section.Value::text);
+    if (keys.isEmpty() && kind != Party.Kind.AGENT) {
+      throw section.fault(name + " has no keys; `interisland init` prints its entry with them");
+    }
+    return new Party(name, number, kind, suffixes, keys);
+  }
+
+  private static Party.Kind kind(String text) {
+    return Arrays.stream(Party.Kind.values())
+        .filter(kind -> kind.name().equalsIgnoreCase(text))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("must be island, relay or agent"));
+  }
+
+  /** The text of a file that holds this federation. Such texts can be joined end to end. */
+  public static String format(Federation federation) {
+    MutableTomlTable top = MutableTomlTable.create();
+    for (Party party : federation.parties()) {
+      MutableTomlTable entry = top.getOrCreateTable(List.of("parties", party.name()));
+      entry.set("number", party.number());
+      entry.set("kind", party.kind().name().toLowerCase(Locale.ROOT));
+      if (party.kind() == Party.Kind.ISLAND) {
+        entry.set("suffixes", party.suffixes().stream().map(Name::toString).toList());
+      }
+      entry.set("keys", party.keys());
+    }
+    if (!federation.contacts().isEmpty()) {
+      top.set("contacts", federation.contacts().stream().map(FederationFile::entry).toList());
+    }
+    return top.toToml();
+  }
+
+  private static Map<String, Object> entry(Contact contact) {
+    Map<String, Object> entry = new LinkedHashMap<>();
+    entry.put("from", contact.from());
+    entry.put("to", contact.to());
+    entry.put("start", time(contact.startMs()));
+    entry.put("end", time(contact.endMs()));
+    if (contact.everyMs() != 0) {
+      entry.put("every_s", contact.everyMs() / 1000.0);
+    }
+    entry.put("bits_per_s", contact.bitsPerSecond());
+    entry.put("delay_s", contact.delayMs() / 1000.0);
+    if (contact.endDelayMs() != contact.delayMs()) {
+      entry.put("end_delay_s", contact.endDelayMs() / 1000.0);
+    }
+    return entry;
+  }
+
+  private static OffsetDateTime time(long millis) {
+    return Instant.ofEpochMilli(millis).atOffset(ZoneOffset.UTC);
+  }
+}

@@ -1,0 +1,93 @@
+package interisland.config;
+
+import interisland.access.Access;
+import interisland.access.Network;
+import interisland.consensus.Member;
+import interisland.dns.ZonePattern;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a gateway has beyond what a relay has. Members, zones and subscriptions are read only at
+ * founding; afterwards the island's log holds them.
+ *
+ * @param peer where this node listens for its peers, on TCP and UDP
+ * @param replicate patterns of the remote zones that are pushed here whole
+ * @param workers the number of threads that answer lookups over UDP
+ * @param ticketsPerAddress the most tickets that one address may have open, if not the default
+ * @param islandSecret the root of the keys of the read fence and of tickets
+ * @param peerKey the TLS key and certificate with which the island's nodes know each other
+ */
+public record GatewayConfig(
+    InetSocketAddress dns,
+    InetSocketAddress http,
+    Optional<Tls> httpTls,
+    InetSocketAddress peer,
+    List<Member> members,
+    List<ZoneSource> zones,
+    List<ZonePattern> replicate,
+    Access access,
+    int workers,
+    Optional<Integer> ticketsPerAddress,
+    byte[] islandSecret,
+    String peerKey) {
+  public static final int MAX_WORKERS = 256;
+
+  /** The PEM files of the HTTP server's certificate chain and private key. */
+  public record Tls(Path certificate, Path key) {}
+
+  static GatewayConfig read(Section top, String node, Secrets.Island secrets) {
+    Set<InetSocketAddress> addresses = new HashSet<>();
+    List<Member> members =
+        top.entries(
+            "members",
+            entry -> {
+              if (!addresses.add(entry.address())) {
+                throw entry.fault("has the same address as another member");
+              }
+              return new Member(Labels.ofEntry(entry), entry.text());
+            });
+    Labels.among(top.key("node"), members.stream().map(Member::name).toList(), "in [members]");
+    Member self = members.stream().filter(m -> m.name().equals(node)).findFirst().orElseThrow();
+    List<Network> networks =
+        top.optional("lookup_networks")
+            .map(value -> value.list(item -> item.parsed(Network::of)))
+            .orElse(Access.PRIVATE_NETWORKS);
+    return new GatewayConfig(
+        top.key("dns").address(),
+        top.key("http").address(),
+        top.optional("http_tls").map(value -> value.table(GatewayConfig::tls)),
+        top.optional("peer").map(Section.Value::address).orElse(Addresses.parse(self.address())),
+        members,
+        ZoneSource.readAll(top),
+        readReplicate(top).stream().map(ZonePattern::of).toList(),
+        top.key("secrets")
+            .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
+        top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
+        top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
+        secrets.secret(),
+        secrets.peerKey());
+  }
+
+  static List<String> readReplicate(Section section) {
+    return section.list("replicate", item -> item.parsed(ZonePattern::of).toString());
+  }
+
+  private static Tls tls(Section section) {
+    return new Tls(section.key("certificate").path(), section.key("key").path());
+  }
+
+  /** Half of the processors, leaving the rest to the log and the link; four at most. */
+  private static int defaultWorkers() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  }
+
+  @Override
+  public String toString() {
+    return "the gateway at " + dns;
+  }
+}

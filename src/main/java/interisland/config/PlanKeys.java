@@ -1,0 +1,77 @@
+package interisland.config;
+
+import interisland.plan.Contact;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads the contacts and blackouts that a federation file and a scenario both have. They differ
+ * only in how they give a time.
+ */
+record PlanKeys(
+    Collection<String> parties,
+    String startKey,
+    String endKey,
+    Function<Section.Value, Long> time) {
+  private static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
+
+  private record Span(String from, String to, long startMs, long endMs) {}
+
+  static PlanKeys absolute(Collection<String> parties) {
+    return new PlanKeys(parties, "start", "end", Section.Value::instant);
+  }
+
+  static PlanKeys relative(Collection<String> parties) {
+    return new PlanKeys(parties, "start_s", "end_s", Section.Value::millis);
+  }
+
+  /** One contact, or two for {@code both_ways}. */
+  List<Contact> contacts(Section section) {
+    List<Span> spans = spans(section);
+    long length = spans.getFirst().endMs() - spans.getFirst().startMs();
+    long every = section.optional("every_s").map(Section.Value::millis).orElse(0L);
+    if (every != 0 && every < length) {
+      throw section.key("every_s").fault("is shorter than the contact, which would overlap itself");
+    }
+    long rate = Math.round(section.key("bits_per_s").number(1, (double) MAX_BITS_PER_SECOND));
+    long delay = section.key("delay_s").millis();
+    long endDelay = section.optional("end_delay_s").map(Section.Value::millis).orElse(delay);
+    if (delay - endDelay >= length) {
+      throw section.key("end_delay_s").fault("the delay cannot shrink as fast as time passes");
+    }
+    return spans.stream()
+        .map(
+            s ->
+                new Contact(s.from(), s.to(), s.startMs(), s.endMs(), every, rate, delay, endDelay))
+        .toList();
+  }
+
+  List<Blackout> blackouts(Section section) {
+    return spans(section).stream()
+        .map(span -> new Blackout(span.from(), span.to(), span.startMs(), span.endMs()))
+        .toList();
+  }
+
+  private List<Span> spans(Section section) {
+    String from = Labels.among(section.key("from"), parties, "an island or relay");
+    String to = Labels.among(section.key("to"), parties, "an island or relay");
+    if (from.equals(to)) {
+      throw section.key("to").fault("is the same as from");
+    }
+    long start = time.apply(section.key(startKey));
+    long end = time.apply(section.key(endKey));
+    if (end <= start) {
+      throw section.key(endKey).fault("must be after " + startKey);
+    }
+    Span forward = new Span(from, to, start, end);
+    return section.flag("both_ways", false)
+        ? List.of(forward, new Span(to, from, start, end))
+        : List.of(forward);
+  }
+
+  /** The items of an array of tables, each of which gives several values. */
+  static <T> List<T> all(Section top, String key, Function<Section, List<T>> reader) {
+    return top.list(key, item -> item.table(reader)).stream().flatMap(List::stream).toList();
+  }
+}
