@@ -1,6 +1,11 @@
 package interisland.store;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,4 +24,22 @@ public interface Disk {
   Store openCopy(@Nullable Path saved, Path working);
 
   long freeBytes();
+
+  /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
+  default void sync(Path path) {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What the file system knows a file by, and no copy of the file can have. */
+  default String identity(Path file) {
+    try {
+      return new TreeMap<>(Files.readAttributes(file, "unix:ino,ctime")).toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 }

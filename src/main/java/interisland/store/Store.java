@@ -28,6 +28,15 @@ public interface Store extends AutoCloseable {
   /** Writes a durable copy into a new folder, which {@link Disk#openCopy} opens. */
   void saveTo(Path folder);
 
+  /**
+   * Like {@link #saveTo}, but only fixes what the copy holds. The task, which must be run, finishes
+   * it on any thread while writes go on.
+   */
+  default Runnable beginSave(Path folder) {
+    saveTo(folder);
+    return () -> {};
+  }
+
   @Override
   void close();
 

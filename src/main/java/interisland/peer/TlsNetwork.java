@@ -1,0 +1,147 @@
+package interisland.peer;
+
+import interisland.health.Alarms;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The peer network over TCP with mutual TLS 1.3. A connection carries messages one way, each after
+ * its 32-bit length, and has a thread of its own at both ends.
+ */
+public final class TlsNetwork implements PeerNetwork, AutoCloseable {
+  static final int HANDSHAKE_MS = 10_000;
+
+  /** Peers greet each other twice a second, so a connection this quiet is dead. */
+  static final int SILENCE_MS = 30_000;
+
+  private static final int MAX_CONNECTIONS = 64;
+  private static final int MAX_HANDSHAKES = 16;
+  private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
+
+  private final SSLSocketFactory tls;
+  private final Alarms alarms;
+  private final ServerSocket listener;
+  private final Map<String, Outbound> outbound = new ConcurrentHashMap<>();
+  private final Set<Socket> inbound = ConcurrentHashMap.newKeySet();
+  private final Deque<Socket> handshaking = new java.util.concurrent.ConcurrentLinkedDeque<>();
+
+  /** Binds the peer port at once. */
+  public TlsNetwork(InetSocketAddress listen, PeerCredentials credentials, Alarms alarms)
+      throws IOException {
+    this.tls = credentials.context().getSocketFactory();
+    this.alarms = alarms;
+    listener = new ServerSocket();
+    try {
+      listener.setReuseAddress(true);
+      listener.bind(listen);
+    } catch (IOException e) {
+      listener.close();
+      throw e;
+    }
+  }
+
+  public int port() {
+    return listener.getLocalPort();
+  }
+
+  @Override
+  public void listen(Consumer<byte[]> receiver) {
+    Thread.ofPlatform().name("peer-accept").daemon().start(() -> accept(receiver));
+  }
+
+  @Override
+  public void send(String address, byte[] message) {
+    if (listener.isClosed()) {
+      return;
+    }
+    outbound
+        .compute(
+            address,
+            (_, known) ->
+                known == null || known.ended() ? Outbound.start(address, tls, alarms) : known)
+        .offer(message);
+  }
+
+  @Override
+  public void close() {
+    discard(listener);
+    outbound.values().forEach(Outbound::close);
+    inbound.forEach(TlsNetwork::discard);
+  }
+
+  private void accept(Consumer<byte[]> receiver) {
+    while (!listener.isClosed()) {
+      try {
+        Socket socket = listener.accept();
+        // The oldest gives way, so that connections which never speak cannot keep a peer out.
+        if (handshaking.size() >= MAX_HANDSHAKES) {
+          discard(handshaking.poll());
+        }
+        if (inbound.size() >= MAX_CONNECTIONS) {
+          discard(socket);
+          continue;
+        }
+        inbound.add(socket);
+        handshaking.add(socket);
+        Thread.ofPlatform().name("peer-in").daemon().start(() -> read(socket, receiver));
+      } catch (IOException e) {
+        LOG.debug("accept failed", e);
+        java.util.concurrent.locks.LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+      }
+    }
+  }
+
+  private void read(Socket socket, Consumer<byte[]> receiver) {
+    try (socket) {
+      socket.setSoTimeout(HANDSHAKE_MS);
+      socket.setTcpNoDelay(true);
+      SSLSocket secure = (SSLSocket) tls.createSocket(socket, null, true);
+      secure.setEnabledProtocols(new String[] {"TLSv1.3"});
+      secure.setNeedClientAuth(true);
+      secure.startHandshake();
+      handshaking.remove(socket);
+      socket.setSoTimeout(SILENCE_MS);
+      secure.getOutputStream().write(Outbound.WELCOME);
+      DataInputStream in = new DataInputStream(new BufferedInputStream(secure.getInputStream()));
+      while (!listener.isClosed()) {
+        int length = in.readInt();
+        if (length < 0 || length > MAX_MESSAGE_BYTES) {
+          throw new IOException("a message of " + length + " bytes is over the limit");
+        }
+        byte[] message = new byte[length];
+        in.readFully(message);
+        receiver.accept(message);
+      }
+    } catch (IOException e) {
+      LOG.debug("connection from {} ended", socket.getRemoteSocketAddress(), e);
+    } finally {
+      handshaking.remove(socket);
+      inbound.remove(socket);
+    }
+  }
+
+  static void discard(java.io.@Nullable Closeable socket) {
+    try {
+      if (socket != null) {
+        socket.close();
+      }
+    } catch (IOException e) {
+      LOG.debug("close failed", e);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package interisland.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WALRecoveryMode;
+
+/**
+ * RocksDB's settings. Memory is bounded whatever the stores hold: a few small write buffers each,
+ * and one cache for the process, through which indexes and filters are paged like the data.
+ */
+final class RocksSettings {
+  private static final long MIB = 1 << 20;
+
+  /** Created on first use, after the library has loaded, and kept for the life of the process. */
+  private static final class Shared {
+    static final Cache CACHE = new LRUCache(16 * MIB, 2, false, 0.5);
+    static final BloomFilter FILTER = new BloomFilter(10);
+  }
+
+  private static boolean loaded;
+
+  private RocksSettings() {}
+
+  /**
+   * Loads the native library from {@code java.library.path}, or else through a copy in the folder
+   * that lasts only until it is mapped.
+   */
+  static synchronized void loadLibrary(Path folder) {
+    if (loaded) {
+      return;
+    }
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(Folders.create(folder).toString());
+      RocksDB.loadLibrary();
+      loaded = true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  /** For logs and queues: written once, in order, and soon deleted. */
+  static Options durable() {
+    return common(tables())
+        .setWriteBufferSize(4 * MIB)
+        .setCompressionType(CompressionType.NO_COMPRESSION);
+  }
+
+  /** For replicated state: random keys, many of them looked up and not found. */
+  static Options scratch() {
+    return common(tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
+        .setWriteBufferSize(8 * MIB)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION);
+  }
+
+  private static BlockBasedTableConfig tables() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(Shared.CACHE)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true);
+  }
+
+  private static Options common(BlockBasedTableConfig tables) {
+    Options options = new Options();
+    options.getEnv().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
+    return options
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tables)
+        .setMaxWriteBufferNumber(3)
+        .setArenaBlockSize(256 << 10)
+        .setMemtableMaxRangeDeletions(1000)
+        // Writes gather in a buffer, so that a put costs no system call.
+        .setManualWalFlush(true)
+        // The default would silently drop all that follows a damaged record.
+        .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+        .setAllowFAllocate(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setAvoidUnnecessaryBlockingIO(true)
+        // Small steps of write-back keep the log's syncs from queueing behind a whole table.
+        .setBytesPerSync(MIB)
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60)
+        .setMaxBytesForLevelBase(64 * MIB)
+        .setTargetFileSizeBase(32 * MIB)
+        .setCompactionReadaheadSize(256 << 10)
+        .setMaxOpenFiles(512)
+        .setMaxFileOpeningThreads(1)
+        .setMaxManifestFileSize(MIB)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(MIB)
+        .setKeepLogFileNum(2);
+  }
+}

@@ -1,0 +1,216 @@
+package interisland.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.LogFile;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A store on RocksDB. A call after {@link #close} fails, and never reaches freed memory. */
+final class RocksStore implements Store {
+  private interface Call<T extends @Nullable Object> {
+    T run() throws RocksDBException, IOException;
+  }
+
+  private interface Action {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+
+  private final Path folder;
+  private final Options options;
+  private final RocksDB database;
+  private final WriteOptions writes = new WriteOptions();
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+  private boolean closed;
+
+  RocksStore(Path folder, Options options) {
+    this.folder = folder;
+    this.options = options;
+    try {
+      database = RocksDB.open(options, folder.toString());
+    } catch (RocksDBException e) {
+      options.close();
+      writes.close();
+      throw failure(e);
+    }
+  }
+
+  /** Tables never change, so copies of a store share them by hard links. */
+  static boolean isTable(String file) {
+    return file.endsWith(".sst");
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>call(() -> database.get(key));
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    run(() -> database.put(writes, key, value));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    run(() -> database.delete(writes, key));
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      run(() -> database.deleteRange(writes, from, to));
+    }
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    run(
+        () -> {
+          try (Slice end = new Slice(to);
+              ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+              RocksIterator cursor = database.newIterator(bounded)) {
+            cursor.seek(from);
+            while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
+              cursor.next();
+            }
+            cursor.status();
+          }
+        });
+  }
+
+  @Override
+  public void sync() {
+    run(() -> database.flushWal(true));
+  }
+
+  @Override
+  public void saveTo(Path target) {
+    beginSave(target).run();
+  }
+
+  /**
+   * RocksDB's own checkpoint call would flush the write buffer on this thread. Instead we note how
+   * long its append-only files are now, and the task copies that much of them.
+   */
+  @Override
+  public Runnable beginSave(Path target) {
+    Map<String, Long> lengths = new TreeMap<>();
+    run(
+        () -> {
+          database.flushWal(false);
+          database.disableFileDeletions();
+          try {
+            // Tables first: a write-ahead file that is flushed in between is still listed after
+            // them.
+            RocksDB.LiveFiles live = database.getLiveFiles(false);
+            for (String file : live.files) {
+              if (isTable(file) || file.startsWith("/MANIFEST")) {
+                lengths.put(file.substring(1), live.manifestFileSize);
+              }
+            }
+            for (LogFile file : database.getSortedWalFiles()) {
+              lengths.put(file.pathName().substring(1), file.sizeFileBytes());
+            }
+          } catch (RocksDBException e) {
+            database.enableFileDeletions();
+            throw e;
+          }
+        });
+    return () ->
+        run(
+            () -> {
+              try {
+                copyFiles(lengths, Folders.create(target));
+              } finally {
+                database.enableFileDeletions();
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    lifetime.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        database.closeE();
+      }
+    } catch (RocksDBException e) {
+      LOG.debug("{} did not close cleanly; only unsynced writes are affected", folder, e);
+    } finally {
+      options.close();
+      writes.close();
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  private void copyFiles(Map<String, Long> lengths, Path target) throws IOException {
+    for (Map.Entry<String, Long> file : lengths.entrySet()) {
+      String name = file.getKey();
+      if (isTable(name)) {
+        Files.createLink(target.resolve(name), folder.resolve(name));
+        continue;
+      }
+      Files.copy(folder.resolve(name), target.resolve(name));
+      try (FileChannel copy = FileChannel.open(target.resolve(name), StandardOpenOption.WRITE)) {
+        copy.truncate(file.getValue()).force(true);
+      }
+      if (name.startsWith("MANIFEST")) {
+        Files.writeString(
+            target.resolve("CURRENT"),
+            name + "\n",
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.SYNC);
+      }
+    }
+    try (FileChannel directory = FileChannel.open(target)) {
+      directory.force(true);
+    }
+  }
+
+  private void run(Action action) {
+    call(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) {
+    lifetime.readLock().lock();
+    try {
+      if (closed) {
+        throw new IOException("the store is closed");
+      }
+      return call.run();
+    } catch (RocksDBException | IOException e) {
+      throw failure(e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  private UncheckedIOException failure(Exception cause) {
+    return new UncheckedIOException(folder + ": " + cause.getMessage(), new IOException(cause));
+  }
+}
