@@ -1,11 +1,16 @@
 package interisland.plan;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * A one-way chance to send. Times are the sender's, in mission milliseconds.
  *
- * @param everyMs the period at which it repeats for ever, or 0
+ * @param everyMs the period at which it repeats, or 0
  * @param delayMs the light time at its first start
  * @param endDelayMs the light time at its end; between them it changes evenly, in every repeat
+ * @param untilMs no repeat starts at or after this time; {@link #FOR_EVER} if they never stop
  */
 public record Contact(
     String from,
@@ -15,4 +20,68 @@ public record Contact(
     long everyMs,
     long bitsPerSecond,
     long delayMs,
-    long endDelayMs) {}
+    long endDelayMs,
+    long untilMs) {
+  public static final long FOR_EVER = Long.MAX_VALUE;
+
+  /** A contact whose repeats, if it has any, never stop. */
+  public Contact(
+      String from,
+      String to,
+      long startMs,
+      long endMs,
+      long everyMs,
+      long bitsPerSecond,
+      long delayMs,
+      long endDelayMs) {
+    this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, FOR_EVER);
+  }
+
+  /** Its first window that ends after this time. */
+  public Optional<Window> windowAfter(long time) {
+    if (endMs <= startMs || bitsPerSecond <= 0 || (time >= endMs && everyMs <= 0)) {
+      return Optional.empty();
+    }
+    long shift = time < endMs ? 0 : ((time - endMs) / everyMs + 1) * everyMs;
+    return startMs + shift >= untilMs
+        ? Optional.empty()
+        : Optional.of(
+            new Window(
+                from, to, startMs + shift, endMs + shift, bitsPerSecond, delayMs, endDelayMs));
+  }
+
+  /** What is left of this contact around an announced blackout: up to four contacts. */
+  public List<Contact> without(long blackoutStartMs, long blackoutEndMs) {
+    Window first = windowAfter(blackoutStartMs).orElse(null);
+    if (first == null || first.startMs() >= blackoutEndMs || blackoutEndMs <= blackoutStartMs) {
+      return List.of(this);
+    }
+    List<Contact> left = new ArrayList<>();
+    if (first.startMs() > startMs) {
+      left.add(repeats(startMs, first.startMs()));
+    }
+    if (first.startMs() < blackoutStartMs) {
+      left.add(first.part(first.startMs(), blackoutStartMs));
+    }
+    Optional<Window> next = windowAfter(blackoutEndMs);
+    if (next.isPresent() && next.get().startMs() < blackoutEndMs) {
+      left.add(next.get().part(blackoutEndMs, next.get().endMs()));
+      next = windowAfter(next.get().endMs());
+    }
+    next.ifPresent(window -> left.add(repeats(window.startMs(), untilMs)));
+    return left;
+  }
+
+  private Contact repeats(long start, long until) {
+    return new Contact(
+        from,
+        to,
+        start,
+        start + endMs - startMs,
+        everyMs,
+        bitsPerSecond,
+        delayMs,
+        endDelayMs,
+        until);
+  }
+}
