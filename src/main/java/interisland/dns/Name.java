@@ -148,11 +148,19 @@ public final class Name implements Comparable<Name> {
 
   /** The labels from the root down, each with its length: a name's key starts its descendants'. */
   public byte[] treeKey() {
-    byte[] key = new byte[wire.length - 1];
-    for (int at = 0; wire[at] != 0; at += wire[at] + 1) {
-      System.arraycopy(wire, at, key, key.length - at - wire[at] - 1, wire[at] + 1);
+    return reversed(wire, wire.length - 1);
+  }
+
+  public static Name fromTreeKey(byte[] key) {
+    return fromWire(Arrays.copyOf(reversed(key, key.length), key.length + 1));
+  }
+
+  private static byte[] reversed(byte[] labels, int length) {
+    byte[] result = new byte[length];
+    for (int at = 0; at < length; at += labels[at] + 1) {
+      System.arraycopy(labels, at, result, length - at - labels[at] - 1, labels[at] + 1);
     }
-    return key;
+    return result;
   }
 
   public org.xbill.DNS.Name toDnsjava() {

@@ -1,5 +1,6 @@
 package interisland.ledger;
 
+import interisland.delta.DeltaCodec;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -22,8 +23,8 @@ public interface Draft {
   void apply(Delta delta);
 
   /**
-   * Adds the transactions of {@link interisland.delta.DeltaCodec#encode}. After an exception the
-   * draft must be dropped. Check {@link #head} against a signed one before committing.
+   * Adds the next transactions of an encoded segment. After an exception the draft must be dropped.
+   * Check {@link #head} against a signed one before committing.
    */
-  void applyEncoded(byte[] encoded);
+  void applyEncoded(DeltaCodec.Reader segment, int transactions);
 }

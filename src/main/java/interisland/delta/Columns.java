@@ -1,0 +1,95 @@
+package interisland.delta;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import java.util.Arrays;
+
+/** A script's fields as they are written, one stream for each {@link Column}. */
+final class Columns {
+  /** The most that packed columns may expand to. */
+  static final int MAX_BYTES = 512 << 20;
+
+  private static final int FORMAT = 1;
+  private static final int LEVEL = 16;
+  private static final int LARGE_LEVEL = 9;
+  private static final int LARGE_BYTES = 1 << 20;
+  private static final int WORTH_COMPRESSING = 24;
+
+  private final ByteWriter[] streams = new ByteWriter[Column.COUNT];
+
+  Columns() {
+    Arrays.setAll(streams, column -> new ByteWriter());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  ByteWriter get(Column column) {
+    return streams[column.ordinal()];
+  }
+
+  int size() {
+    return Arrays.stream(streams).mapToInt(ByteWriter::size).sum();
+  }
+
+  /** Moves the fields out in the plain form that history keeps, and {@link #append} reads. */
+  byte[] drain() {
+    ByteWriter out = new ByteWriter();
+    for (int column = 0; column < streams.length; column++) {
+      if (streams[column].size() > 0) {
+        out.u8(column).sized(streams[column].toBytes());
+        streams[column].clear();
+      }
+    }
+    return out.toBytes();
+  }
+
+  void append(byte[] drained) {
+    ByteReader in = new ByteReader(drained);
+    while (in.remaining() > 0) {
+      ByteWriter stream = streams[in.u8()];
+      int length = in.count(in.remaining());
+      stream.raw(drained, in.skip(length), length);
+    }
+  }
+
+  byte[] pack() {
+    ByteWriter out = new ByteWriter().u8(FORMAT);
+    for (ByteWriter stream : streams) {
+      byte[] plain = stream.toBytes();
+      byte[] packed =
+          plain.length < WORTH_COMPRESSING
+              ? plain
+              : Zstd.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
+      if (packed.length < plain.length) {
+        out.varint(plain.length * 2L + 1).sized(packed);
+      } else {
+        out.varint(plain.length * 2L).raw(plain);
+      }
+    }
+    return out.toBytes();
+  }
+
+  static ByteReader[] unpack(byte[] packed) {
+    ByteReader in = new ByteReader(packed);
+    int format = in.u8();
+    if (format != FORMAT) {
+      throw new MalformedException("records are encoded in format " + format + ", not " + FORMAT);
+    }
+    ByteReader[] streams = new ByteReader[Column.COUNT];
+    int room = MAX_BYTES;
+    for (int column = 0; column < streams.length; column++) {
+      int header = in.count(room * 2 + 1);
+      int length = header / 2;
+      room -= length;
+      try {
+        streams[column] =
+            new ByteReader(header % 2 == 0 ? in.raw(length) : Zstd.decompress(in.sized(), length));
+      } catch (ZstdException e) {
+        throw new MalformedException("a column does not decompress", e);
+      }
+    }
+    return streams;
+  }
+}

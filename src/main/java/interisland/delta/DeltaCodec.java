@@ -1,0 +1,44 @@
+package interisland.delta;
+
+import interisland.dns.Delta;
+import java.util.List;
+
+/**
+ * Packs the scripts of many transactions, of any number of zones, for the link. Any thread may
+ * call.
+ */
+public final class DeltaCodec {
+  /** A transaction whose script was written when it was committed. */
+  public interface Scripted {
+    byte[] script();
+  }
+
+  /** Packed transactions, to be read once and in order. */
+  public static final class Reader {
+    private final ScriptReader scripts;
+
+    private Reader(byte[] encoded) {
+      scripts = new ScriptReader(encoded);
+    }
+
+    public boolean hasNext() {
+      return scripts.hasNext();
+    }
+
+    public Delta next(Held held) {
+      return scripts.next(held);
+    }
+  }
+
+  private DeltaCodec() {}
+
+  public static byte[] encode(List<? extends Scripted> steps) {
+    Columns columns = new Columns();
+    steps.forEach(step -> columns.append(step.script()));
+    return columns.pack();
+  }
+
+  public static Reader open(byte[] encoded) {
+    return new Reader(encoded);
+  }
+}

@@ -1,0 +1,2 @@
+/** Names, records and serials. */
+package interisland.dns;

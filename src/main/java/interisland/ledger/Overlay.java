@@ -1,0 +1,212 @@
+package interisland.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.delta.DeltaCodec;
+import interisland.delta.Edit;
+import interisland.delta.Held;
+import interisland.delta.ScriptReader;
+import interisland.delta.ScriptWriter;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.health.Refusal;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.xbill.DNS.Type;
+
+/** A draft: the names that its transactions touched, laid over one version of a zone. */
+final class Overlay implements Draft, Held {
+  private static final int MIN_SOA_BYTES = 22;
+
+  private final Zone base;
+  private final Heads heads;
+  private final ScriptWriter scripts;
+  private final Map<Name, List<Rr>> known = new HashMap<>();
+  private final Set<Name> changed = new LinkedHashSet<>();
+  private final Map<Integer, List<Name>> ownersByTag = new HashMap<>();
+  private final List<History.Block> blocks = new ArrayList<>();
+  private int blockBytes;
+  private Rr soa;
+  private Head head;
+
+  Overlay(Zone base, Heads heads, ScriptWriter scripts) {
+    this.base = base;
+    this.heads = heads;
+    this.scripts = scripts;
+    soa = requireNonNull(base.soa());
+    head = base.head();
+  }
+
+  Zone base() {
+    return base;
+  }
+
+  Set<Name> changed() {
+    return changed;
+  }
+
+  List<History.Block> blocks() {
+    return blocks;
+  }
+
+  @Override
+  public Rr soa() {
+    return soa;
+  }
+
+  @Override
+  public Head head() {
+    return head;
+  }
+
+  @Override
+  public List<Rr> at(Name owner) {
+    return known.computeIfAbsent(owner, base::at);
+  }
+
+  @Override
+  public List<Name> owners(int tag) {
+    return ownersByTag.computeIfAbsent(
+        tag,
+        _ -> {
+          List<Name> names = new ArrayList<>(base.owners(tag));
+          names.sort(null);
+          return names;
+        });
+  }
+
+  @Override
+  public void applyEncoded(DeltaCodec.Reader segment, int transactions) {
+    for (int i = 0; i < transactions; i++) {
+      apply(segment.next(this));
+    }
+  }
+
+  @Override
+  public void apply(Delta delta) {
+    checkSoa(delta);
+    List<Edit> edits = edits(delta);
+    List<List<Rr>> results = new ArrayList<>(edits.size());
+    Delta canonical = new Delta(delta.soa(), new ArrayList<>(), new ArrayList<>());
+    for (Edit edit : edits) {
+      results.add(result(edit));
+      canonical.deletes().addAll(edit.deletes());
+      canonical.adds().addAll(edit.adds());
+    }
+    // Nothing below refuses.
+    ByteWriter stored = new ByteWriter().sized(scripts.script(this, delta.soa(), edits));
+    canonical.write(stored);
+    record(new Step(head.sequence() + 1, soa, stored.toBytes()));
+    head = heads.after(head, soa, canonical);
+    soa = delta.soa();
+    for (int i = 0; i < edits.size(); i++) {
+      put(edits.get(i), results.get(i));
+    }
+  }
+
+  private void checkSoa(Delta delta) {
+    Rr next = delta.soa();
+    if (next.type() != Type.SOA
+        || next.data().length < MIN_SOA_BYTES
+        || !next.owner().equals(base.apex())) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "a transaction must have the SOA of " + base.apex());
+    }
+    if (!Serials.isNewer(delta.serial(), Serials.of(soa))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "serial "
+              + Integer.toUnsignedString(delta.serial())
+              + " does not follow "
+              + Integer.toUnsignedString(Serials.of(soa)));
+    }
+    if (delta.deletes().size() + delta.adds().size() > ScriptReader.MAX_EDITS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE,
+          "a transaction may hold " + ScriptReader.MAX_EDITS + " edits at most");
+    }
+  }
+
+  private List<Edit> edits(Delta delta) {
+    Map<Name, Edit> byOwner = new HashMap<>();
+    Function<Name, Edit> start =
+        owner -> {
+          if (!owner.isWithin(base.apex())) {
+            throw new Refusal(
+                Refusal.Reason.INVALID, owner + " is outside the zone " + base.apex());
+          }
+          return new Edit(owner, at(owner), new ArrayList<>(), new ArrayList<>());
+        };
+    delta
+        .deletes()
+        .forEach(record -> byOwner.computeIfAbsent(record.owner(), start).deletes().add(record));
+    delta
+        .adds()
+        .forEach(record -> byOwner.computeIfAbsent(record.owner(), start).adds().add(record));
+    for (Edit edit : byOwner.values()) {
+      edit.deletes().sort(null);
+      edit.adds().sort(null);
+    }
+    return Edit.sorted(byOwner.values());
+  }
+
+  /** What the name owns after an edit. */
+  private List<Rr> result(Edit edit) {
+    List<Rr> after = new ArrayList<>(edit.before().size() + edit.adds().size());
+    int deleted = 0;
+    for (Rr record : edit.before()) {
+      if (deleted < edit.deletes().size() && record.equals(edit.deletes().get(deleted))) {
+        deleted++;
+      } else {
+        after.add(record);
+      }
+    }
+    if (deleted < edit.deletes().size()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, "no such record to delete: " + edit.deletes().get(deleted));
+    }
+    after.addAll(edit.adds());
+    after.sort(null);
+    for (int i = 0; i < after.size(); i++) {
+      if (after.get(i).type() == Type.SOA) {
+        throw new Refusal(Refusal.Reason.INVALID, "an SOA cannot be added at " + edit.owner());
+      }
+      if (i > 0 && after.get(i).sameData(after.get(i - 1))) {
+        throw new Refusal(Refusal.Reason.CONFLICT, "the record is there already: " + after.get(i));
+      }
+    }
+    return after;
+  }
+
+  private void record(Step step) {
+    if (blocks.isEmpty() || blockBytes + step.stored().length > History.BLOCK_BYTES) {
+      blocks.add(new History.Block(head, new ArrayList<>()));
+      blockBytes = 0;
+    }
+    blocks.getLast().steps().add(step);
+    blockBytes += step.stored().length;
+  }
+
+  private void put(Edit edit, List<Rr> after) {
+    Name owner = edit.owner();
+    known.put(owner, after);
+    changed.add(owner);
+    if (after.isEmpty()) {
+      owners(owner.tag()).remove(owner);
+    } else if (edit.before().isEmpty()) {
+      List<Name> alike = owners(owner.tag());
+      alike.add(-Collections.binarySearch(alike, owner) - 1, owner);
+    }
+  }
+}
