@@ -4,6 +4,7 @@ import interisland.health.Refusal;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /** Socket addresses as files and command lines give them. */
 public final class Addresses {
@@ -32,6 +33,10 @@ public final class Addresses {
     return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
         + ":"
         + address.getPort();
+  }
+
+  public static List<String> format(List<InetSocketAddress> addresses) {
+    return addresses.stream().map(Addresses::format).toList();
   }
 
   private static Refusal notAnAddress(String text) {
