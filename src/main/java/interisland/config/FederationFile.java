@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.plan.Contact;
+import interisland.trust.PublicPartyKey;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -59,7 +60,7 @@ public final class FederationFile {
     if (kind != Party.Kind.ISLAND && !suffixes.isEmpty()) {
       throw section.key("suffixes").fault("only an island answers for names");
     }
-    List<String> keys = section.list("keys", Section.Value::text);
+    List<String> keys = section.list("keys", item -> item.parsed(PublicPartyKey::parse).text());
     if (keys.isEmpty() && kind != Party.Kind.AGENT) {
       throw section.fault(name + " has no keys; `interisland init` prints its entry with them");
     }
@@ -99,6 +100,9 @@ public final class FederationFile {
     entry.put("end", time(contact.endMs()));
     if (contact.everyMs() != 0) {
       entry.put("every_s", contact.everyMs() / 1000.0);
+    }
+    if (contact.untilMs() != Contact.FOR_EVER) {
+      entry.put("until", time(contact.untilMs()));
     }
     entry.put("bits_per_s", contact.bitsPerSecond());
     entry.put("delay_s", contact.delayMs() / 1000.0);

@@ -4,6 +4,7 @@ import interisland.access.Access;
 import interisland.access.Network;
 import interisland.consensus.Member;
 import interisland.dns.ZonePattern;
+import interisland.peer.PeerCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -20,7 +21,7 @@ import java.util.Set;
  * @param workers the number of threads that answer lookups over UDP
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
  * @param islandSecret the root of the keys of the read fence and of tickets
- * @param peerKey the TLS key and certificate with which the island's nodes know each other
+ * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
 public record GatewayConfig(
     InetSocketAddress dns,
@@ -34,7 +35,7 @@ public record GatewayConfig(
     int workers,
     Optional<Integer> ticketsPerAddress,
     byte[] islandSecret,
-    String peerKey) {
+    PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
 
   /** The PEM files of the HTTP server's certificate chain and private key. */
@@ -70,7 +71,7 @@ public record GatewayConfig(
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
         secrets.secret(),
-        secrets.peerKey());
+        secrets.peerTls());
   }
 
   static List<String> readReplicate(Section section) {

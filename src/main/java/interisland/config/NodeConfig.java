@@ -7,6 +7,7 @@ import interisland.federation.Party;
 import interisland.plan.Contact;
 import interisland.time.LabClock;
 import interisland.time.MissionClock;
+import interisland.trust.PartyKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -37,7 +38,7 @@ public record NodeConfig(
     Map<String, List<InetSocketAddress>> neighbours,
     Optional<InetSocketAddress> http,
     Federation federation,
-    List<String> partyKeys,
+    List<PartyKey> partyKeys,
     MissionClock clock,
     Optional<GatewayConfig> gateway) {
 

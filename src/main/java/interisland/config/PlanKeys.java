@@ -13,17 +13,18 @@ record PlanKeys(
     Collection<String> parties,
     String startKey,
     String endKey,
+    String untilKey,
     Function<Section.Value, Long> time) {
   private static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
 
   private record Span(String from, String to, long startMs, long endMs) {}
 
   static PlanKeys absolute(Collection<String> parties) {
-    return new PlanKeys(parties, "start", "end", Section.Value::instant);
+    return new PlanKeys(parties, "start", "end", "until", Section.Value::instant);
   }
 
   static PlanKeys relative(Collection<String> parties) {
-    return new PlanKeys(parties, "start_s", "end_s", Section.Value::millis);
+    return new PlanKeys(parties, "start_s", "end_s", "until_s", Section.Value::millis);
   }
 
   /** One contact, or two for {@code both_ways}. */
@@ -34,6 +35,10 @@ record PlanKeys(
     if (every != 0 && every < length) {
       throw section.key("every_s").fault("is shorter than the contact, which would overlap itself");
     }
+    long until = section.optional(untilKey).map(time).orElse(Contact.FOR_EVER);
+    if (until <= spans.getFirst().startMs()) {
+      throw section.key(untilKey).fault("must be after " + startKey);
+    }
     long rate = Math.round(section.key("bits_per_s").number(1, (double) MAX_BITS_PER_SECOND));
     long delay = section.key("delay_s").millis();
     long endDelay = section.optional("end_delay_s").map(Section.Value::millis).orElse(delay);
@@ -43,7 +48,8 @@ record PlanKeys(
     return spans.stream()
         .map(
             s ->
-                new Contact(s.from(), s.to(), s.startMs(), s.endMs(), every, rate, delay, endDelay))
+                new Contact(
+                    s.from(), s.to(), s.startMs(), s.endMs(), every, rate, delay, endDelay, until))
         .toList();
   }
 

@@ -193,7 +193,8 @@ public record Scenario(
                     c.everyMs(),
                     c.bitsPerSecond(),
                     c.delayMs(),
-                    c.endDelayMs()))
+                    c.endDelayMs(),
+                    c.untilMs() == Contact.FOR_EVER ? Contact.FOR_EVER : c.untilMs() + startMs))
         .toList();
   }
 }

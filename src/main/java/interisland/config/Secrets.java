@@ -6,6 +6,9 @@ import interisland.access.Token;
 import interisland.access.TsigKey;
 import interisland.dns.ZonePattern;
 import interisland.health.Refusal;
+import interisland.peer.PeerCredentials;
+import interisland.trust.Curves;
+import interisland.trust.PartyKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,16 +25,17 @@ import java.util.Set;
  * @param partyKeys the private keys that go with the party's entry in the federation, oldest first
  * @param island what only an island has
  */
-public record Secrets(List<String> partyKeys, Optional<Island> island) {
+public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
   public static final int ISLAND_SECRET_BYTES = 32;
 
   /**
    * The secrets of an island's gateways.
    *
    * @param secret the root of the keys of the read fence and of tickets
-   * @param peerKey the TLS key and certificate with which its nodes know each other
+   * @param peerTls the TLS key and certificate with which its nodes know each other
    */
-  public record Island(byte[] secret, String peerKey, List<Token> tokens, List<TsigKey> tsigKeys) {
+  public record Island(
+      byte[] secret, PeerCredentials peerTls, List<Token> tokens, List<TsigKey> tsigKeys) {
     @Override
     public String toString() {
       return "an island's secrets";
@@ -45,7 +49,8 @@ public record Secrets(List<String> partyKeys, Optional<Island> island) {
   }
 
   private static Secrets read(Section top) {
-    List<String> keys = top.key("party_keys").list(Section.Value::text);
+    List<PartyKey> keys =
+        top.key("party_keys").list(item -> item.parsed(text -> PartyKey.parse(Curves.REAL, text)));
     if (keys.isEmpty()) {
       throw top.key("party_keys").fault("needs at least one key");
     }
@@ -59,9 +64,17 @@ public record Secrets(List<String> partyKeys, Optional<Island> island) {
     }
     return new Island(
         secret,
-        top.key("peer_key").text(),
+        top.key("peer_tls").table(Secrets::peerTls),
         top.entries("tokens", entry -> entry.table(section -> token(entry.key(), section))),
         top.list("tsig", item -> item.table(Secrets::tsigKey)));
+  }
+
+  private static PeerCredentials peerTls(Section section) {
+    String certificate = section.key("certificate").text();
+    return new PeerCredentials(
+        certificate,
+        section.key("key").text(),
+        section.optional("trusted").map(Section.Value::text).orElse(certificate));
   }
 
   private static Token token(String holder, Section section) {

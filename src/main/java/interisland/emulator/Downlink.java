@@ -120,9 +120,9 @@ final class Downlink implements AutoCloseable {
       last = began;
       due.forEach(this::send);
       due.clear();
-      LockSupport.parkNanos(
-          Math.clamp(wait, TICK_NANOS, MAX_WAIT_NANOS) - (System.nanoTime() - began));
-      Thread.yield();
+      long pause = Math.clamp(wait, TICK_NANOS, MAX_WAIT_NANOS) - (System.nanoTime() - began);
+      // Parking, however briefly, lets other virtual threads have the processor.
+      LockSupport.parkNanos(Math.max(1, pause));
     }
   }
 

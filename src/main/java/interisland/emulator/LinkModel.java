@@ -4,8 +4,9 @@ import interisland.config.Blackout;
 import interisland.config.Scenario;
 import interisland.config.Scenario.Noise;
 import interisland.config.Scenario.NoisyContact;
-import interisland.plan.Contact;
+import interisland.plan.Window;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -36,24 +37,13 @@ public final class LinkModel {
     LOST
   }
 
-  private record Window(NoisyContact source, long startMicros, long endMicros) {
-    boolean holds(long time) {
-      return startMicros <= time && time < endMicros;
-    }
-
-    long delayMicrosAt(long time) {
-      Contact contact = source.contact();
-      double share = (double) (time - startMicros) / (double) (endMicros - startMicros);
-      return contact.delayMs() * 1000
-          + (long) (share * 1000 * (double) (contact.endDelayMs() - contact.delayMs()));
-    }
-  }
+  private record Opening(Window window, Noise noise) {}
 
   private final List<NoisyContact> contacts;
   private final List<Blackout> announced;
   private final List<Blackout> unannounced;
   private final RandomGenerator random;
-  private @Nullable Window lastWindow;
+  private @Nullable Opening last;
   private double busyUntil;
   private int burstLeft;
   private boolean down;
@@ -90,28 +80,28 @@ public final class LinkModel {
    */
   public Fate offer(long now, int bytes, long bufferMicros, LongConsumer arrivals) {
     double start = Math.max((double) now, busyUntil);
-    Window window = windowAt(now) == null ? null : windowAt((long) start);
-    if (window == null) {
+    Opening opening = openingAt(now) == null ? null : openingAt((long) start);
+    if (opening == null) {
       return Fate.NO_CONTACT;
     }
-    double microsPerByte = 8e6 / (double) window.source().contact().bitsPerSecond();
+    double microsPerByte = 8e6 / (double) opening.window().bitsPerSecond();
     if (start - (double) now > (double) bufferMicros + MIN_BUFFER_BYTES * microsPerByte) {
       return Fate.OVERFLOW;
     }
     double duration = bytes * microsPerByte;
     long end = (long) (start + duration);
-    if (windowAt(Math.max((long) start, end - 1)) == null) {
+    if (openingAt(Math.max((long) start, end - 1)) == null) {
       return Fate.NO_CONTACT;
     }
     busyUntil = start + duration;
     if (down || covers(unannounced, end)) {
       return Fate.OUTAGE;
     }
-    Noise noise = window.source().noise();
+    Noise noise = opening.noise();
     if (isLost(noise)) {
       return Fate.LOST;
     }
-    long arrival = end + window.delayMicrosAt((long) start);
+    long arrival = end + opening.window().delayAt((long) start / 1000) * 1000;
     arrivals.accept(happens(noise.reorder()) ? heldBack(arrival, duration) : arrival);
     if (happens(noise.duplicate())) {
       arrivals.accept(heldBack(arrival, duration));
@@ -130,7 +120,7 @@ public final class LinkModel {
 
   /** Whether the plan has a contact open. */
   public boolean isOpen(long now) {
-    return windowAt(now) != null;
+    return openingAt(now) != null;
   }
 
   public long peakBitsPerSecond() {
@@ -158,22 +148,19 @@ public final class LinkModel {
     return arrival + 1 + (long) (duration * random.nextDouble(1, MAX_REORDER_DISTANCE));
   }
 
-  private @Nullable Window windowAt(long time) {
-    if (covers(announced, time)) {
+  private @Nullable Opening openingAt(long micros) {
+    if (covers(announced, micros)) {
       return null;
     }
-    if (lastWindow != null && lastWindow.holds(time)) {
-      return lastWindow;
+    long time = Math.floorDiv(micros, 1000);
+    if (last != null && last.window().isOpen(time)) {
+      return last;
     }
     for (NoisyContact noisy : contacts) {
-      Contact contact = noisy.contact();
-      long since = Math.max(0, time / 1000 - contact.startMs());
-      long shift = contact.everyMs() == 0 ? 0 : since - since % contact.everyMs();
-      Window window =
-          new Window(noisy, (contact.startMs() + shift) * 1000, (contact.endMs() + shift) * 1000);
-      if (window.holds(time)) {
-        lastWindow = window;
-        return window;
+      Optional<Window> open = noisy.contact().windowAfter(time).filter(w -> w.isOpen(time));
+      if (open.isPresent()) {
+        last = new Opening(open.get(), noisy.noise());
+        return last;
       }
     }
     return null;

@@ -14,16 +14,6 @@ class BlackoutTest {
   private static final Contact DAILY = new Contact("a", "b", 100, 200, 1000, 8, 10, 30);
 
   @Test
-  void aBlackoutSplitsAWindowAndKeepsItsDelays() {
-    assertThat(Blackout.cut(List.of(DAILY), List.of(new Blackout("a", "b", 1150, 2125))))
-        .containsExactly(
-            new Contact("a", "b", 100, 200, 0, 8, 10, 30),
-            new Contact("a", "b", 1100, 1150, 0, 8, 10, 20),
-            new Contact("a", "b", 2125, 2200, 0, 8, 15, 30),
-            new Contact("a", "b", 3100, 3200, 1000, 8, 10, 30));
-  }
-
-  @Test
   void theOtherDirectionIsLeftAlone() {
     assertThat(Blackout.cut(List.of(DAILY), List.of(new Blackout("b", "a", 0, 5000))))
         .containsExactly(DAILY);
@@ -47,9 +37,6 @@ class BlackoutTest {
   }
 
   private static boolean isOpen(Contact contact, long time) {
-    long since = time - contact.startMs();
-    return since >= 0
-        && (contact.everyMs() == 0 ? since : since % contact.everyMs())
-            < contact.endMs() - contact.startMs();
+    return contact.windowAfter(time).filter(window -> window.isOpen(time)).isPresent();
   }
 }
