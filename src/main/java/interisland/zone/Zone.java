@@ -27,14 +27,31 @@ public interface Zone {
   @Nullable Verdict verdict(Name name);
 
   /**
+   * As {@link #verdict}, without allocating and without the glue: the records are left in the node.
+   *
+   * @param name holds a lower-case wire name from its start
+   * @param hash its {@link Name#hash}
+   */
+  Verdict.@Nullable Kind find(byte[] name, int length, long hash, Node into);
+
+  /**
+   * Reads memory that {@link #find} will need, so that the cache misses of a batch overlap. Call it
+   * for every name with {@code deep} false, then again with true. The result means nothing.
+   */
+  int touch(long hash, boolean deep);
+
+  /**
    * The records that a name owns in a whole zone, sorted, the SOA aside. Cuts hide nothing here.
    */
   List<Rr> at(Name owner);
 
+  /** Whether a name of a whole zone owns records or has descendants. Wildcards do not count. */
+  boolean exists(Name name);
+
   /** The names that own records other than the SOA and have this {@link Name#tag}, in any order. */
   List<Name> owners(int tag);
 
-  /** Every name that owns records other than the SOA, or that has a verdict, in any order. */
+  /** Every name that owns records other than the SOA, or that has a verdict, in hash order. */
   Iterable<Name> names();
 
   /** How many names {@link #names} gives. */

@@ -16,10 +16,19 @@ public interface Zones {
   /**
    * The zone with the longest apex at or above the name, unless a longer claim lies between them.
    */
-  @Nullable Zone enclosing(Name name);
+  default @Nullable Zone enclosing(Name name) {
+    return enclosing(name.wire(), 0, name.length());
+  }
+
+  /** The same for a lower-case wire name, without allocating. */
+  @Nullable Zone enclosing(byte[] name, int from, int to);
 
   /** The claim with the longest suffix at or above the name. */
-  @Nullable Claim claim(Name name);
+  default @Nullable Claim claim(Name name) {
+    return claim(name.wire(), 0, name.length());
+  }
+
+  @Nullable Claim claim(byte[] name, int from, int to);
 
   /** In an order that depends only on which zones there are. */
   Collection<Zone> all();
@@ -29,9 +38,13 @@ public interface Zones {
 
   /** The zone's age at a mission time. */
   default long ageMs(Zone zone, long now) {
-    long own = zone.info().confirmedAt();
-    return Math.max(
-        0, now - (own == ZoneInfo.WITH_ORIGIN ? confirmedAt(zone.info().origin()) : own));
+    long time = zone.info().confirmedAt();
+    if (time == ZoneInfo.WITH_ORIGIN) {
+      time = confirmedAt(zone.info().origin());
+    } else if (time == ZoneInfo.WITH_REPLIES) {
+      time = confirmedAt(ZoneInfo.replySource(zone.info().origin()));
+    }
+    return time >= now ? 0 : now - time;
   }
 
   default boolean isStale(Zone zone, long now) {

@@ -1,0 +1,161 @@
+package interisland.zone;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The process's memory for zone tables: best-fit blocks in regions of huge pages. Any thread may
+ * call. Nothing that a table returns depends on where its blocks lie or on when they are freed.
+ */
+final class OffHeap {
+  /** Every address. As a constant, it lets the compiler drop the checks on each access. */
+  static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long REGION_BYTES = 64 << 20;
+  private static final long BLOCK_ALIGNMENT = 64;
+  private static final long MIN_RETIRED_ALLOWANCE_BYTES = 32 << 20;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final MethodHandle ALIGNED_ALLOC =
+      function("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MADVISE =
+      function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+  private record Hole(long address, long bytes) {
+    long end() {
+      return address + bytes;
+    }
+  }
+
+  private static final TreeMap<Long, Hole> BY_ADDRESS = new TreeMap<>();
+  private static final TreeSet<Hole> BY_SIZE =
+      new TreeSet<>(Comparator.comparingLong(Hole::bytes).thenComparingLong(Hole::address));
+  private static long allocatedBytes;
+  private static long retiredBytes;
+  private static long leastRetiredSinceCollection;
+
+  private OffHeap() {}
+
+  static synchronized long allocate(long wanted) {
+    long bytes = roundUp(wanted, BLOCK_ALIGNMENT);
+    Hole hole = BY_SIZE.ceiling(new Hole(0, bytes));
+    if (hole == null) {
+      hole = newRegion(roundUp(bytes, REGION_BYTES));
+    }
+    remove(hole);
+    if (hole.bytes() > bytes) {
+      add(new Hole(hole.address() + bytes, hole.bytes() - bytes));
+    }
+    allocatedBytes += bytes;
+    return hole.address();
+  }
+
+  /**
+   * Notes that only snapshots still need a block. It is freed when the collector finds them gone.
+   * Busy snapshots die young; one that lived long needs a whole collection, which the Java heap
+   * might never call for, so ask for one whenever such blocks have piled up.
+   */
+  static synchronized void retire(long bytes) {
+    retiredBytes += bytes;
+    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 4);
+    if (retiredBytes - leastRetiredSinceCollection > allowance) {
+      leastRetiredSinceCollection = retiredBytes;
+      Thread.ofPlatform().name("zone-reclaim").daemon().start(OffHeap::collect);
+    }
+  }
+
+  static synchronized void free(long address, long wanted, boolean retired) {
+    Hole block = new Hole(address, roundUp(wanted, BLOCK_ALIGNMENT));
+    allocatedBytes -= block.bytes();
+    if (retired) {
+      retiredBytes -= wanted;
+      leastRetiredSinceCollection = Math.min(leastRetiredSinceCollection, retiredBytes);
+    }
+    long start = address;
+    long end = block.end();
+    Map.Entry<Long, Hole> before = BY_ADDRESS.lowerEntry(address);
+    if (before != null && before.getValue().end() == address) {
+      start = before.getKey();
+      remove(before.getValue());
+    }
+    Hole after = BY_ADDRESS.get(end);
+    if (after != null) {
+      end = after.end();
+      remove(after);
+    }
+    add(new Hole(start, end - start));
+    // Give back the huge pages that this block was the last to use.
+    long from = Math.max(roundUp(start, HUGE_PAGE_BYTES), address & -HUGE_PAGE_BYTES);
+    long to = Math.min(end & -HUGE_PAGE_BYTES, roundUp(block.end(), HUGE_PAGE_BYTES));
+    if (from < to) {
+      advise(from, to - from, MADV_DONTNEED);
+    }
+  }
+
+  static synchronized long allocatedBytes() {
+    return allocatedBytes;
+  }
+
+  private static void collect() {
+    try {
+      // The snapshots that were current a moment ago are by then replaced.
+      Thread.sleep(Duration.ofMillis(50));
+      System.gc();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void add(Hole hole) {
+    BY_ADDRESS.put(hole.address(), hole);
+    BY_SIZE.add(hole);
+  }
+
+  private static void remove(Hole hole) {
+    BY_ADDRESS.remove(hole.address());
+    BY_SIZE.remove(hole);
+  }
+
+  private static Hole newRegion(long bytes) {
+    long address;
+    try {
+      address = (long) ALIGNED_ALLOC.invokeExact(HUGE_PAGE_BYTES, bytes);
+    } catch (Throwable e) {
+      throw new LinkageError("aligned_alloc", e);
+    }
+    if (address == 0) {
+      throw new OutOfMemoryError("no memory for " + bytes + " more bytes of zones");
+    }
+    advise(address, bytes, MADV_HUGEPAGE);
+    return new Hole(address, bytes);
+  }
+
+  /** The kernel may turn advice down, which costs only speed or memory. */
+  private static void advise(long address, long bytes, int advice) {
+    try {
+      var _ = (int) MADVISE.invokeExact(address, bytes, advice);
+    } catch (Throwable e) {
+      throw new LinkageError("madvise", e);
+    }
+  }
+
+  private static long roundUp(long value, long powerOfTwo) {
+    return (value + powerOfTwo - 1) & -powerOfTwo;
+  }
+
+  private static MethodHandle function(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

@@ -1,0 +1,199 @@
+package interisland.zone;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The zones' file in a checkpoint. After a magic number and a version come frames, each a length, a
+ * CRC-32C of the frame's number and bytes, and the bytes: one for the claims and confirmations,
+ * then for each zone one that describes it and one for each shard's block, which loading only
+ * copies.
+ */
+record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Loaded> zones) {
+  private static final int MAGIC = 0x49495a4e; // "IIZN"
+  private static final int VERSION = 1;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  record Loaded(Name apex, Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {}
+
+  static void write(TableZones zones, Path file) {
+    try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      FrameWriter out = new FrameWriter(Channels.newOutputStream(channel));
+      List<TableZone> all = zones.zones();
+      ByteWriter top = new ByteWriter().varint(zones.claims().size());
+      for (Claim claim : zones.claims()) {
+        top.sized(claim.suffix().wire()).text(claim.island()).u8(claim.listed() ? 1 : 0);
+      }
+      top.varint(zones.confirmations().size());
+      new TreeMap<>(zones.confirmations()).forEach((origin, time) -> top.text(origin).u64(time));
+      out.write(top.varint(all.size()).toBytes());
+      for (TableZone zone : all) {
+        List<Shard> shards = zone.table().layout().shards();
+        out.write(describe(zone).varint(shards.size()).toBytes());
+        for (Shard shard : shards) {
+          out.write(zone.table().image(shard).pack(ShardImage.Room.SERVING, 0));
+        }
+      }
+      out.stream.flush();
+      channel.force(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static SavedZones read(Path file) {
+    try (InputStream stream = Files.newInputStream(file)) {
+      FrameReader frames = new FrameReader(stream, file);
+      ByteReader top = frames.next();
+      List<Claim> claims = new ArrayList<>();
+      for (long left = top.varint(); left > 0; left--) {
+        claims.add(new Claim(Name.fromWire(top.sized()), top.text(), top.u8() == 1));
+      }
+      Map<String, Long> confirmations = new HashMap<>();
+      for (long left = top.varint(); left > 0; left--) {
+        confirmations.put(top.text(), top.u64());
+      }
+      List<Loaded> zones = new ArrayList<>();
+      for (long left = top.varint(); left > 0; left--) {
+        zones.add(readZone(frames));
+      }
+      if (frames.stream.read() >= 0) {
+        throw new MalformedException(file + " goes on after its last zone");
+      }
+      return new SavedZones(claims, confirmations, zones);
+    } catch (EOFException e) {
+      throw new MalformedException(file + " ends early", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ByteWriter describe(TableZone zone) {
+    ZoneInfo info = zone.info();
+    Head head = zone.head();
+    Contents.Summary summary = zone.summary();
+    ByteWriter out = new ByteWriter().sized(zone.apex().wire());
+    out.text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
+    out.u8(info.withheld() ? 1 : 0);
+    out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
+    out.u8(summary.whole() ? 1 : 0).u64(summary.size());
+    out.u64(summary.cutLengths()).u64(summary.wildcardLengths());
+    Rr soa = zone.soa();
+    out.u8(soa == null ? 0 : 1);
+    if (soa != null) {
+      soa.write(out);
+    }
+    return out;
+  }
+
+  private static Loaded readZone(FrameReader frames) throws IOException {
+    ByteReader in = frames.next();
+    Name apex = Name.fromWire(in.sized());
+    ZoneInfo info = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), in.u8() == 1);
+    Head head = new Head(in.u64(), in.u64(), in.sized(), in.sized());
+    Contents.Summary summary = new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64());
+    Rr soa = in.u8() == 1 ? Rr.read(in) : null;
+    List<Shard> shards = new ArrayList<>();
+    try {
+      for (long left = in.varint(); left > 0; left--) {
+        int length = frames.fill();
+        shards.add(new Shard(frames.buffer, length));
+      }
+    } catch (IOException | MalformedException e) {
+      shards.forEach(Shard::retain);
+      shards.forEach(Shard::release);
+      throw e;
+    }
+    TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.SERVING);
+    return new Loaded(apex, new Contents(writer, summary), info, head, soa);
+  }
+
+  private static int checksum(int frame, byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(new ByteWriter().u32(frame).toBytes());
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+
+  private static final class FrameWriter {
+    final DataOutputStream stream;
+    private int frame;
+
+    FrameWriter(OutputStream out) throws IOException {
+      stream = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
+      stream.writeInt(MAGIC);
+      stream.writeInt(VERSION);
+    }
+
+    void write(byte[] bytes) throws IOException {
+      stream.writeInt(bytes.length);
+      stream.writeInt(checksum(frame++, bytes, bytes.length));
+      stream.write(bytes);
+    }
+  }
+
+  private static final class FrameReader {
+    final DataInputStream stream;
+    byte[] buffer = {};
+    private final Path file;
+    private final long fileBytes;
+    private int frame;
+
+    FrameReader(InputStream in, Path file) throws IOException {
+      this.stream = new DataInputStream(new BufferedInputStream(in));
+      this.file = file;
+      this.fileBytes = Files.size(file);
+      if (stream.readInt() != MAGIC || stream.readInt() != VERSION) {
+        throw new MalformedException(file + " is not a zones file of version " + VERSION);
+      }
+    }
+
+    ByteReader next() throws IOException {
+      int length = fill();
+      return new ByteReader(Arrays.copyOf(buffer, length));
+    }
+
+    /** Reads a frame into the buffer, and returns its length. */
+    int fill() throws IOException {
+      int length = stream.readInt();
+      int expected = stream.readInt();
+      if (length >= 0 && length <= fileBytes) {
+        buffer = length > buffer.length ? new byte[length] : buffer;
+        stream.readFully(buffer, 0, length);
+        if (checksum(frame, buffer, length) == expected) {
+          frame++;
+          return length;
+        }
+      }
+      throw new MalformedException(file + " is damaged at frame " + frame);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package interisland.zone;
+
+import static interisland.zone.OffHeap.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import interisland.dns.Name;
+import interisland.dns.Wire;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * The entries whose hashes share a prefix, in one off-heap block: a header, a linear-probing index,
+ * the entries that it was packed with, and those appended since. One thread appends while any read.
+ *
+ * <p>Bytes of an entry never change. An appended one is preceded by its version and the offset of
+ * the one that it replaces, so a reader walks back to the one that its version may see. An index
+ * slot is an offset in its low bits and a part of the hash in the rest; zero is empty. Callers keep
+ * a {@link Layout} that lists the shard reachable while they use it.
+ */
+final class Shard {
+  /** Depth, prefix, entry count, slot count and capacity, each four bytes. */
+  static final int HEADER_BYTES = 20;
+
+  /** The largest size that one byte states. It means that four bytes of size follow. */
+  static final int LONG_SIZE = 0xff;
+
+  /** The most that appending adds to an entry: a version, an offset and a size. */
+  static final int MAX_APPEND_OVERHEAD = 17;
+
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  /** A slot starts with the last bits of the name's tag, so a search by tag reads few entries. */
+  private static final int TAG_BITS_IN_SLOT = 6;
+
+  private static final int VERSION_BACK = 12;
+  private static final int REPLACED_BACK = 4;
+
+  final int depth;
+  final int prefix;
+  private final long address;
+  private final int slots;
+  private final int capacity;
+  private final int offsetMask;
+  private final int packedEnd;
+  private final AtomicInteger layouts = new AtomicInteger();
+  private volatile boolean retired;
+  private int usedSlots;
+  private int end;
+
+  /** Copies a block that {@link ShardImage#pack} made. */
+  Shard(byte[] block, int length) {
+    depth = Wire.u32(block, 0);
+    prefix = Wire.u32(block, 4);
+    usedSlots = Wire.u32(block, 8);
+    slots = Wire.u32(block, 12);
+    capacity = Wire.u32(block, 16);
+    offsetMask = offsetMask(capacity);
+    packedEnd = Objects.checkIndex(length, capacity);
+    end = length;
+    address = OffHeap.allocate(capacity);
+    MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, length);
+  }
+
+  static int offsetMask(int capacity) {
+    return -1 >>> Integer.numberOfLeadingZeros(capacity);
+  }
+
+  static int fingerprint(long hash, int offsetMask) {
+    return (int) (hash << (Name.TAG_BITS - TAG_BITS_IN_SLOT) >>> Integer.SIZE) & ~offsetMask;
+  }
+
+  /** Rises with the hash, so the names of one tag lie together. */
+  static int home(long hash, int depth, int slots) {
+    return (int) (((hash << depth >>> Integer.SIZE) * slots) >>> Integer.SIZE);
+  }
+
+  /**
+   * Copies the key's entry, deleted or not, and returns its slot. If there is none, returns the
+   * complement of the slot that it would take.
+   */
+  int find(long hash, byte[] name, int from, int keyLength, long version, Node into) {
+    int fingerprint = fingerprint(hash, offsetMask);
+    for (int slot = home(hash, depth, slots); ; slot = next(slot)) {
+      int word = word(slot);
+      if (word == 0) {
+        return ~slot;
+      }
+      if ((word & ~offsetMask) == fingerprint
+          && read(word, version, into)
+          && into.hasKey(name, from, keyLength)) {
+        return slot;
+      }
+    }
+  }
+
+  int touch(long hash, boolean deep) {
+    int slot = home(hash, depth, slots);
+    int word = word(slot);
+    if (!deep) {
+      return word;
+    }
+    int fingerprint = fingerprint(hash, offsetMask);
+    while (word != 0 && (word & ~offsetMask) != fingerprint) {
+      slot = next(slot);
+      word = word(slot);
+    }
+    // Most entries end in the cache line after the one in which they start.
+    int offset = word & offsetMask;
+    return ALL.get(JAVA_BYTE, address + offset)
+        + ALL.get(JAVA_BYTE, address + Math.min(offset + 60, capacity - 1));
+  }
+
+  /** Visits the live entries that may have the tag. */
+  void forEachNear(int tag, long version, Consumer<Node> visitor) {
+    long lowest = (long) tag << (Long.SIZE - Name.TAG_BITS);
+    int slot = home(lowest, depth, slots);
+    int span = home(lowest | -1L >>> Name.TAG_BITS, depth, slots) - slot;
+    int tagMask = ~(-1 >>> TAG_BITS_IN_SLOT) & ~offsetMask;
+    int tagBits = fingerprint(lowest, offsetMask);
+    Node node = new Node();
+    for (int step = 0; step < slots; step++, slot = next(slot)) {
+      int word = word(slot);
+      if (word == 0 && step >= span) {
+        return;
+      }
+      if ((word & tagMask) == tagBits && isLive(word, version, node)) {
+        visitor.accept(node);
+      }
+    }
+  }
+
+  void forEach(long version, Consumer<Node> visitor) {
+    Node node = new Node();
+    for (int slot = 0; slot < slots; slot++) {
+      if (isLive(word(slot), version, node)) {
+        visitor.accept(node);
+      }
+    }
+  }
+
+  ShardImage image(Name apex, long version) {
+    ShardImage image = new ShardImage(depth, prefix, capacity, slots);
+    byte[] name = new byte[Name.MAX_BYTES];
+    forEach(
+        version,
+        node -> {
+          long hash = Name.hash(name, 0, node.copyName(apex, name));
+          image.add(hash, node.bytes(), 0, node.recordsTo());
+        });
+    return image;
+  }
+
+  /** Adds an entry at the slot that {@link #find} gave, unless the shard is too full. */
+  boolean append(int found, long hash, byte[] entry, long version) {
+    boolean fresh = found < 0;
+    if (entry.length > capacity - end - MAX_APPEND_OVERHEAD
+        || (fresh && usedSlots >= slots - slots / 5 - 1)) {
+      return false;
+    }
+    int slot = fresh ? ~found : found;
+    int offset = end + VERSION_BACK;
+    long at = address + offset;
+    ALL.set(JAVA_LONG_UNALIGNED, at - VERSION_BACK, version);
+    ALL.set(INT, at - REPLACED_BACK, word(slot) & offsetMask);
+    ALL.set(JAVA_BYTE, at++, (byte) Math.min(entry.length, LONG_SIZE));
+    if (entry.length >= LONG_SIZE) {
+      ALL.set(INT, at, entry.length);
+      at += Integer.BYTES;
+    }
+    MemorySegment.copy(entry, 0, ALL, JAVA_BYTE, at, entry.length);
+    end = (int) (at - address) + entry.length;
+    usedSlots += fresh ? 1 : 0;
+    VarHandle.releaseFence();
+    ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
+    return true;
+  }
+
+  void retain() {
+    layouts.incrementAndGet();
+  }
+
+  void release() {
+    if (layouts.decrementAndGet() == 0) {
+      OffHeap.free(address, capacity, retired);
+    }
+  }
+
+  boolean isShared() {
+    return layouts.get() > 1;
+  }
+
+  /** Notes that the table's writer has moved on, while a snapshot may yet read this. */
+  void retire() {
+    if (!retired) {
+      retired = true;
+      OffHeap.retire(capacity);
+    }
+  }
+
+  private int next(int slot) {
+    return slot + 1 == slots ? 0 : slot + 1;
+  }
+
+  private long slotAddress(int slot) {
+    return address + HEADER_BYTES + (long) slot * Integer.BYTES;
+  }
+
+  private int word(int slot) {
+    int word = ALL.get(INT, slotAddress(slot));
+    VarHandle.acquireFence();
+    return word;
+  }
+
+  private boolean isLive(int word, long version, Node into) {
+    return read(word, version, into) && !into.has(Node.DELETED);
+  }
+
+  private boolean read(int word, long version, Node into) {
+    int offset = word & offsetMask;
+    while (offset >= packedEnd
+        && ALL.get(JAVA_LONG_UNALIGNED, address + offset - VERSION_BACK) > version) {
+      offset = ALL.get(INT, address + offset - REPLACED_BACK);
+    }
+    if (offset == 0) {
+      return false;
+    }
+    long at = address + offset;
+    int size = ALL.get(JAVA_BYTE, at++) & 0xff;
+    if (size == LONG_SIZE) {
+      size = ALL.get(INT, at);
+      at += Integer.BYTES;
+    }
+    MemorySegment.copy(ALL, JAVA_BYTE, at, into.reserve(size), 0, size);
+    into.parse();
+    return true;
+  }
+}

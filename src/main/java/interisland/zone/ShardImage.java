@@ -1,0 +1,117 @@
+package interisland.zone;
+
+import interisland.dns.Wire;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The live entries of one version of a shard, on the heap, on their way into a new block. */
+final class ShardImage {
+  /** Bounds the pause of one repacking. */
+  private static final int SPLIT_BYTES = 192 << 10;
+
+  /** Fewer entries are left together, however large, since hashes would part them too slowly. */
+  private static final int MIN_SPLIT_ENTRIES = 16;
+
+  /** A full table of this depth holds about 800 million names. */
+  private static final int MAX_DEPTH = 18;
+
+  private static final int MIN_SPARE_BYTES = 128;
+  private static final int MIN_SPARE_SLOTS = 6;
+
+  /** How much room a block has to grow. Less room means less memory and more repacking. */
+  enum Room {
+    SERVING(8, 160),
+    BUILDING(1, 260);
+
+    final int spareDivisor;
+    final int slotsPercent;
+
+    Room(int spareDivisor, int slotsPercent) {
+      this.spareDivisor = spareDivisor;
+      this.slotsPercent = slotsPercent;
+    }
+  }
+
+  private final int depth;
+  private final int prefix;
+  private final byte[] entries;
+  private final long[] hashes;
+  private final int[] starts;
+  private int count;
+
+  ShardImage(int depth, int prefix, int maxBytes, int maxEntries) {
+    this.depth = depth;
+    this.prefix = prefix;
+    entries = new byte[maxBytes];
+    hashes = new long[maxEntries];
+    starts = new int[maxEntries + 1];
+  }
+
+  void add(long hash, byte[] bytes, int from, int length) {
+    System.arraycopy(bytes, from, entries, starts[count], length);
+    hashes[count] = hash;
+    starts[count + 1] = starts[count] + length;
+    count++;
+  }
+
+  /** This image, or its two halves if it has grown too large. */
+  List<ShardImage> split() {
+    if (starts[count] <= SPLIT_BYTES || count < MIN_SPLIT_ENTRIES || depth == MAX_DEPTH) {
+      return List.of(this);
+    }
+    List<ShardImage> halves =
+        List.of(
+            new ShardImage(depth + 1, prefix * 2, starts[count], count),
+            new ShardImage(depth + 1, prefix * 2 + 1, starts[count], count));
+    for (int i = 0; i < count; i++) {
+      halves.get(hashes[i] << depth < 0 ? 1 : 0).add(hashes[i], entries, starts[i], length(i));
+    }
+    return halves;
+  }
+
+  /** Lays out a {@link Shard}'s block, with room for one more entry of the given size at least. */
+  byte[] pack(Room room, int nextEntryBytes) {
+    int slots = (int) ((long) count * room.slotsPercent / 100) + MIN_SPARE_SLOTS;
+    int at = Shard.HEADER_BYTES + slots * Integer.BYTES;
+    long length = (long) at + starts[count] + count;
+    for (int i = 0; i < count; i++) {
+      length += length(i) >= Shard.LONG_SIZE ? Integer.BYTES : 0;
+    }
+    int capacity =
+        Math.toIntExact(length + length / room.spareDivisor + MIN_SPARE_BYTES + nextEntryBytes);
+    byte[] block = new byte[(int) length];
+    ByteBuffer.wrap(block)
+        .putInt(depth)
+        .putInt(prefix)
+        .putInt(count)
+        .putInt(slots)
+        .putInt(capacity);
+    int offsetMask = Shard.offsetMask(capacity);
+    for (int i = 0; i < count; i++) {
+      int slot = Shard.home(hashes[i], depth, slots);
+      while (Wire.u32(block, Shard.HEADER_BYTES + slot * Integer.BYTES) != 0) {
+        slot = slot + 1 == slots ? 0 : slot + 1;
+      }
+      int word = Shard.fingerprint(hashes[i], offsetMask) | at;
+      Wire.putU32(block, Shard.HEADER_BYTES + slot * Integer.BYTES, word);
+      int size = length(i);
+      block[at++] = (byte) Math.min(size, Shard.LONG_SIZE);
+      if (size >= Shard.LONG_SIZE) {
+        Wire.putU32(block, at, size);
+        at += Integer.BYTES;
+      }
+      System.arraycopy(entries, starts[i], block, at, size);
+      at += size;
+    }
+    return block;
+  }
+
+  Shard toShard(Room room, int nextEntryBytes) {
+    byte[] block = pack(room, nextEntryBytes);
+    return new Shard(block, block.length);
+  }
+
+  private int length(int index) {
+    return starts[index + 1] - starts[index];
+  }
+}

@@ -1,0 +1,93 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One version of a zone's entries. Any thread may read it. Every access to a shard ends with a
+ * reachability fence, since the memory goes when the layout does.
+ */
+record Table(Name apex, Layout layout, long version) {
+  /** Copies the entry of a name within the zone, if it has one. */
+  boolean read(byte[] name, int from, int to, long hash, Node into) {
+    try {
+      int slot =
+          layout.shard(hash).find(hash, name, from, to - from - apex.length(), version, into);
+      return slot >= 0 && !into.has(Node.DELETED);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  boolean read(byte[] name, int from, int to, Node into) {
+    return read(name, from, to, Name.hash(name, from, to - from), into);
+  }
+
+  boolean read(Name name, Node into) {
+    return name.isWithin(apex) && read(name.wire(), 0, name.length(), name.hash(), into);
+  }
+
+  int touch(long hash, boolean deep) {
+    try {
+      return layout.shard(hash).touch(hash, deep);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  List<Name> names(int tag, Predicate<Node> wanted) {
+    List<Name> names = new ArrayList<>(2);
+    try {
+      layout
+          .shard((long) tag << (Long.SIZE - Name.TAG_BITS))
+          .forEachNear(tag, version, collector(wanted, names));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+    names.removeIf(name -> name.tag() != tag);
+    names.sort(NameTrie.HASH_ORDER);
+    return names;
+  }
+
+  /** The order depends on the names alone, so it is the same on every node. */
+  Iterable<Name> names(Predicate<Node> wanted) {
+    return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
+  }
+
+  /** A compact image of each shard, made as it is asked for. */
+  Stream<ShardImage> images() {
+    return layout.shards().stream().map(this::image);
+  }
+
+  ShardImage image(Shard shard) {
+    try {
+      return shard.image(apex, version);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  private Stream<Name> names(Shard shard, Predicate<Node> wanted) {
+    List<Name> names = new ArrayList<>();
+    try {
+      shard.forEach(version, collector(wanted, names));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+    names.sort(NameTrie.HASH_ORDER);
+    return names.stream();
+  }
+
+  private Consumer<Node> collector(Predicate<Node> wanted, List<Name> names) {
+    return node -> {
+      if (wanted.test(node)) {
+        names.add(node.name(apex));
+      }
+    };
+  }
+}

@@ -1,0 +1,199 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Verdict.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** A version of a zone, read from a {@link Table}. Any thread may read it. */
+final class TableZone implements Zone {
+  private final Table table;
+  private final Contents.Summary summary;
+  private final ZoneInfo info;
+  private final Head head;
+  private final @Nullable Rr soa;
+
+  /** A builder's contents, which the first editor to install them may go on changing. */
+  private @Nullable Contents unclaimed;
+
+  TableZone(Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {
+    this.table = contents.writer().freeze();
+    this.summary = contents.summary();
+    this.info = info;
+    this.head = head;
+    this.soa = soa;
+  }
+
+  synchronized void offer(Contents contents) {
+    unclaimed = contents;
+  }
+
+  /** Contents equal to this version's, which nobody else will change. */
+  synchronized Contents claimContents() {
+    Contents contents = unclaimed;
+    unclaimed = null;
+    return contents != null ? contents : new Contents(TableWriter.copyOf(table), summary);
+  }
+
+  Table table() {
+    return table;
+  }
+
+  Contents.Summary summary() {
+    return summary;
+  }
+
+  @Override
+  public Name apex() {
+    return table.apex();
+  }
+
+  @Override
+  public ZoneInfo info() {
+    return info;
+  }
+
+  @Override
+  public Head head() {
+    return head;
+  }
+
+  @Override
+  public boolean whole() {
+    return summary.whole();
+  }
+
+  @Override
+  public @Nullable Rr soa() {
+    return soa;
+  }
+
+  @Override
+  public long size() {
+    return summary.size();
+  }
+
+  @Override
+  public @Nullable Kind find(byte[] name, int length, long hash, Node into) {
+    if (!whole()) {
+      return table.read(name, 0, length, hash, into) ? held(length, into) : null;
+    }
+    if (summary.cutLengths() != 0 && findCut(name, 0, length, into)) {
+      return into.has(Node.CUT) ? Kind.DELEGATED : Kind.REDIRECTED;
+    }
+    if (table.read(name, 0, length, hash, into)) {
+      return Kind.EXISTS;
+    }
+    if (summary.wildcardLengths() != 0 && findWildcard(name, length, into)) {
+      return Kind.EXISTS;
+    }
+    into.clear();
+    return length == apex().length() ? Kind.EXISTS : Kind.ABSENT;
+  }
+
+  @Override
+  public int touch(long hash, boolean deep) {
+    return table.touch(hash, deep);
+  }
+
+  @Override
+  public @Nullable Verdict verdict(Name name) {
+    if (!name.isWithin(apex())) {
+      throw new IllegalArgumentException(name + " is not within " + apex());
+    }
+    Node node = new Node();
+    Kind kind = find(name.wire(), name.length(), name.hash(), node);
+    if (kind == null) {
+      return null;
+    }
+    List<Rr> records = node.records(Name.fromWire(name.wire(), node.ownerOffset()));
+    List<Rr> glue = List.of();
+    if (kind == Kind.REDIRECTED) {
+      records.removeIf(record -> record.type() != Type.DNAME);
+    } else if (kind == Kind.DELEGATED) {
+      records.removeIf(record -> record.type() != Type.NS && record.type() != Type.DS);
+      glue = whole() ? glue(records) : node.foreignGlue();
+    }
+    return new Verdict(kind, records, glue);
+  }
+
+  @Override
+  public List<Rr> at(Name owner) {
+    Node node = new Node();
+    return whole() && table.read(owner, node) ? node.records(owner) : List.of();
+  }
+
+  @Override
+  public boolean exists(Name name) {
+    return whole() && (name.equals(apex()) || table.read(name, new Node()));
+  }
+
+  @Override
+  public List<Name> owners(int tag) {
+    return table.names(tag, Node::hasRecords);
+  }
+
+  @Override
+  public Iterable<Name> names() {
+    return table.names(node -> !whole() || node.hasRecords());
+  }
+
+  private static Kind held(int length, Node node) {
+    if (node.has(Node.CUT | Node.REDIRECTS)) {
+      node.setOwnerOffset(length - node.foreignOwnerLength());
+      return node.has(Node.CUT) ? Kind.DELEGATED : Kind.REDIRECTED;
+    }
+    return node.has(Node.ABSENT) ? Kind.ABSENT : Kind.EXISTS;
+  }
+
+  /** Finds the highest delegation at or above the name, or DNAME above it. */
+  private boolean findCut(byte[] name, int from, int to, Node into) {
+    if (to - from > apex().length() && findCut(name, from + name[from] + 1, to, into)) {
+      return true;
+    }
+    if ((summary.cutLengths() >>> (to - from) & 1) != 0
+        && table.read(name, from, to, into)
+        && into.has(from == 0 ? Node.CUT : Node.CUT | Node.REDIRECTS)) {
+      into.setOwnerOffset(from);
+      return true;
+    }
+    return false;
+  }
+
+  /** Finds the wildcard directly under the closest encloser of a name that does not exist. */
+  private boolean findWildcard(byte[] name, int length, Node into) {
+    int apexAt = length - apex().length();
+    if (apexAt == 0) {
+      return false;
+    }
+    int encloser = name[0] + 1;
+    while (encloser < apexAt && !table.read(name, encloser, length, into)) {
+      encloser += name[encloser] + 1;
+    }
+    if ((summary.wildcardLengths() >>> (length - encloser) & 1) == 0) {
+      return false;
+    }
+    byte[] wildcard = Arrays.copyOfRange(name, encloser - 2, length);
+    wildcard[0] = 1;
+    wildcard[1] = '*';
+    return table.read(wildcard, 0, wildcard.length, into);
+  }
+
+  private List<Rr> glue(List<Rr> cut) {
+    List<Rr> glue = new ArrayList<>();
+    for (Rr server : cut) {
+      if (server.type() == Type.NS) {
+        for (Rr record : at(Name.fromWire(server.data()))) {
+          if (record.type() == Type.A || record.type() == Type.AAAA) {
+            glue.add(record);
+          }
+        }
+      }
+    }
+    return glue;
+  }
+}

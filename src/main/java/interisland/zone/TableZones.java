@@ -1,0 +1,69 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot that {@link ZoneTables} makes. */
+final class TableZones implements Zones {
+  private final NameTrie<TableZone> zones;
+  private final NameTrie<Claim> claims;
+  private final Map<String, Long> confirmations;
+
+  TableZones(NameTrie<TableZone> zones, NameTrie<Claim> claims, Map<String, Long> confirmations) {
+    this.zones = zones;
+    this.claims = claims;
+    this.confirmations = confirmations;
+  }
+
+  @Override
+  public @Nullable Zone get(Name apex) {
+    return zones.get(apex.wire(), 0, apex.length());
+  }
+
+  @Override
+  public @Nullable Zone enclosing(byte[] name, int from, int to) {
+    for (int at = from; at < to; at += name[at] + 1) {
+      Zone zone = zones.get(name, at, to);
+      if (zone != null || claims.get(name, at, to) != null) {
+        return zone;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable Claim claim(byte[] name, int from, int to) {
+    Claim claim = null;
+    for (int at = from; at < to && claim == null; at += name[at] + 1) {
+      claim = claims.get(name, at, to);
+    }
+    return claim;
+  }
+
+  @Override
+  public Collection<Zone> all() {
+    return Collections.unmodifiableList(zones.values());
+  }
+
+  @Override
+  public long confirmedAt(String origin) {
+    Long time = confirmations.get(origin);
+    return time == null ? 0 : time;
+  }
+
+  List<TableZone> zones() {
+    return zones.values();
+  }
+
+  List<Claim> claims() {
+    return claims.values();
+  }
+
+  Map<String, Long> confirmations() {
+    return confirmations;
+  }
+}

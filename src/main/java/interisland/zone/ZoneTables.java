@@ -1,0 +1,169 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The editor of an island's zones. The state loop owns it. Whether {@link #snapshot} gives a new
+ * object depends only on the calls made, never on how the tables happen to be packed.
+ */
+public final class ZoneTables implements ZoneEditor {
+  /** A zone as it will be in the next snapshot. */
+  private static final class Held {
+    final Contents contents;
+    ZoneInfo info;
+    Head head;
+    @Nullable Rr soa;
+
+    Held(Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {
+      this.contents = contents;
+      this.info = info;
+      this.head = head;
+      this.soa = soa;
+    }
+  }
+
+  private final Map<Name, Held> held = new HashMap<>();
+  private final Set<Name> changed = new LinkedHashSet<>();
+  private NameTrie<TableZone> zones = new NameTrie<>();
+  private NameTrie<Claim> claims = new NameTrie<>();
+  private Map<String, Long> confirmations = new HashMap<>();
+  private boolean confirmationsShared;
+  private @Nullable TableZones snapshot;
+
+  public ZoneTables() {}
+
+  /** The off-heap memory of every zone table in this process, that of old snapshots included. */
+  public static long offHeapBytes() {
+    return OffHeap.allocatedBytes();
+  }
+
+  @Override
+  public Zones snapshot() {
+    return freeze();
+  }
+
+  @Override
+  public Builder newBuilder(Name apex) {
+    return new ZoneBuilder(apex);
+  }
+
+  @Override
+  public void install(Zone built, ZoneInfo info, Head head) {
+    add(built.apex(), new Held(((TableZone) built).claimContents(), info, head, built.soa()));
+  }
+
+  @Override
+  public void installPartial(Name apex, ZoneInfo info, Head head) {
+    add(apex, new Held(Contents.empty(apex, false, ShardImage.Room.SERVING), info, head, null));
+  }
+
+  @Override
+  public void remove(Name apex) {
+    Held old = held.remove(apex);
+    if (old != null) {
+      old.contents.writer().retire();
+      changed.add(apex);
+      snapshot = null;
+    }
+  }
+
+  @Override
+  public void put(Name apex, Name owner, List<Rr> records) {
+    change(apex).contents.put(owner, records);
+  }
+
+  @Override
+  public void hold(Name apex, Name name, @Nullable Verdict verdict) {
+    change(apex).contents.hold(name, verdict);
+  }
+
+  @Override
+  public void advance(Name apex, Rr soa, Head head) {
+    Held zone = change(apex);
+    zone.soa = soa;
+    zone.head = head;
+  }
+
+  @Override
+  public void setInfo(Name apex, ZoneInfo info) {
+    change(apex).info = info;
+  }
+
+  @Override
+  public void setClaims(List<Claim> list) {
+    claims = new NameTrie<>();
+    for (Claim claim : list) {
+      claims = claims.with(claim.suffix(), claim);
+    }
+    snapshot = null;
+  }
+
+  @Override
+  public void setConfirmedAt(String origin, long time) {
+    if (confirmationsShared) {
+      confirmations = new HashMap<>(confirmations);
+      confirmationsShared = false;
+    }
+    confirmations.put(origin, time);
+    snapshot = null;
+  }
+
+  @Override
+  public Runnable save(Path file) {
+    TableZones saved = freeze();
+    return () -> SavedZones.write(saved, file);
+  }
+
+  @Override
+  public void load(Path file) {
+    SavedZones saved = SavedZones.read(file);
+    List.copyOf(held.keySet()).forEach(this::remove);
+    for (SavedZones.Loaded zone : saved.zones()) {
+      add(zone.apex(), new Held(zone.contents(), zone.info(), zone.head(), zone.soa()));
+    }
+    setClaims(saved.claims());
+    confirmations = new HashMap<>(saved.confirmations());
+  }
+
+  private TableZones freeze() {
+    if (snapshot == null) {
+      // Removing one by one costs nothing for the room that a large batch left in the set.
+      for (Iterator<Name> apexes = changed.iterator(); apexes.hasNext(); apexes.remove()) {
+        Name apex = apexes.next();
+        Held zone = held.get(apex);
+        zones =
+            zones.with(
+                apex,
+                zone == null ? null : new TableZone(zone.contents, zone.info, zone.head, zone.soa));
+      }
+      confirmationsShared = true;
+      snapshot = new TableZones(zones, claims, confirmations);
+    }
+    return snapshot;
+  }
+
+  private void add(Name apex, Held zone) {
+    remove(apex);
+    held.put(apex, zone);
+    change(apex);
+  }
+
+  private Held change(Name apex) {
+    Held zone = held.get(apex);
+    if (zone == null) {
+      throw new IllegalArgumentException("no zone " + apex + " is held");
+    }
+    changed.add(apex);
+    snapshot = null;
+    return zone;
+  }
+}
