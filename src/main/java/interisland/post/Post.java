@@ -18,7 +18,13 @@ public interface Post {
     REQUEST,
     REPLY,
     DELTA,
-    COPY
+    COPY;
+
+    /** Its number on the link and on disk. */
+    @SuppressWarnings("EnumOrdinal") // the order is the format, and the priority
+    int code() {
+      return ordinal();
+    }
   }
 
   /** Takes a channel's letters, while a command is applied. */

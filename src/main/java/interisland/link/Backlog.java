@@ -1,0 +1,151 @@
+package interisland.link;
+
+import interisland.plan.Route;
+import interisland.plan.Window;
+import interisland.time.MissionClock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The parcels that wait to leave, and the custodian that each lane goes to. A lane is routed while
+ * it waits, so a new plan or a silent neighbour moves it at once. Any thread may use it.
+ */
+final class Backlog {
+  /** Letters are written this far ahead of the link: in mission time, and at least in real time. */
+  private static final long AHEAD_MS = 4000;
+
+  private static final long AHEAD_REAL_MS = 1000;
+  private static final long MAX_ROOM_BYTES = 8 << 20;
+  private static final long ROUTE_MS = 10_000;
+  private static final long ROUTE_REAL_MS = 100;
+
+  private record Way(String custodian, Window window) {}
+
+  private record Choice(Optional<Way> way, long madeAt, long until) {}
+
+  private final MissionClock clock;
+  private final NavigableMap<Lane, Ranges> waiting = new TreeMap<>();
+  private final Map<List<String>, Choice> choices = new HashMap<>();
+  private final Set<String> silent = new TreeSet<>();
+  private Topology topology;
+
+  Backlog(Topology topology, MissionClock clock) {
+    this.topology = topology;
+    this.clock = clock;
+  }
+
+  synchronized void use(Topology next) {
+    topology = next;
+    choices.clear();
+  }
+
+  synchronized void clear() {
+    waiting.clear();
+    silent.clear();
+    choices.clear();
+  }
+
+  synchronized void offer(Lane lane, long from, long to) {
+    if (from < to) {
+      waiting.computeIfAbsent(lane, _ -> new Ranges()).add(from, to);
+    }
+  }
+
+  /** Takes the lane's oldest parcel, if it has any. */
+  synchronized OptionalLong take(Lane lane) {
+    Ranges indexes = waiting.get(lane);
+    if (indexes == null) {
+      return OptionalLong.empty();
+    }
+    long first = indexes.first();
+    indexes.remove(first, first + 1);
+    if (indexes.isEmpty()) {
+      waiting.remove(lane);
+    }
+    return OptionalLong.of(first);
+  }
+
+  synchronized void setSilent(String neighbour, boolean isSilent) {
+    if (isSilent ? silent.add(neighbour) : silent.remove(neighbour)) {
+      choices.clear();
+    }
+  }
+
+  /** The lanes that wait for each custodian, by priority. */
+  synchronized Map<String, List<Lane>> assign(long now) {
+    Map<String, List<Lane>> lanes = new TreeMap<>();
+    for (Lane lane : waiting.keySet()) {
+      way(lane.destination(), lane.previous(), now)
+          .ifPresent(way -> lanes.computeIfAbsent(way.custodian, _ -> new ArrayList<>()).add(lane));
+    }
+    return lanes;
+  }
+
+  synchronized long count(Lane lane) {
+    Ranges indexes = waiting.get(lane);
+    return indexes == null ? 0 : indexes.size();
+  }
+
+  /** Only our own parcels for that destination count against it, so no other can starve it. */
+  synchronized long room(String destination, int priority) {
+    long now = clock.now();
+    long ahead = Math.max(AHEAD_MS, (long) (AHEAD_REAL_MS * clock.speed()));
+    Window window = way(destination, topology.self(), now).map(Way::window).orElse(null);
+    if (window == null || window.startMs() > now + ahead) {
+      return 0;
+    }
+    long soon = window.bytesLeft(now) - window.bytesLeft(Math.max(now, window.startMs()) + ahead);
+    long room = Math.min(MAX_ROOM_BYTES, soon);
+    for (int before = 0; before <= priority; before++) {
+      room -= count(new Lane(before, destination, topology.self())) * Parcel.MAX_BYTES;
+    }
+    return Math.max(0, room);
+  }
+
+  private Optional<Way> way(String destination, String previous, long now) {
+    List<String> key = List.of(destination, previous);
+    Choice choice = choices.get(key);
+    if (choice == null || now >= choice.until || now < choice.madeAt) {
+      Optional<Way> way = route(destination, previous, now).flatMap(this::start);
+      long soon = now + Math.max(ROUTE_MS, (long) (ROUTE_REAL_MS * clock.speed()));
+      long until =
+          way.map(Way::window)
+              .map(window -> Math.min(window.endMs(), Math.max(window.startMs(), soon)))
+              .orElse(soon);
+      choice = new Choice(way, now, until);
+      choices.put(key, choice);
+    }
+    return choice.way;
+  }
+
+  /**
+   * Parcels go back where they came from only when every way onward is silent. That custodian then
+   * avoids us in turn, and so takes the other route.
+   */
+  private Optional<Route> route(String destination, String previous, long now) {
+    Set<String> back = previous.equals(topology.self()) ? Set.of() : Set.of(previous);
+    Set<String> both = new HashSet<>(silent);
+    both.addAll(back);
+    return Stream.of(both, silent, back, Set.<String>of())
+        .distinct()
+        .flatMap(
+            avoid -> topology.routes().route(topology.self(), destination, now, 0, avoid).stream())
+        .findFirst();
+  }
+
+  private Optional<Way> start(Route route) {
+    return topology
+        .nextCustodian(route)
+        .flatMap(custodian -> topology.firstWindow(route).map(first -> new Way(custodian, first)));
+  }
+}

@@ -1,0 +1,156 @@
+package interisland.link;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.Cbor;
+import interisland.store.Keyspace;
+import interisland.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parcels that a party answers for, and which of them are in flight, in a store. A gateway's is
+ * replicated state. One loop owns it, but any thread may {@link #read}.
+ */
+public final class Custody {
+  /** About 4 GB. Parcels passing through are turned away past it, or past half of it in a lane. */
+  public static final long MAX_PARCELS = 3_000_000;
+
+  /** What a link starts from. */
+  public record Snapshot(SortedMap<Lane, Ranges> held, List<Flight> flights) {}
+
+  private record Shelf(Lane lane, long next, Ranges held) {}
+
+  /** Post has the other tables of the keyspace. */
+  private static final int PARCELS = 0;
+
+  private static final int SHELVES = 1;
+  private static final int FLIGHTS = 2;
+
+  private static final int MAX_SINGLE_DELETES = 512;
+
+  private final Store store;
+  private final long limit;
+  // An empty shelf stays, so that an index is never used twice and a late release is harmless.
+  private final Map<Lane, Shelf> shelves = new TreeMap<>();
+  private final Set<Lane> changed = new TreeSet<>();
+  private long parcels;
+
+  public Custody(Store store, long limit) {
+    this.store = store;
+    this.limit = limit;
+  }
+
+  public void reload() {
+    shelves.clear();
+    changed.clear();
+    parcels = 0;
+    for (Shelf shelf : all(SHELVES, Shelf.class)) {
+      shelves.put(shelf.lane(), shelf);
+      parcels += shelf.held().size();
+    }
+  }
+
+  /** Writes the lanes' tables of contents. Parcels added since the last flush go in a crash. */
+  public void flush() {
+    changed.forEach(lane -> store.put(key(SHELVES, lane).toBytes(), Cbor.encode(shelf(lane))));
+    changed.clear();
+  }
+
+  public boolean hasRoom(Lane lane) {
+    return parcels < limit && shelf(lane).held().size() < limit / 2;
+  }
+
+  /** Returns the parcel's index in its lane. */
+  public long add(Lane lane, Parcel parcel) {
+    Shelf shelf = shelf(lane);
+    store.put(key(PARCELS, lane).u64(shelf.next()).toBytes(), parcel.toBytes());
+    shelf.held().add(shelf.next());
+    shelves.put(lane, new Shelf(lane, shelf.next() + 1, shelf.held()));
+    changed.add(lane);
+    parcels++;
+    return shelf.next();
+  }
+
+  byte @Nullable [] read(Lane lane, long index) {
+    return store.get(key(PARCELS, lane).u64(index).toBytes());
+  }
+
+  public void apply(Progress progress) {
+    progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
+    for (Progress.Release release : progress.released()) {
+      Lane lane = release.lane();
+      for (Ranges.Run run : shelf(lane).held().remove(release.from(), release.to())) {
+        deleteRun(store, index -> key(PARCELS, lane).u64(index).toBytes(), run);
+        parcels -= run.to() - run.from();
+        changed.add(lane);
+      }
+    }
+    progress.ended().forEach(flight -> store.delete(key(flight)));
+  }
+
+  /** Deletes numbered keys. A range costs the store more than a few keys, and less than many. */
+  public static void deleteRun(
+      Store store, java.util.function.LongFunction<byte[]> key, Ranges.Run run) {
+    if (run.to() - run.from() > MAX_SINGLE_DELETES) {
+      store.deleteRange(key.apply(run.from()), key.apply(run.to()));
+    } else {
+      for (long number = run.from(); number < run.to(); number++) {
+        store.delete(key.apply(number));
+      }
+    }
+  }
+
+  public Snapshot snapshot() {
+    SortedMap<Lane, Ranges> held = new TreeMap<>();
+    shelves.forEach((lane, shelf) -> held.put(lane, Ranges.read(shelf.held().toBytes())));
+    return new Snapshot(held, all(FLIGHTS, Flight.class));
+  }
+
+  /** The index that the lane's next parcel will get. */
+  public long next(Lane lane) {
+    return shelf(lane).next();
+  }
+
+  public boolean holdsBelow(Lane lane, long index) {
+    return shelf(lane).held().first() < index;
+  }
+
+  public long parcels() {
+    return parcels;
+  }
+
+  private Shelf shelf(Lane lane) {
+    Shelf shelf = shelves.get(lane);
+    return shelf != null ? shelf : new Shelf(lane, 0, new Ranges());
+  }
+
+  private <T> List<T> all(int table, Class<T> type) {
+    List<T> values = new ArrayList<>();
+    store.scanPrefix(
+        Keyspace.POST.key(table).toBytes(), (key, value) -> values.add(Cbor.decode(value, type)));
+    return values;
+  }
+
+  private static ByteWriter key(int table, Lane lane) {
+    return Keyspace.POST
+        .key(table)
+        .text(lane.destination())
+        .u8(lane.priority())
+        .text(lane.previous());
+  }
+
+  private static byte[] key(Flight flight) {
+    return Keyspace.POST
+        .key(FLIGHTS)
+        .text(flight.neighbour())
+        .u32(flight.session())
+        .u64(flight.sequence())
+        .toBytes();
+  }
+}

@@ -1,0 +1,110 @@
+package interisland.link;
+
+import interisland.bundle.Bundle;
+import interisland.bundle.Endpoint;
+import interisland.bundle.Reassembler;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.health.Alarms;
+import interisland.trust.Keyring;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** Puts frames into bundles, authenticated between neighbours, and takes them out. */
+final class Envelopes {
+  record Opened(String neighbour, Frame frame) {}
+
+  /** The size of the largest datagram, with its IPv4 and UDP headers. */
+  static final int MAX_PACKET_BYTES = 1500;
+
+  static final int IP_AND_UDP_BYTES = 28;
+  private static final int SERVICE = 1;
+
+  /** Outlasts a conjunction in an agent's store, and still takes only four bytes. */
+  private static final long LIFETIME_MS = Duration.ofDays(45).toMillis();
+
+  private static final String ALARM = "bad-bundles";
+  private static final long ALARM_MS = 600_000;
+
+  private final Alarms alarms;
+  private final Reassembler fragments = new Reassembler();
+  private final Map<String, Long> complaints = new TreeMap<>();
+  private int sequence;
+
+  Envelopes(Alarms alarms, RandomGenerator random) {
+    this.alarms = alarms;
+    // An island's gateways share a node number, so each counts from a place of its own.
+    this.sequence = random.nextInt();
+  }
+
+  byte[] wrap(Topology topology, String neighbour, Frame frame, long now) {
+    byte[] body = frame.toBytes();
+    byte[] tag = topology.keyring().mac(neighbour, body, 0, body.length);
+    return Bundle.of(
+            Endpoint.ipn(topology.number(topology.self()), SERVICE),
+            Endpoint.ipn(topology.number(neighbour), SERVICE),
+            now,
+            sequence++ & 0xffff,
+            LIFETIME_MS,
+            new ByteWriter().raw(body).raw(tag).toBytes())
+        .encode();
+  }
+
+  /** Empty for a fragment, and for all that a known party did not send to us. */
+  Optional<Opened> open(Topology topology, byte[] datagram, long now) {
+    Optional<Bundle> whole;
+    try {
+      whole = fragments.accept(Bundle.decode(datagram));
+    } catch (MalformedException _) {
+      return Optional.empty(); // keepalives, and damage on the way, which repair makes up for
+    }
+    if (whole.isEmpty() || whole.get().destination().service() != SERVICE) {
+      return Optional.empty();
+    }
+    Bundle bundle = whole.get();
+    String from = topology.name(bundle.source().node()).orElse(null);
+    if (from == null) {
+      complain(
+          "unknown-party", bundle.source() + " sends bundles but is not in the federation", now);
+      return Optional.empty();
+    }
+    byte[] payload = bundle.payload();
+    int length = Math.max(0, payload.length - Keyring.MAC_BYTES);
+    byte[] tag = Arrays.copyOfRange(payload, length, payload.length);
+    if (!topology.keyring().checkMac(from, payload, 0, length, tag)) {
+      complain(
+          from,
+          "its bundles for "
+              + bundle.destination()
+              + " do not match our keys; compare the federation and its addresses for us",
+          now);
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new Opened(from, Frame.read(Arrays.copyOf(payload, length))));
+    } catch (MalformedException e) {
+      complain(from, String.valueOf(e.getMessage()), now);
+      return Optional.empty();
+    }
+  }
+
+  /** Raises an alarm, which clears once the cause has not come up for a while. */
+  void complain(String subject, String cause, long now) {
+    complaints.put(subject, now);
+    alarms.raise(ALARM, subject, cause);
+  }
+
+  void clearOldAlarms(long now) {
+    for (var entries = complaints.entrySet().iterator(); entries.hasNext(); ) {
+      var entry = entries.next();
+      if (now - entry.getValue() > ALARM_MS) {
+        alarms.clear(ALARM, entry.getKey());
+        entries.remove();
+      }
+    }
+  }
+}

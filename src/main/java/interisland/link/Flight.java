@@ -1,0 +1,23 @@
+package interisland.link;
+
+/**
+ * Consecutive parcels of one lane that left as consecutive symbols of one session.
+ *
+ * @param sequence the first one's number in the session
+ * @param index the first one's number in the lane
+ * @param sentAt the mission time at which the last one left
+ */
+public record Flight(
+    String neighbour, int session, long sequence, Lane lane, long index, int count, long sentAt) {
+  long end() {
+    return sequence + count;
+  }
+
+  long indexOf(long symbol) {
+    return index + symbol - sequence;
+  }
+
+  Flight extended(long now) {
+    return new Flight(neighbour, session, sequence, lane, index, count + 1, now);
+  }
+}

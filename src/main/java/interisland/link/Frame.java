@@ -1,0 +1,130 @@
+package interisland.link;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import java.util.BitSet;
+
+/**
+ * What one bundle carries between neighbouring custodians. A sender numbers its parcels within a
+ * session, whose number it draws at random; a parcel sent again is a new symbol.
+ */
+sealed interface Frame {
+  int VERSION = 1;
+
+  /**
+   * A parcel as it is.
+   *
+   * @param floor the sender no longer asks about symbols below this
+   */
+  record Source(int session, long sequence, long floor, byte[] parcel) implements Frame {}
+
+  /**
+   * The exclusive or of about half of a run of symbols, each padded with zeros.
+   *
+   * @param lengths the exclusive or of their lengths
+   */
+  record Repair(int session, long start, int count, int seed, int lengths, byte[] sum)
+      implements Frame {
+    /** Which symbols are in the sum, by their distance from the start. The last always is. */
+    static BitSet terms(long start, int count, int seed) {
+      long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+      long state = start << 29 ^ (long) count << 16 ^ seed;
+      for (int i = 0; i < words.length; i++) {
+        // SplitMix64, spelled out because it is part of the format and the JDK's may change.
+        state += 0x9e3779b97f4a7c15L;
+        long word = (state ^ state >>> 30) * 0xbf58476d1ce4e5b9L;
+        word = (word ^ word >>> 27) * 0x94d049bb133111ebL;
+        words[i] = word ^ word >>> 31;
+      }
+      BitSet terms = BitSet.valueOf(words).get(0, count);
+      terms.set(count - 1);
+      return terms;
+    }
+  }
+
+  /**
+   * The receiver's account of a session.
+   *
+   * @param arrived how many symbols came by themselves
+   * @param missed how many did not, outages aside
+   * @param unsaved the lowest symbol that has come and is not yet durable, or {@link Ranges#LIMIT}
+   * @param kept durable symbols, as {@link Ranges}
+   */
+  record Report(int session, long arrived, long missed, long unsaved, byte[] kept)
+      implements Frame {}
+
+  /** Asks a silent neighbour for a sign of life, or gives one. */
+  record Probe(boolean answer) implements Frame {}
+
+  default byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    switch (this) {
+      case Source source ->
+          out.u8(VERSION << 4)
+              .u32(source.session())
+              .varint(source.sequence())
+              .varint(source.sequence() - source.floor())
+              .raw(source.parcel());
+      case Repair repair ->
+          out.u8(VERSION << 4 | 1)
+              .u32(repair.session())
+              .varint(repair.start())
+              .varint(repair.count())
+              .u16(repair.seed())
+              .u16(repair.lengths())
+              .raw(repair.sum());
+      case Report report ->
+          out.u8(VERSION << 4 | 2)
+              .u32(report.session())
+              .varint(report.arrived())
+              .varint(report.missed())
+              .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
+              .raw(report.kept());
+      case Probe probe -> out.u8(VERSION << 4 | (probe.answer() ? 4 : 3));
+    }
+    return out.toBytes();
+  }
+
+  static Frame read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int first = in.u8();
+    if (first >> 4 != VERSION) {
+      throw new MalformedException(
+          "its frames are in format " + (first >> 4) + ", and this version reads " + VERSION);
+    }
+    return switch (first & 0xf) {
+      case 0 -> {
+        int session = in.u32();
+        long sequence = Ranges.number(in);
+        yield new Source(session, sequence, sequence - Ranges.number(in), rest(in));
+      }
+      case 1 ->
+          new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
+      case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
+      case 3 -> new Probe(false);
+      case 4 -> new Probe(true);
+      default -> throw new MalformedException("a frame is of an unknown kind");
+    };
+  }
+
+  private static int windowSize(ByteReader in) {
+    int count = in.count(Encoder.MAX_WINDOW);
+    if (count == 0) {
+      throw new MalformedException("a repair covers nothing");
+    }
+    return count;
+  }
+
+  private static long unsaved(ByteReader in) {
+    long value = Ranges.number(in);
+    return value == 0 ? Ranges.LIMIT : value - 1;
+  }
+
+  private static byte[] rest(ByteReader in) {
+    if (in.remaining() > Parcel.MAX_BYTES) {
+      throw new MalformedException("a frame is too long");
+    }
+    return in.raw(in.remaining());
+  }
+}

@@ -1,0 +1,127 @@
+package interisland.link;
+
+import org.jspecify.annotations.Nullable;
+
+/** The receiving end of one session: it decodes, and accounts for what has been made durable. */
+final class Inbound {
+  /** A longer gap is an outage, which says nothing about the loss to expect. */
+  private static final int MAX_BURST = 512;
+
+  private static final int REPORT_BYTES = 1300;
+
+  /** Each report repeats this many of the newest runs, in case earlier reports were lost. */
+  private static final int REPEATED_RUNS = 256;
+
+  private static final int MAX_RUNS = 65_536;
+  private static final int REPORTS_AFTER_NEWS = 4;
+
+  /** Takes a parcel towards durable storage, or turns it away. */
+  interface Intake {
+    boolean accept(long sequence, byte[] parcel);
+  }
+
+  private final int session;
+  private final Intake intake;
+  private final Ranges unsaved = new Ranges();
+  private final Ranges kept = new Ranges();
+  private @Nullable Decoder decoder;
+  private long floor;
+  private long expected = -1;
+  private long arrived;
+  private long missed;
+  private long unreported = Ranges.LIMIT;
+  private int reportsOwed;
+  private long reportedAt;
+  private long activeAt;
+
+  Inbound(int session, Intake intake) {
+    this.session = session;
+    this.intake = intake;
+  }
+
+  void source(Frame.Source source, long now) {
+    long sequence = source.sequence();
+    if (expected >= 0 && sequence >= expected && sequence - expected <= MAX_BURST) {
+      missed += sequence - expected;
+      arrived++;
+    } else if (sequence < expected && missed > 0 && !has(sequence)) {
+      missed--; // it was only overtaken
+      arrived++;
+    }
+    expected = Math.max(expected, sequence + 1);
+    if (source.floor() > floor) {
+      floor = source.floor();
+      kept.remove(0, floor);
+    }
+    offer(sequence, source.parcel());
+    decoder(now).source(sequence, source.parcel());
+  }
+
+  void repair(Frame.Repair repair, long now) {
+    decoder(now).repair(repair);
+  }
+
+  void settled(long sequence, boolean durable, long now) {
+    activeAt = now;
+    unsaved.remove(sequence, sequence + 1);
+    reportsOwed = REPORTS_AFTER_NEWS;
+    if (durable) {
+      kept.add(sequence);
+      unreported = Math.min(unreported, sequence);
+      if (kept.runCount() > MAX_RUNS) {
+        kept.remove(0, kept.firstAbsent(kept.first()));
+      }
+    }
+  }
+
+  boolean owesReport() {
+    return reportsOwed > 0 || !unsaved.isEmpty();
+  }
+
+  /** Repeats of a report come at growing distances. */
+  boolean reportDue(long now, long intervalMs) {
+    int repeat = reportsOwed == 0 ? 1 : Math.max(1, REPORTS_AFTER_NEWS - reportsOwed);
+    return owesReport() && Math.abs(now - reportedAt) >= intervalMs * repeat;
+  }
+
+  Frame.Report report(long now) {
+    Ranges part = new Ranges();
+    kept.within(Math.min(unreported, kept.startOfLast(REPEATED_RUNS)), Ranges.LIMIT)
+        .forEach(run -> part.add(run.from(), run.to()));
+    byte[] bytes = part.toBytes(REPORT_BYTES);
+    Ranges.read(bytes).runs().forEach(run -> part.remove(run.from(), run.to()));
+    boolean advanced = part.first() > unreported;
+    unreported = advanced ? part.first() : unreported;
+    reportsOwed = advanced && !part.isEmpty() ? REPORTS_AFTER_NEWS : Math.max(0, reportsOwed - 1);
+    reportedAt = now;
+    return new Frame.Report(
+        session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);
+  }
+
+  long activeAt() {
+    return activeAt;
+  }
+
+  /** Frees the symbols that no repair will mention again. */
+  void rest() {
+    decoder = null;
+  }
+
+  private Decoder decoder(long now) {
+    activeAt = now;
+    if (decoder == null) {
+      decoder = new Decoder(this::offer);
+    }
+    return decoder;
+  }
+
+  private boolean has(long sequence) {
+    return sequence < floor || kept.contains(sequence) || unsaved.contains(sequence);
+  }
+
+  private void offer(long sequence, byte[] parcel) {
+    if (!has(sequence) && intake.accept(sequence, parcel)) {
+      unsaved.add(sequence);
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package interisland.link;
+
+import interisland.codec.MalformedException;
+import interisland.health.Alarms;
+import interisland.plan.Window;
+import interisland.time.Loop;
+import interisland.time.MissionClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Moves parcels between one party's custody and its neighbours'. Every node of the party receives;
+ * the one that leads also sends. Its loop owns it, except where a method says otherwise.
+ */
+public final class Link {
+  /** What a link borrows from its node. */
+  public record Surroundings(
+      Loop loop, MissionClock clock, RandomGenerator random, Alarms alarms, Wire wire) {}
+
+  /** Whoever keeps the party's custody. It is called on the link's loop. */
+  public interface Keeper {
+    /** Returns false to turn the parcel away; otherwise calls {@link #settled} later. */
+    boolean arrived(Arrival arrival);
+
+    /** To be {@link Custody#apply applied}. Losing it only makes parcels go twice. */
+    void progressed(Progress progress);
+  }
+
+  /** False leaves selective repair alone, for comparison. */
+  static boolean coded = true;
+
+  /** Bounds what a new leader sends again. */
+  private static final long PROGRESS_MS = 500;
+
+  private static final long BUSY_POLL_MS = 10;
+  private static final long POLL_MS = 100;
+  private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
+
+  /** Datagrams in one millisecond: about 700 Mbit/s. */
+  private static final int MAX_BURST = 64;
+
+  private final Surroundings node;
+  private final Custody custody;
+  private final Keeper keeper;
+  private final Backlog backlog;
+  private final Envelopes envelopes;
+  private final Map<String, Neighbour> neighbours = new TreeMap<>();
+  private final Map<String, Neighbour> active = new TreeMap<>();
+  private final Map<String, Pacer> pacers = new HashMap<>();
+  private final AtomicBoolean woken = new AtomicBoolean();
+  private Topology topology;
+  private Progress progress = Progress.none();
+  private boolean leading;
+  private long tickAt = Long.MAX_VALUE;
+  private long tickedAt;
+
+  public Link(Topology topology, Custody custody, Keeper keeper, Surroundings node) {
+    this.topology = topology;
+    this.custody = custody;
+    this.keeper = keeper;
+    this.node = node;
+    this.backlog = new Backlog(topology, node.clock());
+    this.envelopes = new Envelopes(node.alarms(), node.random());
+    node.loop().repeat(PROGRESS_MS, this::tidy);
+  }
+
+  /** Any thread may call. */
+  public void use(Topology next) {
+    backlog.use(next);
+    node.loop()
+        .execute(
+            () -> {
+              topology = next;
+              for (Neighbour neighbour : neighbours.values()) {
+                neighbour.timing = new Timing(next, neighbour.name, node.clock());
+                neighbour.sender.planChanged();
+              }
+              tickIn(0);
+            });
+  }
+
+  /** Starts sending, from where the custody says that the last sender was. Any thread may call. */
+  public void lead(Custody.Snapshot snapshot) {
+    node.loop()
+        .execute(
+            () -> {
+              leading = true;
+              progress = Progress.none();
+              Map<String, List<Flight>> flights =
+                  snapshot.flights().stream()
+                      .collect(
+                          Collectors.groupingBy(
+                              Flight::neighbour, TreeMap::new, Collectors.toList()));
+              flights.forEach((name, its) -> neighbour(name).sender.inherit(its, snapshot.held()));
+              snapshot
+                  .held()
+                  .forEach(
+                      (lane, held) ->
+                          held.runs().forEach(run -> backlog.offer(lane, run.from(), run.to())));
+              active.putAll(neighbours);
+              tickIn(0);
+            });
+  }
+
+  /** Stops sending. Any thread may call. */
+  public void follow() {
+    backlog.clear();
+    node.loop()
+        .execute(
+            () -> {
+              leading = false;
+              neighbours
+                  .values()
+                  .forEach(neighbour -> neighbour.sender = newSender(neighbour.name));
+            });
+  }
+
+  /** Queues a parcel that was added to the custody since {@link #lead}. Any thread may call. */
+  public void offer(Lane lane, long index) {
+    backlog.offer(lane, index, index + 1);
+    if (!woken.getAndSet(true)) {
+      node.loop()
+          .execute(
+              () -> {
+                woken.set(false);
+                tickIn(0);
+              });
+    }
+  }
+
+  /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
+  public long room(String destination, int priority) {
+    return backlog.room(destination, priority);
+  }
+
+  /** How many of a lane's parcels wait to leave. Any thread may call. */
+  public long queued(Lane lane) {
+    return backlog.count(lane);
+  }
+
+  /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
+  public Optional<String> receive(byte[] datagram) {
+    long now = node.clock().now();
+    Envelopes.Opened opened = envelopes.open(topology, datagram, now).orElse(null);
+    if (opened == null) {
+      return Optional.empty();
+    }
+    Neighbour neighbour = neighbour(opened.neighbour());
+    try {
+      neighbour.receive(opened.frame(), datagram.length, now);
+    } catch (MalformedException e) {
+      envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
+    }
+    activate(neighbour);
+    return Optional.of(neighbour.name);
+  }
+
+  /** Says whether a parcel that arrived, at any of the party's nodes, is now durable or refused. */
+  public void settled(Arrival arrival, boolean durable) {
+    Neighbour neighbour = neighbour(arrival.neighbour());
+    neighbour
+        .receiver
+        .session(arrival.session())
+        .settled(arrival.sequence(), durable, node.clock().now());
+    activate(neighbour);
+  }
+
+  public List<NeighbourStatus> status() {
+    return neighbours.values().stream().map(Neighbour::status).toList();
+  }
+
+  private void activate(Neighbour neighbour) {
+    active.put(neighbour.name, neighbour);
+    tickIn(BUSY_POLL_MS);
+  }
+
+  private Neighbour neighbour(String name) {
+    return neighbours.computeIfAbsent(
+        name,
+        _ ->
+            new Neighbour(
+                name,
+                new Receiver(name, this::arrived),
+                newSender(name),
+                new Timing(topology, name, node.clock())));
+  }
+
+  private Sender newSender(String name) {
+    return new Sender(name, node.random().nextInt(), custody, backlog, () -> progress);
+  }
+
+  private boolean arrived(Arrival arrival) {
+    try {
+      var _ = Parcel.read(arrival.parcel());
+    } catch (MalformedException _) {
+      envelopes.complain(arrival.neighbour(), "it sends malformed parcels", node.clock().now());
+      return false;
+    }
+    return keeper.arrived(arrival);
+  }
+
+  /** Ticks are at least a millisecond apart, and only the earliest one asked for takes place. */
+  private void tickIn(long delayMs) {
+    long now = node.loop().nanos() / 1_000_000;
+    long at = Math.max(now + delayMs, Math.min(now, tickedAt) + 1);
+    if (leading && at < tickAt) {
+      tickAt = at;
+      node.loop()
+          .schedule(
+              at - now,
+              () -> {
+                if (tickAt == at) {
+                  tickAt = Long.MAX_VALUE;
+                  tickedAt = at;
+                  tick();
+                }
+              });
+    }
+  }
+
+  private void tick() {
+    if (!leading) {
+      return;
+    }
+    long now = node.clock().now();
+    Map<String, List<Lane>> lanes = backlog.assign(now);
+    lanes.keySet().forEach(name -> active.put(name, neighbour(name)));
+    Deque<Neighbour> turns = new ArrayDeque<>();
+    for (Neighbour neighbour : active.values()) {
+      List<Lane> waiting = lanes.getOrDefault(neighbour.name, new ArrayList<>());
+      if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
+        neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
+      }
+      if (topology.knows(neighbour.name)) {
+        turns.add(neighbour);
+      } else if (!waiting.isEmpty()) {
+        envelopes.complain(neighbour.name, "parcels wait for it, but it has no key", now);
+      }
+    }
+    long pause = POLL_MS;
+    int sent = 0;
+    while (!turns.isEmpty() && sent < MAX_BURST) {
+      Neighbour neighbour = turns.remove();
+      long wait = sendOne(neighbour, now);
+      if (wait == 0) {
+        sent++;
+        turns.add(neighbour);
+      }
+      pause = Math.min(pause, wait == 0 ? BUSY_POLL_MS : wait);
+    }
+    active.values().removeIf(neighbour -> !neighbour.hasWork());
+    tickIn(turns.isEmpty() ? pause : 1);
+  }
+
+  /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
+  private long sendOne(Neighbour neighbour, long now) {
+    Window window = neighbour.timing.window(now).orElse(null);
+    if (window == null) {
+      return POLL_MS;
+    }
+    double speed = node.clock().speed();
+    Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
+    double wait = pacer.readyAt(window, now, speed) - now;
+    if (wait > 0) {
+      return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+    }
+    Frame frame = neighbour.next(window, now);
+    if (frame == null) {
+      return POLL_MS;
+    }
+    byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
+    pacer.sent(window, datagram.length);
+    neighbour.sent(datagram.length);
+    node.wire().send(window.to(), datagram);
+    return 0;
+  }
+
+  private void tidy() {
+    long now = node.clock().now();
+    envelopes.clearOldAlarms(now);
+    neighbours
+        .values()
+        .forEach(
+            neighbour ->
+                neighbour.receiver.restBefore(now - REST_MS - neighbour.timing.real(PROGRESS_MS)));
+    active.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    if (leading && !progress.isEmpty()) {
+      keeper.progressed(progress);
+      progress = Progress.none();
+    }
+  }
+}

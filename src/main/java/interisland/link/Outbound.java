@@ -1,0 +1,199 @@
+package interisland.link;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of one session: its flights, and which of their symbols are unconfirmed. */
+final class Outbound {
+  /** A flight is timed as a whole, so its symbols leave close together. */
+  private static final int MAX_FLIGHT = 256;
+
+  private static final long MAX_FLIGHT_PAUSE_MS = 250;
+
+  /** Hears what becomes of parcels. */
+  interface Outcomes {
+    void begun(Flight flight);
+
+    void ended(Flight flight);
+
+    void released(Lane lane, long from, long to);
+
+    void overdue(Lane lane, long from, long to);
+  }
+
+  final int session;
+  private final String neighbour;
+  private final Outcomes outcomes;
+  private final NavigableMap<Long, Flight> flights = new TreeMap<>();
+  private final Ranges unconfirmed = new Ranges();
+  private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
+  Encoder encoder;
+  private @Nullable Flight growing;
+  private long arrived = -1;
+  private long missed;
+  private long unsaved = Ranges.LIMIT;
+  private long reportedAt;
+
+  Outbound(String neighbour, int session, Outcomes outcomes) {
+    this.neighbour = neighbour;
+    this.session = session;
+    this.outcomes = outcomes;
+    this.encoder = new Encoder(session, 0);
+  }
+
+  Frame.Source send(Lane lane, long index, byte[] parcel, long now) {
+    long sequence = encoder.end();
+    if (growing != null
+        && growing.lane().equals(lane)
+        && growing.indexOf(sequence) == index
+        && growing.count() < MAX_FLIGHT
+        && now - growing.sentAt() < MAX_FLIGHT_PAUSE_MS) {
+      growing = growing.extended(now);
+    } else {
+      closeFlight();
+      growing = new Flight(neighbour, session, sequence, lane, index, 1, now);
+    }
+    unconfirmed.add(sequence);
+    encoder.add(parcel, now);
+    return new Frame.Source(session, sequence, unconfirmed.first(), parcel);
+  }
+
+  void closeFlight() {
+    if (growing != null) {
+      flights.put(growing.sequence(), growing);
+      outcomes.begun(growing);
+      growing = null;
+    }
+  }
+
+  /** Takes on an earlier sender's flight, and takes its parcels out of those that are to leave. */
+  void inherit(Flight flight, Ranges held) {
+    flights.put(flight.sequence(), flight);
+    for (Ranges.Run run : held.remove(flight.index(), flight.indexOf(flight.end()))) {
+      long shift = flight.sequence() - flight.index();
+      unconfirmed.add(run.from() + shift, run.to() + shift);
+    }
+    endIfSettled(flight);
+  }
+
+  /** Rebuilds the end of an inherited window, so that repair can finish what its sender began. */
+  void resume(Custody custody, int maxSymbols) {
+    if (flights.isEmpty()) {
+      return;
+    }
+    Flight last = requireNonNull(flights.lastEntry()).getValue();
+    Deque<byte[]> symbols = new ArrayDeque<>();
+    for (long sequence = last.end() - 1; symbols.size() < maxSymbols; sequence--) {
+      var entry = flights.floorEntry(sequence);
+      byte[] parcel =
+          entry == null || sequence >= entry.getValue().end()
+              ? null
+              : custody.read(entry.getValue().lane(), entry.getValue().indexOf(sequence));
+      if (parcel == null) {
+        break;
+      }
+      symbols.addFirst(parcel);
+    }
+    encoder = new Encoder(session, last.end() - symbols.size());
+    symbols.forEach(symbol -> encoder.add(symbol, last.sentAt()));
+  }
+
+  void report(Frame.Report report, Redundancy redundancy, long now) {
+    List<Ranges.Run> kept = Ranges.read(report.kept()).runs();
+    if (arrived >= 0 && report.arrived() > arrived) {
+      redundancy.observe(report.arrived() - arrived, report.missed() - missed);
+    }
+    arrived = report.arrived();
+    missed = report.missed();
+    unsaved = report.unsaved();
+    reportedAt = now;
+    if (growing != null && !kept.isEmpty() && kept.getLast().to() > growing.sequence()) {
+      closeFlight();
+    }
+    kept.forEach(run -> settle(run.from(), run.to(), true));
+  }
+
+  /**
+   * Gives up the flights whose report is overdue, unless the receiver has just said that it is
+   * still saving them. Where no report can ever come, the parcels are let go, and their source
+   * answers for them. Returns what was expected of the last flight given up.
+   */
+  Optional<Timing.Answer> expire(Timing timing, long now) {
+    Optional<Timing.Answer> expired = Optional.empty();
+    while (!flights.isEmpty()) {
+      Flight flight = requireNonNull(flights.firstEntry()).getValue();
+      Timing.Answer answer = answer(flight, timing).orElse(null);
+      if (answer == null) {
+        settle(flight.sequence(), flight.end(), true);
+      } else if (now < answer.overdue()
+          || (flight.end() > unsaved && now < reportedAt + answer.margin())) {
+        break;
+      } else {
+        settle(flight.sequence(), flight.end(), false);
+        expired = Optional.of(answer);
+      }
+    }
+    return expired;
+  }
+
+  /** Whether at least so many symbols could have been confirmed by now, and are not. */
+  boolean isBehindBy(int symbols, Timing timing, long now) {
+    long left = symbols;
+    for (Ranges.Run run :
+        unconfirmed.size() < symbols ? List.<Ranges.Run>of() : unconfirmed.runs()) {
+      if (left <= run.to() - run.from()) {
+        var entry = flights.floorEntry(run.from() + left - 1);
+        return entry != null
+            && answer(entry.getValue(), timing).filter(due -> due.earliest() <= now).isPresent();
+      }
+      left -= run.to() - run.from();
+    }
+    return false;
+  }
+
+  void planChanged() {
+    answers.clear();
+  }
+
+  long unconfirmed() {
+    return unconfirmed.size();
+  }
+
+  private Optional<Timing.Answer> answer(Flight flight, Timing timing) {
+    return answers.computeIfAbsent(flight.sequence(), _ -> timing.answer(flight.sentAt()));
+  }
+
+  private void settle(long from, long to, boolean released) {
+    for (Ranges.Run run : unconfirmed.remove(from, to)) {
+      for (long at = run.from(); at < run.to(); ) {
+        Flight flight = requireNonNull(flights.floorEntry(at)).getValue();
+        long end = Math.min(run.to(), flight.end());
+        if (released) {
+          outcomes.released(flight.lane(), flight.indexOf(at), flight.indexOf(end));
+        } else {
+          outcomes.overdue(flight.lane(), flight.indexOf(at), flight.indexOf(end));
+        }
+        endIfSettled(flight);
+        at = end;
+      }
+    }
+    encoder.retireBelow(unconfirmed.first());
+  }
+
+  private void endIfSettled(Flight flight) {
+    if (unconfirmed.within(flight.sequence(), flight.end()).isEmpty()) {
+      flights.remove(flight.sequence());
+      answers.remove(flight.sequence());
+      outcomes.ended(flight);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package interisland.link;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+
+/**
+ * What islands hand each other: bytes that only the destination can open. A parcel fits in one
+ * datagram, so no hop splits or joins anything.
+ *
+ * @param source the node number of the island that sealed it
+ * @param priority from 0, which goes first, to {@link #LOWEST_PRIORITY}
+ * @param awaited whether a host waits for it, which earns it more spare copies
+ * @param hops how many custodians have passed it on
+ */
+public record Parcel(
+    long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
+  public static final int MAX_BYTES = 1360;
+  public static final int LOWEST_PRIORITY = 7;
+
+  /** From this priority on, parcels come in bulk and give way. */
+  public static final int BULK_PRIORITY = 5;
+
+  static final int MAX_HOPS = 32;
+  private static final int AWAITED = 0x80;
+
+  public static Parcel read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long source = in.varint();
+    long destination = in.varint();
+    int flags = in.u8();
+    int hops = in.u8();
+    return new Parcel(
+        source,
+        destination,
+        flags & LOWEST_PRIORITY,
+        (flags & AWAITED) != 0,
+        hops,
+        in.raw(in.remaining()));
+  }
+
+  public byte[] toBytes() {
+    return new ByteWriter()
+        .varint(source)
+        .varint(destination)
+        .u8(priority | (awaited ? AWAITED : 0))
+        .u8(hops)
+        .raw(sealed)
+        .toBytes();
+  }
+
+  Parcel passedOn() {
+    return new Parcel(source, destination, priority, awaited, hops + 1, sealed);
+  }
+}

@@ -1,0 +1,78 @@
+package interisland.link;
+
+import interisland.plan.Window;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** All that comes from one neighbour. Every gateway of an island runs it; the leader reports. */
+final class Receiver {
+  /** A neighbour starts a session each time that it starts or changes leader. */
+  private static final int MAX_SESSIONS = 4;
+
+  private static final long REPORT_REAL_MS = 100;
+  private static final long MAX_REPORT_PAUSE_MS = 2000;
+
+  /** Reports take at most one part in so many of a thin return link. */
+  private static final int REPORT_SHARE = 4;
+
+  private final String neighbour;
+  private final Predicate<Arrival> intake;
+  private final Map<Integer, Inbound> sessions = new LinkedHashMap<>();
+  private boolean probed;
+  private int reportBytes;
+
+  Receiver(String neighbour, Predicate<Arrival> intake) {
+    this.neighbour = neighbour;
+    this.intake = intake;
+  }
+
+  Inbound session(int number) {
+    if (!sessions.containsKey(number) && sessions.size() == MAX_SESSIONS) {
+      sessions
+          .values()
+          .remove(Collections.min(sessions.values(), Comparator.comparingLong(Inbound::activeAt)));
+    }
+    return sessions.computeIfAbsent(
+        number,
+        _ ->
+            new Inbound(
+                number,
+                (sequence, parcel) ->
+                    intake.test(new Arrival(neighbour, number, sequence, parcel))));
+  }
+
+  void probed() {
+    probed = true;
+  }
+
+  boolean hasWork() {
+    return probed || sessions.values().stream().anyMatch(Inbound::owesReport);
+  }
+
+  @Nullable Frame next(Window window, Timing timing, long now) {
+    long interval =
+        Math.max(
+            Math.max(timing.real(REPORT_REAL_MS), REPORT_SHARE * window.sendingMs(reportBytes)),
+            Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 256));
+    for (Inbound session : sessions.values()) {
+      if (session.reportDue(now, interval)) {
+        Frame.Report report = session.report(now);
+        reportBytes = report.kept().length + Envelopes.MAX_PACKET_BYTES - Parcel.MAX_BYTES;
+        return report;
+      }
+    }
+    if (probed) {
+      probed = false;
+      return new Frame.Probe(true);
+    }
+    return null;
+  }
+
+  void restBefore(long time) {
+    sessions.values().stream().filter(session -> session.activeAt() < time).forEach(Inbound::rest);
+  }
+}

@@ -1,0 +1,108 @@
+package interisland.link;
+
+/**
+ * How much repair goes to one neighbour: a share of all traffic, which follows the loss reported,
+ * and spare repair in a lull, which covers the last symbols when no more follow to do so.
+ */
+final class Redundancy {
+  /** Assumed as each contact opens, since reports take a round trip. */
+  private static final double ASSUMED_LOSS = 0.05;
+
+  private static final double ASSUMPTION_SYMBOLS = 2048;
+  private static final double MEMORY_SYMBOLS = 16_384;
+  private static final double MAX_LOSS = 0.5;
+
+  /** Outlasts bursts of 50 datagrams on average, whose lengths vary widely. */
+  private static final int MIN_TAIL = 192;
+
+  static final int MAX_TAIL = 512;
+  private static final int LULL_SYMBOLS = 32;
+  private static final long LULL_MS = 500;
+  private static final long SPARE_SPACING_MS = 5;
+
+  // Spare repair is paid from an allowance, which traffic and time fill.
+  private static final double SHARE_OF_TRAFFIC = 0.06;
+  private static final double SHARE_OF_IDLE_LINK = 0.002;
+  private static final double SHARE_OF_LINK_WHILE_AWAITED = 0.05;
+  private static final double MAX_FROM_TRAFFIC_BYTES = MAX_TAIL * Envelopes.MAX_PACKET_BYTES;
+  private static final double MAX_FROM_TIME_BYTES = MIN_TAIL * Envelopes.MAX_PACKET_BYTES;
+
+  private final long[] recentSources = new long[LULL_SYMBOLS];
+  private double loss;
+  private double evidence;
+  private double owed;
+  private double allowance;
+  private long filledAt;
+  private long sources;
+  private long lastSourceAt;
+  private int spares;
+  private int awaitedRepairs;
+
+  void contactOpened() {
+    loss = Math.max(loss, ASSUMED_LOSS);
+    evidence = ASSUMPTION_SYMBOLS;
+  }
+
+  void observe(long arrived, long missed) {
+    if (arrived + missed > 0) {
+      loss = Math.clamp((loss * evidence + missed) / (evidence + arrived + missed), 0, MAX_LOSS);
+      evidence = Math.min(MEMORY_SYMBOLS, evidence + arrived + missed);
+    }
+  }
+
+  double loss() {
+    return loss;
+  }
+
+  /** Repairs for each symbol: what the loss takes on average, and a reserve for its bursts. */
+  private double share() {
+    return 1.15 * loss / (1 - loss) + 0.03 + Math.min(0.055, 10 * loss);
+  }
+
+  void passTime(long now, long bitsPerSecond) {
+    double second = bitsPerSecond / 8.0;
+    double share = awaitedRepairs > 0 ? SHARE_OF_LINK_WHILE_AWAITED : SHARE_OF_IDLE_LINK;
+    earn((now - filledAt) / 1000.0 * second * share, Math.min(second, MAX_FROM_TIME_BYTES));
+    filledAt = now;
+  }
+
+  void sourceSent(long now, int bytes, boolean awaited) {
+    recentSources[(int) (sources++ % LULL_SYMBOLS)] = now;
+    lastSourceAt = now;
+    spares = 0;
+    owed += share();
+    awaitedRepairs = awaited ? MIN_TAIL : awaitedRepairs;
+    earn(bytes * SHARE_OF_TRAFFIC, MAX_FROM_TRAFFIC_BYTES);
+  }
+
+  /** Whether the share calls for a repair now, which then counts as sent. */
+  boolean takeRepair() {
+    boolean due = owed >= 1;
+    if (due) {
+      owed--;
+      awaitedRepairs = Math.max(0, awaitedRepairs - 1);
+    }
+    return due;
+  }
+
+  boolean tailDone(int windowSymbols) {
+    return spares >= Math.min(MAX_TAIL, MIN_TAIL + windowSymbols);
+  }
+
+  /** Spare repairs are spread in time, so that one fade does not take them all. */
+  boolean spareDue(long now, boolean contactEnding) {
+    boolean lull = now - recentSources[(int) (sources % LULL_SYMBOLS)] > LULL_MS;
+    boolean spaced = now - lastSourceAt > spares * SPARE_SPACING_MS;
+    return allowance > 0 && (contactEnding || (lull && spaced));
+  }
+
+  void spareSent(int symbolBytes) {
+    spares++;
+    awaitedRepairs = Math.max(0, awaitedRepairs - 1);
+    allowance -= symbolBytes + Envelopes.MAX_PACKET_BYTES - Parcel.MAX_BYTES;
+  }
+
+  private void earn(double bytes, double upTo) {
+    allowance = Math.max(allowance, Math.min(upTo, allowance + bytes));
+  }
+}

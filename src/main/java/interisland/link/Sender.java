@@ -1,0 +1,263 @@
+package interisland.link;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.plan.Window;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that goes to one neighbour: it chooses each next frame, and notices when none is answered.
+ */
+final class Sender implements Outbound.Outcomes {
+  /** Below this round trip, waiting for an answer costs less than sending blind. */
+  private static final long SHORT_HOP_MS = 2000;
+
+  /** How far a receiver may fall behind, about 22 MB, before only urgent parcels leave. */
+  private static final int MAX_BEHIND = 16_384;
+
+  private static final int INHERITED_WINDOW = 2048;
+  private static final int INHERITED_TAIL = 320;
+
+  /** Lanes of equal priority take turns of this many parcels. */
+  private static final int TURN = 16;
+
+  private static final long PROBE_REAL_MS = 250;
+  private static final int PROBE_BYTES = 100;
+
+  /** Probes take at most one part in so many of the link. */
+  private static final int PROBE_SHARE = 500;
+
+  private final String neighbour;
+  private final Custody custody;
+  private final Backlog backlog;
+  private final Supplier<Progress> progress;
+  private final Redundancy redundancy = new Redundancy();
+  private final Outbound current;
+  private final Map<Integer, Outbound> sessions = new LinkedHashMap<>();
+  private @Nullable Outbound inherited;
+  private int inheritedRepairs;
+  private List<Lane> lanes = new ArrayList<>();
+  private long contactStart = Long.MIN_VALUE;
+  private long taken;
+  private long answeredAt;
+  private long probedAt;
+  private long resent;
+  private boolean silent;
+  private boolean behind;
+
+  Sender(
+      String neighbour,
+      int session,
+      Custody custody,
+      Backlog backlog,
+      Supplier<Progress> progress) {
+    this.neighbour = neighbour;
+    this.custody = custody;
+    this.backlog = backlog;
+    this.progress = progress;
+    this.current = new Outbound(neighbour, session, this);
+    sessions.put(session, current);
+  }
+
+  /** Takes on the flights of earlier senders, and finishes the repair of the latest. */
+  void inherit(List<Flight> flights, Map<Lane, Ranges> held) {
+    for (Flight flight : flights) {
+      sessions
+          .computeIfAbsent(flight.session(), session -> new Outbound(neighbour, session, this))
+          .inherit(flight, held.getOrDefault(flight.lane(), new Ranges()));
+    }
+    Flight latest = Collections.max(flights, Comparator.comparingLong(Flight::sentAt));
+    inherited = requireNonNull(sessions.get(latest.session()));
+    inherited.resume(custody, INHERITED_WINDOW);
+    int symbols = inherited.encoder.size(latest.sentAt());
+    inheritedRepairs = Math.min(INHERITED_TAIL, 8 * symbols);
+  }
+
+  /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
+  boolean prepare(List<Lane> waiting, Timing timing, long now) {
+    lanes = waiting;
+    boolean unanswered = false;
+    for (Outbound session : sessions.values()) {
+      unanswered |=
+          session
+              .expire(timing, now)
+              .filter(answer -> answeredAt < answer.earliest() - answer.margin())
+              .isPresent();
+    }
+    sessions.values().removeIf(old -> old.session != current.session && old.unconfirmed() == 0);
+    if (unanswered) {
+      setSilent(true);
+    }
+    behind = !lanes.isEmpty() && current.isBehindBy(MAX_BEHIND, timing, now);
+    return unanswered;
+  }
+
+  @Nullable Frame next(Window window, Timing timing, long now) {
+    if (window.startMs() != contactStart) {
+      contactStart = window.startMs();
+      redundancy.contactOpened();
+    }
+    redundancy.passTime(now, window.bitsPerSecond());
+    boolean shortHop = timing.roundTrip() < SHORT_HOP_MS;
+    if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
+      probedAt = now;
+      return new Frame.Probe(false);
+    }
+    if (silent && shortHop) {
+      return null;
+    }
+    int covered = current.encoder.size(now);
+    if (Link.coded && redundancy.takeRepair() && covered > 0) {
+      return current.encoder.repair();
+    }
+    boolean ending = !shortHop && isEnding(window, now);
+    boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
+    Frame source = ending || inheritedFirst ? null : source(now);
+    if (source != null) {
+      return source;
+    }
+    if (inherited != null && inheritedRepairs > 0) {
+      inheritedRepairs--;
+      if (Link.coded && inherited.encoder.size(now) > 0) {
+        return inherited.encoder.repair();
+      }
+      inheritedRepairs = 0;
+      return next(window, timing, now);
+    }
+    inherited = null;
+    return covered > 0 && Link.coded ? spare(covered, ending, now) : null;
+  }
+
+  void report(Frame.Report report, long now) {
+    answered(now);
+    Outbound session = sessions.get(report.session());
+    if (session != null) {
+      session.report(report, redundancy, now);
+    }
+  }
+
+  void answered(long now) {
+    answeredAt = now;
+    setSilent(false);
+  }
+
+  void closeFlight() {
+    current.closeFlight();
+  }
+
+  void planChanged() {
+    sessions.values().forEach(Outbound::planChanged);
+  }
+
+  boolean hasWork() {
+    return silent || !lanes.isEmpty() || unconfirmed() > 0;
+  }
+
+  long unconfirmed() {
+    return sessions.values().stream().mapToLong(Outbound::unconfirmed).sum();
+  }
+
+  long queued() {
+    return lanes.stream().mapToLong(backlog::count).sum();
+  }
+
+  long resent() {
+    return resent;
+  }
+
+  double loss() {
+    return redundancy.loss();
+  }
+
+  boolean isSilent() {
+    return silent;
+  }
+
+  private boolean isAwaited() {
+    return !lanes.isEmpty() && lanes.getFirst().priority() < Parcel.BULK_PRIORITY;
+  }
+
+  private @Nullable Frame source(long now) {
+    while (!lanes.isEmpty() && (!behind || isAwaited())) {
+      int priority = lanes.getFirst().priority();
+      long equals = lanes.stream().takeWhile(lane -> lane.priority() == priority).count();
+      Lane lane = lanes.get((int) (taken / TURN % equals));
+      OptionalLong index = backlog.take(lane);
+      if (index.isEmpty()) {
+        lanes.remove(lane);
+        continue;
+      }
+      byte[] parcel = custody.read(lane, index.getAsLong());
+      if (parcel == null) {
+        released(lane, index.getAsLong(), index.getAsLong() + 1);
+        continue;
+      }
+      taken++;
+      redundancy.sourceSent(now, parcel.length, Parcel.read(parcel).awaited());
+      return current.send(lane, index.getAsLong(), parcel, now);
+    }
+    return null;
+  }
+
+  private @Nullable Frame spare(int covered, boolean ending, long now) {
+    if (redundancy.tailDone(covered)) {
+      current.encoder.retireBelow(Ranges.LIMIT);
+      return null;
+    }
+    if (!redundancy.spareDue(now, ending)) {
+      return null;
+    }
+    Frame.Repair repair = current.encoder.repair();
+    redundancy.spareSent(repair.sum().length);
+    return repair;
+  }
+
+  /** A long hop's contact ends with repair, or its last losses would wait for the next but one. */
+  private boolean isEnding(Window window, long now) {
+    long tail = (long) Redundancy.MAX_TAIL * Envelopes.MAX_PACKET_BYTES;
+    return Link.coded
+        && window.bytesLeft(now) < Math.min(tail, window.bytesLeft(window.startMs()) / 20);
+  }
+
+  private static long probePause(Window window, Timing timing) {
+    return Math.max(
+        Math.max(timing.real(PROBE_REAL_MS), timing.roundTrip() / 16),
+        window.sendingMs(PROBE_SHARE * PROBE_BYTES));
+  }
+
+  private void setSilent(boolean now) {
+    silent = now;
+    backlog.setSilent(neighbour, now);
+  }
+
+  @Override
+  public void begun(Flight flight) {
+    progress.get().begun().add(flight);
+  }
+
+  @Override
+  public void ended(Flight flight) {
+    if (!progress.get().begun().remove(flight)) {
+      progress.get().ended().add(flight);
+    }
+  }
+
+  @Override
+  public void released(Lane lane, long from, long to) {
+    progress.get().released().add(new Progress.Release(lane, from, to));
+  }
+
+  @Override
+  public void overdue(Lane lane, long from, long to) {
+    resent += to - from;
+    backlog.offer(lane, from, to);
+  }
+}

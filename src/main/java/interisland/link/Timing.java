@@ -1,0 +1,88 @@
+package interisland.link;
+
+import interisland.plan.Plan;
+import interisland.plan.Route;
+import interisland.plan.Window;
+import interisland.time.MissionClock;
+import java.util.Optional;
+
+/** What the plan says about the hop to one neighbour. Times are mission milliseconds. */
+final class Timing {
+  /**
+   * When a report on what left at some time can be back.
+   *
+   * @param margin for repair, a durable write, lost reports and a change of leader
+   * @param overdue when one that took all the margin would be back
+   */
+  record Answer(long earliest, long margin, long overdue) {}
+
+  private static final long MARGIN_MS = 3000;
+  private static final long MARGIN_REAL_MS = 1500;
+  private static final int MARGIN_PACKETS = 12;
+  private static final long RECHECK_MS = 60_000;
+
+  private final Topology topology;
+  private final String neighbour;
+  private final MissionClock clock;
+  private Optional<Window> window = Optional.empty();
+  private long checkedAt = Long.MAX_VALUE;
+  private long roundTrip;
+
+  Timing(Topology topology, String neighbour, MissionClock clock) {
+    this.topology = topology;
+    this.neighbour = neighbour;
+    this.clock = clock;
+  }
+
+  /** The open or next contact towards the neighbour, which may end at an agent. */
+  Optional<Window> window(long now) {
+    if (now < checkedAt
+        || now - checkedAt > RECHECK_MS
+        || window.filter(last -> now >= last.endMs()).isPresent()) {
+      checkedAt = now;
+      Optional<Route> there = topology.between(topology.self(), neighbour, now);
+      window = there.flatMap(topology::firstWindow);
+      roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
+    }
+    return window;
+  }
+
+  /** Twice the time that the last {@link #window}'s datagrams travel. */
+  long roundTrip() {
+    return roundTrip;
+  }
+
+  /** Empty if the plan has no way there and back. */
+  Optional<Answer> answer(long sentAt) {
+    Route there = topology.between(topology.self(), neighbour, sentAt).orElse(null);
+    Route back = there == null ? null : back(there.arrivalMs()).orElse(null);
+    if (there == null || back == null) {
+      return Optional.empty();
+    }
+    long margin =
+        MARGIN_MS
+            + real(MARGIN_REAL_MS)
+            + (there.arrivalMs() - there.departureMs()) / 25
+            + MARGIN_PACKETS * Math.max(slowestPacket(there), slowestPacket(back));
+    long late = back(there.arrivalMs() + margin / 2).orElse(back).arrivalMs();
+    return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));
+  }
+
+  /** The mission time that passes in so much real time. */
+  long real(long millis) {
+    return (long) (millis * clock.speed());
+  }
+
+  private Optional<Route> back(long time) {
+    return topology.between(neighbour, topology.self(), time);
+  }
+
+  private long slowestPacket(Route route) {
+    Plan plan = topology.routes().plan();
+    return route.hops().stream()
+        .flatMap(hop -> plan.currentOrNext(hop.from(), hop.to(), hop.departureMs()).stream())
+        .mapToLong(contact -> contact.sendingMs(Envelopes.MAX_PACKET_BYTES))
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,130 @@
+package interisland.link;
+
+import interisland.health.Alarms;
+import interisland.time.Loop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's link socket. A neighbour with several addresses is sent to at one: the one that its last
+ * bundle came from, or the next after a silence. The link loop sends; a thread of its own receives.
+ */
+public final class UdpWire implements Wire, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(UdpWire.class);
+  private static final int SOCKET_BUFFER_BYTES = 4 << 20;
+
+  /** An agent may have added blocks to a bundle; anything longer is not ours. */
+  private static final int MAX_DATAGRAM_BYTES = 2048;
+
+  /** Datagrams that wait for the link loop. More are lost, as in a full socket. */
+  private static final int MAX_WAITING = 8192;
+
+  private final DatagramChannel channel;
+  private final Map<String, List<InetSocketAddress>> neighbours;
+  private final Alarms alarms;
+  private final Map<String, Integer> chosen = new HashMap<>();
+  private final Set<String> failing = new HashSet<>();
+  private final Semaphore waiting = new Semaphore(MAX_WAITING);
+
+  private UdpWire(
+      DatagramChannel channel, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms) {
+    this.channel = channel;
+    this.neighbours = neighbours;
+    this.alarms = alarms;
+  }
+
+  public static UdpWire open(
+      InetSocketAddress listen, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms)
+      throws IOException {
+    DatagramChannel channel = DatagramChannel.open();
+    try {
+      channel.setOption(java.net.StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(java.net.StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      return new UdpWire(channel.bind(listen), neighbours, alarms);
+    } catch (IOException e) {
+      channel.close();
+      throw new IOException("cannot listen for bundles on " + listen + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Hands each datagram to {@link Link#receive}, on the link's loop. */
+  public void start(Loop loop, Function<byte[], Optional<String>> link) {
+    Thread.ofPlatform().name("link-socket").daemon().start(() -> receive(loop, link));
+  }
+
+  @Override
+  public void send(String party, byte[] datagram) {
+    List<InetSocketAddress> addresses = addresses(party);
+    if (addresses.isEmpty()) {
+      fail(party, "this node's config has no address for it under [neighbours]");
+      return;
+    }
+    InetSocketAddress address = addresses.get(chosen.getOrDefault(party, 0));
+    try {
+      channel.send(ByteBuffer.wrap(datagram), address);
+      if (failing.remove(party)) {
+        alarms.clear("cannot-send", party);
+      }
+    } catch (IOException e) {
+      fail(party, "sending to " + address + " fails: " + e);
+    }
+  }
+
+  @Override
+  public void silent(String party) {
+    chosen.put(party, (chosen.getOrDefault(party, 0) + 1) % Math.max(1, addresses(party).size()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private List<InetSocketAddress> addresses(String party) {
+    return neighbours.getOrDefault(party, List.of());
+  }
+
+  private void fail(String party, String cause) {
+    if (channel.isOpen() && failing.add(party)) {
+      alarms.raise("cannot-send", party, cause);
+    }
+  }
+
+  private void receive(Loop loop, Function<byte[], Optional<String>> link) {
+    ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
+    while (channel.isOpen()) {
+      try {
+        java.net.SocketAddress from = channel.receive(buffer.clear());
+        byte[] datagram = new byte[buffer.flip().remaining()];
+        buffer.get(datagram);
+        if (waiting.tryAcquire()) {
+          loop.execute(
+              () -> {
+                waiting.release();
+                link.apply(datagram).ifPresent(party -> heard(party, from));
+              });
+        }
+      } catch (IOException e) {
+        LOG.debug("receiving a bundle failed", e);
+      }
+    }
+  }
+
+  private void heard(String party, java.net.SocketAddress from) {
+    if (from instanceof InetSocketAddress address && addresses(party).contains(address)) {
+      chosen.put(party, addresses(party).indexOf(address));
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package interisland.link;
+
+/** Carries datagrams to neighbouring parties, or loses them. The link loop calls it. */
+@FunctionalInterface
+public interface Wire {
+  /** Never blocks. */
+  void send(String party, byte[] datagram);
+
+  /** That party does not answer, so try another of its addresses if it has any. */
+  default void silent(String party) {}
+}

@@ -1,0 +1,57 @@
+package interisland.post;
+
+import interisland.link.Ranges;
+import java.util.List;
+
+/** The state of the letters between this island and one other. It is stored as Cbor. */
+final class Correspondent {
+  /** One channel, both ways. Numbers count pieces. */
+  static final class Streams {
+    public long next;
+    public Ranges unacknowledged = new Ranges();
+    public long delivered;
+    public Ranges received = new Ranges();
+
+    /** The pieces received and not yet delivered that end a letter. */
+    public Ranges ends = new Ranges();
+
+    boolean hasWholeLetter() {
+      return ends.first() < received.firstAbsent(0);
+    }
+
+    void forgetIncoming() {
+      delivered = 0;
+      received = new Ranges();
+      ends = new Ranges();
+    }
+  }
+
+  public String island = "";
+  public long ourEpoch;
+
+  /** 0 until we have heard from it. */
+  public long theirEpoch;
+
+  public boolean outgoingRenewed;
+  public boolean incomingRenewed;
+  public boolean owesReceipt;
+
+  /** Set when we were restored, until the readers have been told. */
+  public boolean owesRestart;
+
+  /** Counts its receipts, which show that it is alive. */
+  public long receipts;
+
+  /** The mission time of its last parcel, or 0. */
+  public long heardAt;
+
+  public List<Streams> channels = List.of();
+
+  Streams on(Post.Channel channel) {
+    return channels.get(channel.code());
+  }
+
+  long unacknowledged() {
+    return channels.stream().mapToLong(streams -> streams.unacknowledged.size()).sum();
+  }
+}

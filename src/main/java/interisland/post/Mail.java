@@ -1,0 +1,371 @@
+package interisland.post;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.Cbor;
+import interisland.codec.MalformedException;
+import interisland.link.Custody;
+import interisland.link.Lane;
+import interisland.link.Parcel;
+import interisland.link.Ranges;
+import interisland.link.Topology;
+import interisland.state.Replica;
+import interisland.store.Keyspace;
+import interisland.trust.Keyring;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Letters to and from other islands, as replicated state. A letter is cut into pieces that each
+ * fill a parcel. A piece stays in the outbox until a receipt covers it, and in the inbox until its
+ * letter is whole and next in order. The state loop owns it.
+ *
+ * <p>Streams belong to a pair of epochs. Before an island has heard the other's it names none, and
+ * such pieces stay valid, so first contact needs no round trip. On meeting a later epoch it starts
+ * its streams again, marked as renewed, and those replace any unmarked ones at the receiver.
+ */
+final class Mail {
+  static final List<Post.Channel> CHANNELS = List.of(Post.Channel.values());
+  static final int RECEIPT_PRIORITY = 0;
+
+  /** Pieces further ahead of delivery, about 2.6 GB, are dropped and come again. */
+  static final long MAX_AHEAD = 2_000_000;
+
+  /** Room is left for the largest node numbers, epochs and piece numbers. */
+  static final int PIECE_BYTES = Parcel.MAX_BYTES - 12 - Keyring.SEAL_OVERHEAD_BYTES - 26;
+
+  private static final int MAX_LETTER_PIECES = Math.ceilDiv(Post.MAX_LETTER_BYTES, PIECE_BYTES);
+  private static final int RECEIPT_BYTES_PER_CHANNEL = 200;
+
+  /** One command delivers letters until they pass this size, counting each as at least 256. */
+  private static final int DELIVERY_BYTES = 32 << 10;
+
+  private static final int CORRESPONDENTS = 3;
+  private static final int OUTBOX = 4;
+  private static final int INBOX = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
+
+  private final Replica replica;
+  private final Supplier<Topology> topology;
+  private final BiConsumer<Lane, Parcel> dispatch;
+  private final Map<Post.Channel, Post.Reader> readers = new EnumMap<>(Post.Channel.class);
+  private final Map<String, Correspondent> all = new TreeMap<>();
+  private final Map<String, Correspondent> changed = new TreeMap<>();
+  private final Map<String, Correspondent> busy = new TreeMap<>();
+
+  Mail(Replica replica, Supplier<Topology> topology, BiConsumer<Lane, Parcel> dispatch) {
+    this.replica = replica;
+    this.topology = topology;
+    this.dispatch = dispatch;
+  }
+
+  static int priority(Post.Channel channel) {
+    return 1 + channel.code();
+  }
+
+  void listen(Post.Channel channel, Post.Reader reader) {
+    readers.put(channel, reader);
+  }
+
+  void reload() {
+    all.clear();
+    changed.clear();
+    replica
+        .store()
+        .scanPrefix(
+            Keyspace.POST.key(CORRESPONDENTS).toBytes(),
+            (key, value) -> {
+              Correspondent them = Cbor.decode(value, Correspondent.class);
+              all.put(them.island, them);
+              return true;
+            });
+    busy.clear();
+    busy.putAll(all);
+  }
+
+  void flush() {
+    changed.forEach(
+        (island, them) ->
+            replica.store().put(key(CORRESPONDENTS, them).toBytes(), Cbor.encode(them)));
+    changed.clear();
+  }
+
+  Collection<Correspondent> all() {
+    return all.values();
+  }
+
+  /** Those with anything to acknowledge, deliver or wait for. */
+  List<Correspondent> busy() {
+    busy.values()
+        .removeIf(them -> !needsReceipt(them) && them.unacknowledged() == 0 && !hasLetter(them));
+    return List.copyOf(busy.values());
+  }
+
+  boolean needsReceipt(Correspondent them) {
+    return them.owesReceipt || them.ourEpoch != replica.epoch();
+  }
+
+  boolean hasLetter(Correspondent them) {
+    return them.channels.stream().anyMatch(Correspondent.Streams::hasWholeLetter);
+  }
+
+  long unacknowledged(String island, Post.Channel channel) {
+    Correspondent them = all.get(island);
+    return them == null ? 0 : them.on(channel).unacknowledged.size();
+  }
+
+  void send(String to, Post.Channel channel, byte[] letter) {
+    Correspondent them = change(to);
+    Correspondent.Streams streams = them.on(channel);
+    int at = 0;
+    do {
+      int length = Math.min(PIECE_BYTES, letter.length - at);
+      boolean last = at + length == letter.length;
+      byte[] stored = new ByteWriter().u8(last ? 1 : 0).raw(letter, at, length).toBytes();
+      replica.store().put(key(OUTBOX, them, channel, streams.next), stored);
+      streams.unacknowledged.add(streams.next);
+      post(them, channel, streams.next++, stored);
+      at += length;
+    } while (at < letter.length);
+  }
+
+  void resend(String to, Post.Channel channel, long from, long end) {
+    Correspondent them = change(to);
+    for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
+      for (long number = run.from(); number < run.to(); number++) {
+        byte[] stored = replica.store().get(key(OUTBOX, them, channel, number));
+        post(them, channel, number, requireNonNull(stored));
+      }
+    }
+  }
+
+  void acknowledge(String island) {
+    Correspondent them = change(island);
+    if (them.owesRestart) {
+      announceRestart(them);
+    }
+    them.owesReceipt = false;
+    List<byte[]> channels =
+        them.channels.stream()
+            .map(each -> each.received.toBytes(RECEIPT_BYTES_PER_CHANNEL))
+            .toList();
+    seal(them, RECEIPT_PRIORITY, false, new Sheet.Receipt(them.incomingRenewed, channels));
+  }
+
+  /** Takes a parcel for this island, which may hold anything. */
+  void receive(Parcel parcel) {
+    Topology known = topology.get();
+    String from = known.name(parcel.source()).orElse(null);
+    if (from == null) {
+      replica
+          .alarms()
+          .raise(
+              "unknown-party",
+              "post",
+              "node " + parcel.source() + " writes, but is not in the federation");
+      return;
+    }
+    byte[] plain = known.keyring().open(from, Sheet.context(), parcel.sealed()).orElse(null);
+    if (plain == null) {
+      replica
+          .alarms()
+          .raise("unknown-key", from, "its letters do not open with the keys listed here");
+      return;
+    }
+    replica.alarms().clear("unknown-key", from);
+    try {
+      receive(change(from), Sheet.read(plain));
+    } catch (MalformedException e) {
+      replica.alarms().raise("bad-letter", from, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Delivers a bounded number of letters, down to this channel. */
+  void deliver(Post.Channel lowest) {
+    int budget = DELIVERY_BYTES;
+    List<Correspondent> ready = busy().stream().filter(this::hasLetter).toList();
+    for (Post.Channel channel : CHANNELS.subList(0, lowest.code() + 1)) {
+      for (Correspondent each : ready) {
+        Correspondent them = change(each.island);
+        while (budget > 0 && them.on(channel).hasWholeLetter()) {
+          budget -= Math.max(256, deliverOne(them, channel));
+        }
+      }
+    }
+  }
+
+  private void receive(Correspondent them, Sheet sheet) {
+    if (sheet.epoch() < them.theirEpoch) {
+      return;
+    }
+    if (sheet.epoch() > them.theirEpoch && them.theirEpoch != 0) {
+      reset(them);
+      them.outgoingRenewed = true;
+      them.owesRestart = true;
+    }
+    them.theirEpoch = sheet.epoch();
+    them.heardAt = replica.time();
+    if (them.owesRestart) {
+      announceRestart(them);
+    }
+    if (sheet.theirEpoch() != 0 && sheet.theirEpoch() != replica.epoch()) {
+      // It was meant for an earlier life of ours, and a receipt tells them of this one.
+      them.owesReceipt |= sheet.theirEpoch() < replica.epoch();
+      if (sheet.theirEpoch() > replica.epoch()) {
+        replica.alarms().raise("old-epoch", them.island, "it has met a later epoch of this island");
+      }
+      return;
+    }
+    switch (sheet.body()) {
+      case Sheet.Piece piece -> keep(them, piece);
+      case Sheet.Receipt receipt -> discharge(them, receipt);
+    }
+  }
+
+  private void keep(Correspondent them, Sheet.Piece piece) {
+    them.owesReceipt = true;
+    if (piece.renewed() && !them.incomingRenewed) {
+      replica.store().deletePrefix(key(INBOX, them).toBytes());
+      them.channels.forEach(Correspondent.Streams::forgetIncoming);
+      them.incomingRenewed = true;
+    }
+    Correspondent.Streams streams = them.on(piece.channel());
+    if (piece.renewed() == them.incomingRenewed
+        && !streams.received.contains(piece.number())
+        && piece.number() < streams.delivered + MAX_AHEAD) {
+      replica.store().put(key(INBOX, them, piece.channel(), piece.number()), piece.bytes());
+      streams.received.add(piece.number());
+      if (piece.last()) {
+        streams.ends.add(piece.number());
+      }
+    }
+  }
+
+  private void discharge(Correspondent them, Sheet.Receipt receipt) {
+    them.receipts++;
+    if (receipt.renewed() != them.outgoingRenewed) {
+      return;
+    }
+    for (Post.Channel channel : CHANNELS) {
+      for (Ranges.Run kept : Ranges.read(receipt.channels().get(channel.code())).runs()) {
+        for (Ranges.Run run : them.on(channel).unacknowledged.remove(kept.from(), kept.to())) {
+          Custody.deleteRun(replica.store(), number -> key(OUTBOX, them, channel, number), run);
+        }
+      }
+    }
+  }
+
+  private int deliverOne(Correspondent them, Post.Channel channel) {
+    Correspondent.Streams streams = them.on(channel);
+    Ranges.Run pieces = new Ranges.Run(streams.delivered, streams.ends.first() + 1);
+    boolean tooLong = pieces.to() - pieces.from() > MAX_LETTER_PIECES;
+    ByteWriter letter = new ByteWriter();
+    for (long number = pieces.from(); number < pieces.to() && !tooLong; number++) {
+      letter.raw(requireNonNull(replica.store().get(key(INBOX, them, channel, number))));
+    }
+    Custody.deleteRun(replica.store(), number -> key(INBOX, them, channel, number), pieces);
+    streams.ends.remove(0, pieces.to());
+    streams.delivered = pieces.to();
+    Post.Reader reader = readers.get(channel);
+    try {
+      if (tooLong || reader == null) {
+        throw new MalformedException(tooLong ? "it is too long" : "nothing here reads them");
+      }
+      reader.read(them.island, letter.toBytes());
+    } catch (UncheckedIOException e) {
+      throw e; // our own disk: other nodes will not have skipped the letter
+    } catch (RuntimeException e) {
+      LOG.warn("discarded a {} letter from {}", channel, them.island, e);
+      replica
+          .alarms()
+          .raise(
+              "bad-letter",
+              them.island,
+              "a " + channel + " letter was discarded: " + e.getMessage());
+    }
+    return letter.size();
+  }
+
+  private void post(Correspondent them, Post.Channel channel, long number, byte[] stored) {
+    byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
+    boolean awaited = channel == Post.Channel.REQUEST || channel == Post.Channel.REPLY;
+    seal(
+        them,
+        priority(channel),
+        awaited,
+        new Sheet.Piece(them.outgoingRenewed, channel, number, stored[0] == 1, bytes));
+  }
+
+  private void seal(Correspondent them, int priority, boolean awaited, Sheet.Body body) {
+    Topology known = topology.get();
+    if (!known.knows(them.island)) {
+      replica
+          .alarms()
+          .raise("no-key", them.island, "letters wait for it, but no key is listed for it");
+      return;
+    }
+    replica.alarms().clear("no-key", them.island);
+    byte[] plain = new Sheet(replica.epoch(), them.theirEpoch, body).toBytes();
+    dispatch.accept(
+        new Lane(priority, them.island, known.self()),
+        new Parcel(
+            known.number(known.self()),
+            known.number(them.island),
+            priority,
+            awaited,
+            0,
+            known.keyring().seal(them.island, Sheet.context(), plain)));
+  }
+
+  /** Gives a correspondent that is about to change, and belongs to our present epoch. */
+  private Correspondent change(String island) {
+    Correspondent them = all.computeIfAbsent(island, _ -> new Correspondent());
+    if (them.channels.isEmpty()) {
+      them.island = island;
+      them.channels = freshStreams();
+    } else if (them.ourEpoch != replica.epoch()) {
+      reset(them);
+      them.outgoingRenewed = false;
+      them.owesRestart = true;
+      them.owesReceipt = true;
+    }
+    them.ourEpoch = replica.epoch();
+    changed.put(island, them);
+    busy.put(island, them);
+    return them;
+  }
+
+  private void reset(Correspondent them) {
+    replica.store().deletePrefix(key(OUTBOX, them).toBytes());
+    replica.store().deletePrefix(key(INBOX, them).toBytes());
+    them.channels = freshStreams();
+    them.incomingRenewed = false;
+  }
+
+  private void announceRestart(Correspondent them) {
+    them.owesRestart = false;
+    readers.values().stream().distinct().forEach(reader -> reader.restarted(them.island));
+  }
+
+  private static List<Correspondent.Streams> freshStreams() {
+    return CHANNELS.stream().map(_ -> new Correspondent.Streams()).toList();
+  }
+
+  private static ByteWriter key(int table, Correspondent them) {
+    return Keyspace.POST.key(table).text(them.island);
+  }
+
+  private static byte[] key(int table, Correspondent them, Post.Channel channel, long number) {
+    return key(table, them).u8(channel.code()).u64(number).toBytes();
+  }
+}

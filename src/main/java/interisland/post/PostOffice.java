@@ -1,0 +1,273 @@
+package interisland.post;
+
+import interisland.consensus.ReplicatedLog;
+import interisland.federation.Federation;
+import interisland.link.Arrival;
+import interisland.link.Custody;
+import interisland.link.Lane;
+import interisland.link.Link;
+import interisland.link.Parcel;
+import interisland.link.Progress;
+import interisland.link.Topology;
+import interisland.link.Transit;
+import interisland.link.Wire;
+import interisland.plan.Routes;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.time.Loop;
+import interisland.trust.Keyring;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The post of one island: its letters and its custody of parcels as replicated state, and on each
+ * node a link, which sends while that node leads. The state loop owns it.
+ */
+public final class PostOffice implements Post, Subject<PostCommand> {
+  /** About 1.3 GB on one channel: twice what 2 Mbit/s holds in the longest round trip to Mars. */
+  private static final long MAX_UNACKNOWLEDGED = Mail.MAX_AHEAD / 2;
+
+  private static final long ROLE_POLL_MS = 100;
+
+  private record Running(Link link, Intake intake, Loop loop) {}
+
+  private final Replica replica;
+  private final Supplier<Federation> federation;
+  private final Supplier<Routes> routes;
+  private final Supplier<Keyring> keyring;
+  private final Custody custody;
+  private final Mail mail;
+  private @Nullable Topology topology;
+  private Link.@Nullable Surroundings surroundings;
+  private volatile @Nullable Running running;
+  private boolean loaded;
+  private @Nullable Dispatcher dispatcher;
+  private boolean takingOver;
+
+  /** The suppliers read replicated state, and give the same objects until it changes. */
+  public PostOffice(
+      Replica replica,
+      Supplier<Federation> federation,
+      Supplier<Routes> routes,
+      Supplier<Keyring> keyring) {
+    this.replica = replica;
+    this.federation = federation;
+    this.routes = routes;
+    this.keyring = keyring;
+    this.custody = new Custody(replica.store(), Custody.MAX_PARCELS);
+    this.mail =
+        new Mail(replica, this::topology, (lane, parcel) -> offer(lane, custody.add(lane, parcel)));
+  }
+
+  /** Gives this node a link, on a loop of its own. Call it before the log starts. */
+  public void start(Wire wire, Loop linkLoop, RandomGenerator random) {
+    surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);
+    replica.loop().repeat(ROLE_POLL_MS, this::poll);
+  }
+
+  /** See {@link Link#receive}. Call it on the link's loop. */
+  public Optional<String> receive(byte[] datagram) {
+    Running now = running;
+    return now == null ? Optional.empty() : now.link.receive(datagram);
+  }
+
+  @Override
+  public void listen(Channel channel, Reader reader) {
+    mail.listen(channel, reader);
+  }
+
+  @Override
+  public void send(String to, Channel channel, byte[] letter) {
+    if (letter.length > MAX_LETTER_BYTES) {
+      throw new IllegalArgumentException("a letter of " + letter.length + " bytes is too long");
+    }
+    mail.send(to, channel, letter);
+  }
+
+  @Override
+  public long room(String to, Channel channel) {
+    return running == null
+            || dispatcher == null
+            || !topology().knows(to)
+            || mail.unacknowledged(to, channel) >= MAX_UNACKNOWLEDGED
+        ? 0
+        : running.link.room(to, Mail.priority(channel));
+  }
+
+  @Override
+  public OptionalLong roundTrip(String to, long time) {
+    return routes.get().roundTrip(replica.island(), to, time);
+  }
+
+  /** Call on the state loop; it ends on the link's. */
+  public CompletableFuture<PostStatus> status() {
+    List<PostStatus.Destination> destinations = mail.all().stream().map(this::status).toList();
+    long held = custody.parcels();
+    Running now = running;
+    return now == null
+        ? CompletableFuture.completedFuture(new PostStatus(destinations, List.of(), held))
+        : CompletableFuture.supplyAsync(
+            () -> new PostStatus(destinations, now.link.status(), held), now.loop);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.POST;
+  }
+
+  @Override
+  public Class<PostCommand> commands() {
+    return PostCommand.class;
+  }
+
+  @Override
+  public Object apply(PostCommand command) {
+    switch (command) {
+      case PostCommand.Receive receive -> take(receive);
+      case PostCommand.Deliver _ -> mail.deliver(Channel.COPY);
+      case PostCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
+      case PostCommand.Resend resend ->
+          mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
+      case PostCommand.Sent(Progress progress) -> custody.apply(progress);
+    }
+    return true;
+  }
+
+  @Override
+  public void reload() {
+    stopLeading();
+    custody.reload();
+    mail.reload();
+    loaded = true;
+  }
+
+  @Override
+  public void flush() {
+    custody.flush();
+    mail.flush();
+  }
+
+  @Override
+  public void lead() {
+    loaded = true;
+    Running now = running;
+    if (dispatcher != null) {
+      dispatcher.lead(topology());
+    } else if (now != null && !takingOver) {
+      // The last leader's account of what it sent must be applied first.
+      takingOver = true;
+      var _ =
+          replica
+              .log()
+              .barrier()
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    takingOver = false;
+                    if (failure == null && replica.log().role() == ReplicatedLog.Role.LEADER) {
+                      dispatcher = new Dispatcher(replica, mail, custody, now.link);
+                      now.link.lead(custody.snapshot());
+                    }
+                  },
+                  replica.loop());
+    }
+  }
+
+  /**
+   * The link begins once there is a federation to read, and then follows it and the node's role.
+   */
+  private void poll() {
+    if (loaded && surroundings != null) {
+      Topology known = topology();
+      if (running == null) {
+        Intake intake = new Intake(replica, surroundings.loop(), surroundings.random().nextLong());
+        running =
+            new Running(
+                new Link(known, custody, intake, surroundings), intake, surroundings.loop());
+      }
+      if (replica.log().role() != ReplicatedLog.Role.LEADER) {
+        stopLeading();
+      }
+    }
+  }
+
+  private void take(PostCommand.Receive command) {
+    List<Boolean> kept = command.arrivals().stream().map(this::keep).toList();
+    mail.deliver(Channel.REPLY);
+    Running now = running;
+    if (now != null) {
+      now.loop.execute(
+          () -> {
+            for (int i = 0; i < kept.size(); i++) {
+              now.intake.settled(command.arrivals().get(i), command.proposer());
+              now.link.settled(command.arrivals().get(i), kept.get(i));
+            }
+          });
+    }
+    if (dispatcher != null) {
+      replica.loop().execute(dispatcher::deliver);
+    }
+  }
+
+  private boolean keep(Arrival arrival) {
+    Parcel parcel = Parcel.read(arrival.parcel());
+    Topology known = topology();
+    if (known.name(parcel.destination()).filter(replica.island()::equals).isPresent()) {
+      mail.receive(parcel);
+      return true;
+    }
+    return Transit.take(parcel, arrival.neighbour(), known, custody, replica.alarms(), this::offer);
+  }
+
+  private void offer(Lane lane, long index) {
+    if (running != null && dispatcher != null) {
+      running.link.offer(lane, index);
+    }
+  }
+
+  private void stopLeading() {
+    if (running != null && dispatcher != null) {
+      dispatcher = null;
+      running.link.follow();
+    }
+  }
+
+  private Topology topology() {
+    if (topology == null || !topology.isOf(federation.get(), routes.get(), keyring.get())) {
+      topology = new Topology(federation.get(), routes.get(), keyring.get());
+      Transit.clearAlarms(replica.alarms());
+      replica.alarms().clear("unknown-party", "post");
+      if (running != null) {
+        running.link.use(topology);
+      }
+    }
+    return topology;
+  }
+
+  private PostStatus.Destination status(Correspondent them) {
+    long queued = 0;
+    long sent = 0;
+    long received = 0;
+    long delivered = 0;
+    for (Channel channel : Mail.CHANNELS) {
+      Lane lane = new Lane(Mail.priority(channel), them.island, replica.island());
+      queued += running == null ? 0 : running.link.queued(lane);
+      sent += them.on(channel).next;
+      received += them.on(channel).received.size();
+      delivered += them.on(channel).delivered;
+    }
+    return new PostStatus.Destination(
+        them.island,
+        queued,
+        them.unacknowledged(),
+        sent,
+        received,
+        received - delivered,
+        them.heardAt);
+  }
+}

@@ -1,0 +1,77 @@
+package interisland.post;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.link.Ranges;
+import java.util.List;
+
+/**
+ * What a parcel holds under its seal.
+ *
+ * @param epoch the sender's
+ * @param theirEpoch the receiver's as the sender knows it, or 0 before it has heard any
+ */
+record Sheet(long epoch, long theirEpoch, Body body) {
+  private static final int VERSION = 1;
+  private static final int RECEIPT = 7;
+  private static final int LAST = 0x08;
+  private static final int RENEWED = 0x10;
+
+  /** The context in which sheets are sealed. */
+  static byte[] context() {
+    return new byte[] {'p', VERSION};
+  }
+
+  sealed interface Body {
+    /** Whether the streams concerned began afresh when their sender met the receiver's epoch. */
+    boolean renewed();
+  }
+
+  /** A piece of a letter. Pieces are numbered from 0 on each channel. */
+  record Piece(boolean renewed, Post.Channel channel, long number, boolean last, byte[] bytes)
+      implements Body {}
+
+  /** For each channel, the pieces that are durable at the receiver, as {@link Ranges}. */
+  record Receipt(boolean renewed, List<byte[]> channels) implements Body {}
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
+    int flags = body.renewed() ? RENEWED : 0;
+    switch (body) {
+      case Piece piece ->
+          out.u8(flags | (piece.last() ? LAST : 0) | piece.channel().code())
+              .varint(piece.number())
+              .raw(piece.bytes());
+      case Receipt receipt -> {
+        out.u8(flags | RECEIPT);
+        receipt.channels().forEach(out::sized);
+      }
+    }
+    return out.toBytes();
+  }
+
+  static Sheet read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long epoch = in.varint();
+    long theirEpoch = in.varint();
+    int flags = in.u8();
+    boolean renewed = (flags & RENEWED) != 0;
+    int kind = flags & RECEIPT;
+    if (kind == RECEIPT) {
+      List<byte[]> channels = Mail.CHANNELS.stream().map(_ -> in.sized()).toList();
+      return new Sheet(epoch, theirEpoch, new Receipt(renewed, channels));
+    }
+    if (kind >= Mail.CHANNELS.size()) {
+      throw new MalformedException("a piece is for an unknown channel");
+    }
+    Piece piece =
+        new Piece(
+            renewed,
+            Mail.CHANNELS.get(kind),
+            Ranges.number(in),
+            (flags & LAST) != 0,
+            in.raw(in.remaining()));
+    return new Sheet(epoch, theirEpoch, piece);
+  }
+}

@@ -1,0 +1,95 @@
+package interisland.relay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.health.Refusal;
+import interisland.link.Arrival;
+import interisland.link.Custody;
+import interisland.link.Link;
+import interisland.link.Parcel;
+import interisland.link.Progress;
+import interisland.link.Topology;
+import interisland.link.Transit;
+import interisland.store.Keyspace;
+import interisland.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Holds other parties' parcels on disk and forwards them. Its loop owns it. */
+public final class Relay implements Link.Keeper {
+  /** Parcels leave again at once; only the report that they are kept waits for the disk. */
+  private static final long SYNC_MS = 50;
+
+  private static final byte[] FORMAT_KEY = Keyspace.GATEWAY.key(0).toBytes();
+  private static final byte[] FORMAT = "relay 1".getBytes(UTF_8);
+
+  private final Store store;
+  private final Link.Surroundings node;
+  private final BooleanSupplier diskNearlyFull;
+  private final Custody custody;
+  private final Link link;
+  private final List<Arrival> unsynced = new ArrayList<>();
+  private Topology topology;
+
+  public Relay(
+      Topology topology, Store store, BooleanSupplier diskNearlyFull, Link.Surroundings node) {
+    byte[] format = store.get(FORMAT_KEY);
+    if (format != null && !Arrays.equals(format, FORMAT)) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the relay's store is in an unknown format");
+    }
+    store.put(FORMAT_KEY, FORMAT);
+    this.topology = topology;
+    this.store = store;
+    this.node = node;
+    this.diskNearlyFull = diskNearlyFull;
+    custody = new Custody(store, Custody.MAX_PARCELS);
+    custody.reload();
+    link = new Link(topology, custody, this, node);
+    link.lead(custody.snapshot());
+  }
+
+  public Link link() {
+    return link;
+  }
+
+  public long parcels() {
+    return custody.parcels();
+  }
+
+  /** Takes on another federation. */
+  public void use(Topology next) {
+    topology = next;
+    Transit.clearAlarms(node.alarms());
+    link.use(next);
+  }
+
+  @Override
+  public boolean arrived(Arrival arrival) {
+    Parcel parcel = Parcel.read(arrival.parcel());
+    if (diskNearlyFull.getAsBoolean()
+        || !Transit.take(
+            parcel, arrival.neighbour(), topology, custody, node.alarms(), link::offer)) {
+      return false;
+    }
+    if (unsynced.isEmpty()) {
+      node.loop().schedule(SYNC_MS, this::sync);
+    }
+    unsynced.add(arrival);
+    return true;
+  }
+
+  @Override
+  public void progressed(Progress progress) {
+    custody.apply(progress);
+    custody.flush();
+  }
+
+  private void sync() {
+    custody.flush();
+    store.sync();
+    unsynced.forEach(arrival -> link.settled(arrival, true));
+    unsynced.clear();
+  }
+}
