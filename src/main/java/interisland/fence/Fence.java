@@ -1,0 +1,247 @@
+package interisland.fence;
+
+import interisland.state.View;
+import interisland.state.Views;
+import interisland.time.Loop;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read fence: a quorum register over log positions, by which no read on any node of an island
+ * sees an older view than a read that ended before it began. It needs no leader, and trusts no
+ * clock. See docs/fence.md.
+ *
+ * <p>Any thread may call, except as noted. Futures end on the fence's loop, which should not be the
+ * state loop.
+ */
+public final class Fence implements Views {
+  /** The largest query or answer that may be passed between nodes. */
+  public static final int MAX_PASSED_BYTES = 8192;
+
+  private static final long BEAT_MS = 100;
+  private static final long RECHECK_MS = 10;
+
+  private final Loop loop;
+  private final FenceNetwork network;
+  private final RandomGenerator random;
+  private final Register register;
+  private final Wire receivingWire;
+  private final AtomicBoolean stepQueued = new AtomicBoolean();
+  private final long beatChannel;
+  private volatile long beats;
+  private volatile Function<byte[], CompletableFuture<byte[]>> answerer =
+      query -> CompletableFuture.failedFuture(Reads.noMajority());
+
+  // The loop owns these.
+  private final Wire wire;
+  private final Reads reads;
+  private final Passing passing;
+  private long announced;
+  private boolean recheckSet;
+
+  /** The randomness must differ at each start, as it is what makes an old reply worthless. */
+  public Fence(String self, Loop loop, FenceNetwork network, RandomGenerator random) {
+    this.loop = loop;
+    this.network = network;
+    this.random = random;
+    this.register = new Register(self, loop::nanos, this::wake);
+    this.receivingWire = new Wire(register);
+    this.wire = new Wire(register);
+    this.beatChannel = random.nextLong();
+    this.reads = new Reads(register, loop, network, random.nextLong());
+    this.passing = new Passing(register, network, wire, random.nextLong());
+    loop.repeat(BEAT_MS, this::beat);
+  }
+
+  /** Takes each new view, in order, from the state loop. */
+  public void publish(View view) {
+    register.add(view);
+  }
+
+  /**
+   * Lets the node count in rounds and answer, with the last view published as its floor. Call it on
+   * the state loop once a Raft read, begun after this process started, has ended.
+   *
+   * @param secret known to the island's nodes alone
+   * @param founding differs between any two histories of log positions that share the secret
+   */
+  public void join(byte[] secret, String founding) {
+    register.join(
+        Wire.newMac(secret).doFinal(("fence " + founding).getBytes(StandardCharsets.UTF_8)));
+    loop.execute(() -> register.peers().forEach(this::ping));
+  }
+
+  /** Rounds for a thread that sends from, and receives on, a socket of its own. */
+  public synchronized Rounds newRounds(FenceNetwork socket, Rounds.Listener listener) {
+    return new Rounds(register, socket, random.nextLong(), listener);
+  }
+
+  /**
+   * Takes a datagram from the peer port, on one thread at a time.
+   *
+   * @return the reply to send to where it came from, if any
+   */
+  public byte @Nullable [] receive(byte[] datagram) {
+    Message message = register.offer() == null ? null : receivingWire.read(datagram);
+    if (message == null) {
+      return null;
+    }
+    Peer peer = register.hear(message);
+    switch (message.kind()) {
+      case PROBE -> {
+        if (peer != null && !peer.responsive() && message.position() == 0) {
+          loop.execute(() -> greet(peer));
+        }
+        long floor = register.raise(message.position());
+        return receivingWire.write(
+            Message.Kind.FLOOR, message.channel(), message.number(), floor, Message.NO_BODY);
+      }
+      case FLOOR -> {
+        if (message.channel() != beatChannel) {
+          loop.execute(() -> reads.receive(message));
+        } else if (peer != null && beats - message.number() <= 2) {
+          peer.replied();
+        }
+      }
+      case QUERY -> {
+        if (peer != null) {
+          loop.execute(() -> answerFor(peer, message));
+        }
+      }
+      case ANSWER -> loop.execute(() -> passing.receive(message));
+      case BUILT -> {}
+    }
+    return null;
+  }
+
+  @Override
+  public CompletableFuture<View> readAtLeast(long position) {
+    return submit(position, false).thenApply(Optional::orElseThrow);
+  }
+
+  /** As {@link #read}, but empty if the node is left behind: then {@link #pass} the query. */
+  public CompletableFuture<Optional<View>> readPromptly() {
+    return submit(0, true);
+  }
+
+  /** Has a peer answer a query. Fails as UNAVAILABLE if none does soon. */
+  public CompletableFuture<byte[]> pass(byte[] query) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    loop.execute(() -> passing.pass(query, answer, loop.nanos()));
+    return answer;
+  }
+
+  /** Sets what answers the queries that peers pass here. It is called on the loop. */
+  public void answerPassed(Function<byte[], CompletableFuture<byte[]>> answerer) {
+    this.answerer = answerer;
+  }
+
+  @Override
+  public View latest() {
+    return register.latest();
+  }
+
+  @Override
+  public boolean mayAnswer() {
+    return register.mayAnswer();
+  }
+
+  private CompletableFuture<Optional<View>> submit(long position, boolean prompt) {
+    if (!mayAnswer()) {
+      return CompletableFuture.failedFuture(Reads.noMajority());
+    }
+    Reads.Read read = new Reads.Read(position, prompt, loop.nanos(), new CompletableFuture<>());
+    loop.execute(() -> reads.add(read));
+    return read.result();
+  }
+
+  /** The answer goes to the peer's own address, so a replayed query tells its sender nothing. */
+  @SuppressWarnings("FutureReturnValueIgnored") // without an answer, the peer times out
+  private void answerFor(Peer peer, Message query) {
+    answerer
+        .apply(query.body())
+        .thenAcceptAsync(
+            answer ->
+                network.send(
+                    peer.member.address(),
+                    wire.write(Message.Kind.ANSWER, query.channel(), query.number(), 0, answer)),
+            loop);
+  }
+
+  private void wake() {
+    if (stepQueued.compareAndSet(false, true)) {
+      loop.execute(this::step);
+    }
+  }
+
+  private void step() {
+    stepQueued.set(false);
+    if (register.built() > announced) {
+      announced = register.built();
+      byte[] note = wire.write(Message.Kind.BUILT, 0, 0, 0, Message.NO_BODY);
+      for (Peer peer : register.peers()) {
+        if (peer.responsive()) {
+          network.send(peer.member.address(), note);
+        }
+      }
+    }
+    reads.step();
+    long offered = Objects.requireNonNull(register.offer()).view().position();
+    if (offered < announced && !recheckSet) {
+      recheckSet = true;
+      loop.schedule(RECHECK_MS, () -> recheck(offered));
+    }
+  }
+
+  /** An offer that has not moved may be waiting for a lost note, or for a peer that is overdue. */
+  private void recheck(long offeredBefore) {
+    recheckSet = false;
+    register.reconsider();
+    long offered = Objects.requireNonNull(register.offer()).view().position();
+    for (Peer peer : register.peers()) {
+      if (offered == offeredBefore && peer.responsive() && peer.built <= offered) {
+        ping(peer);
+      }
+    }
+    step();
+  }
+
+  @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
+  private void beat() {
+    Register.Offer offer = register.offer();
+    if (offer == null) {
+      return;
+    }
+    beats++;
+    for (Peer peer : register.peers()) {
+      if (peer.beat()) {
+        ping(peer);
+      }
+    }
+    if (offer.quorum().spansChange()) {
+      read(); // seals the change while the old members are still there
+    }
+    reads.expire();
+    passing.expire(loop.nanos());
+  }
+
+  /** Finds out at once that a silent peer is back, but at most once a beat. */
+  private void greet(Peer peer) {
+    if (peer.greetedAt != beats) {
+      peer.greetedAt = beats;
+      ping(peer);
+    }
+  }
+
+  private void ping(Peer peer) {
+    network.send(
+        peer.member.address(),
+        wire.write(Message.Kind.PROBE, beatChannel, beats, 0, Message.NO_BODY));
+  }
+}

@@ -1,0 +1,76 @@
+package interisland.fence;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** Writes, authenticates and reads the messages of a node that has joined. One thread owns each. */
+final class Wire {
+  private static final byte VERSION = 1;
+  private static final int HEADER_BYTES = 2 + 6 * Long.BYTES;
+  private static final int TAG_BYTES = 16;
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final Message.Kind[] KINDS = Message.Kind.values();
+
+  private final Register register;
+  private @Nullable Mac mac;
+
+  Wire(Register register) {
+    this.register = register;
+  }
+
+  byte[] write(Message.Kind kind, long channel, long number, long position, byte[] body) {
+    ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length + TAG_BYTES);
+    out.put(VERSION).put(kind.code).putLong(register.selfId).putLong(channel).putLong(number);
+    out.putLong(position).putLong(register.built()).putLong(register.sealed()).put(body);
+    return out.put(tag(out.array(), out.position())).array();
+  }
+
+  /** Null for anything that a node of this island did not write. */
+  @Nullable Message read(byte[] datagram) {
+    int end = datagram.length - TAG_BYTES;
+    if (end < HEADER_BYTES
+        || datagram[0] != VERSION
+        || !MessageDigest.isEqual(
+            tag(datagram, end), Arrays.copyOfRange(datagram, end, datagram.length))) {
+      return null;
+    }
+    ByteBuffer in = ByteBuffer.wrap(datagram).position(2);
+    for (Message.Kind kind : KINDS) {
+      if (kind.code == datagram[1]) {
+        return new Message(
+            kind,
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            Arrays.copyOfRange(datagram, HEADER_BYTES, end));
+      }
+    }
+    return null;
+  }
+
+  private byte[] tag(byte[] bytes, int length) {
+    if (mac == null) {
+      mac = newMac(register.key());
+    }
+    mac.update(bytes, 0, length);
+    return Arrays.copyOf(mac.doFinal(), TAG_BYTES);
+  }
+
+  static Mac newMac(byte[] key) {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(key, ALGORITHM));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package interisland.udp;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/**
+ * Datagrams received by one system call or a few. Each reply is written over its request, whose
+ * header already holds both addresses, and all go back in one call. One thread owns it.
+ */
+public final class Batch {
+  /** Slots fit one long's bits. */
+  public static final int MAX_SLOTS = Long.SIZE;
+
+  // struct mmsghdr
+  private static final long HEADER_BYTES = 64;
+  private static final long NAME = 0;
+  private static final long NAME_LENGTH = 8;
+  private static final long VECTORS = 16;
+  private static final long VECTOR_COUNT = 24;
+  private static final long CONTROL = 32;
+  private static final long CONTROL_LENGTH = 40;
+  private static final long FLAGS = 48;
+  private static final long RECEIVED = 56;
+
+  // A slot: a struct iovec, an envelope, then the datagram.
+  private static final long VECTOR_LENGTH = 8;
+  private static final long ENVELOPE = 16;
+  private static final long CONTROL_MESSAGE = ENVELOPE + Envelope.NAME_BYTES;
+  private static final long DATA = CONTROL_MESSAGE + Envelope.CONTROL_BYTES;
+
+  // struct cmsghdr, holding an in_pktinfo or an in6_pktinfo
+  private static final long LEVEL = 8;
+  private static final long IPV4_INTERFACE = 16;
+  private static final long IPV6_INTERFACE = 32;
+
+  private static final int CACHE_LINE = 64;
+  private static final ValueLayout.OfInt NETWORK_INT = JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong NETWORK_LONG = JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private final MemorySegment headers;
+  private final MemorySegment slots;
+  private final long stride;
+  private final int capacity;
+  private final int maxBytes;
+  private int size;
+
+  /** One bit for each slot that holds a reply. */
+  private long replies;
+
+  public Batch(int capacity, int maxBytes) {
+    this.capacity = Objects.checkIndex(capacity, MAX_SLOTS + 1);
+    this.maxBytes = maxBytes;
+    // An odd number of cache lines, so that the slots do not crowd into a few cache sets.
+    this.stride = (Math.ceilDiv(DATA + maxBytes, CACHE_LINE) | 1) * CACHE_LINE;
+    Arena arena = Arena.ofAuto();
+    headers = arena.allocate(capacity * HEADER_BYTES, CACHE_LINE);
+    slots = arena.allocate(capacity * stride, CACHE_LINE);
+    for (int slot = 0; slot < capacity; slot++) {
+      long address = slots.address() + slot * stride;
+      headers.set(JAVA_LONG, slot * HEADER_BYTES + NAME, address + ENVELOPE);
+      headers.set(JAVA_LONG, slot * HEADER_BYTES + VECTORS, address);
+      headers.set(JAVA_LONG, slot * HEADER_BYTES + VECTOR_COUNT, 1);
+      headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL, address + CONTROL_MESSAGE);
+      slots.set(JAVA_LONG, slot * stride, address + DATA);
+    }
+    size = capacity;
+    clear();
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public boolean isFull() {
+    return size == capacity;
+  }
+
+  /** Whether the datagram was larger than its slot, which holds only its start. */
+  public boolean isCut(int slot) {
+    return (headers.get(JAVA_INT, slot * HEADER_BYTES + FLAGS) & Linux.MSG_TRUNC) != 0;
+  }
+
+  /** Copies a datagram to the start of an array, and returns its length. */
+  public int read(int slot, byte[] into) {
+    int length = length(slot);
+    MemorySegment.copy(slots, JAVA_BYTE, slot * stride + DATA, into, 0, length);
+    return length;
+  }
+
+  public byte[] copy(int slot) {
+    byte[] bytes = new byte[length(slot)];
+    read(slot, bytes);
+    return bytes;
+  }
+
+  /** The first half of the sender's address as IPv6, to which IPv4 is mapped. */
+  public long senderHigh(int slot) {
+    return isIpv4(slot) ? 0 : slots.get(NETWORK_LONG, slot * stride + ENVELOPE + Envelope.IPV6);
+  }
+
+  public long senderLow(int slot) {
+    long name = slot * stride + ENVELOPE;
+    return isIpv4(slot)
+        ? 0xffffL << Integer.SIZE
+            | Integer.toUnsignedLong(slots.get(NETWORK_INT, name + Envelope.IPV4))
+        : slots.get(NETWORK_LONG, name + Envelope.IPV6 + Long.BYTES);
+  }
+
+  public Envelope envelope(int slot) {
+    long length = Envelope.NAME_BYTES + prepareControl(slot);
+    return new Envelope(slots.asSlice(slot * stride + ENVELOPE, length).toArray(JAVA_BYTE));
+  }
+
+  /** Replaces a datagram with its reply. */
+  public void reply(int slot, byte[] bytes, int length) {
+    Objects.checkFromIndexSize(0, length, maxBytes);
+    MemorySegment.copy(bytes, 0, slots, JAVA_BYTE, slot * stride + DATA, length);
+    slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, length);
+    prepareControl(slot);
+    replies |= 1L << slot;
+  }
+
+  /** Empties the batch, sending nothing. */
+  public void clear() {
+    for (int slot = 0; slot < size; slot++) {
+      headers.set(JAVA_INT, slot * HEADER_BYTES + NAME_LENGTH, Envelope.NAME_BYTES);
+      headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, Envelope.CONTROL_BYTES);
+      slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, maxBytes);
+    }
+    size = 0;
+    replies = 0;
+  }
+
+  int maxBytes() {
+    return maxBytes;
+  }
+
+  void receive(int socket, int flags) {
+    size +=
+        Math.max(
+            0,
+            Linux.recvmmsg(
+                socket, headers.address() + size * HEADER_BYTES, capacity - size, flags));
+  }
+
+  /** Sends each unbroken run of replies with one call. A reply that fails is lost, as on a wire. */
+  void send(int socket) {
+    for (long left = replies; left != 0; ) {
+      int first = Long.numberOfTrailingZeros(left);
+      int run = Long.numberOfTrailingZeros(~(left >>> first));
+      int sent = Math.max(1, Linux.sendmmsg(socket, headers.address() + first * HEADER_BYTES, run));
+      left &= ~(-1L >>> (Long.SIZE - sent) << first);
+    }
+    clear();
+  }
+
+  /** Makes an empty batch hold one datagram to send. */
+  void load(Envelope envelope, byte[] bytes) {
+    MemorySegment.copy(envelope.bytes, 0, slots, JAVA_BYTE, ENVELOPE, envelope.bytes.length);
+    headers.set(JAVA_LONG, CONTROL_LENGTH, envelope.bytes.length - (long) Envelope.NAME_BYTES);
+    size = 1;
+    reply(0, bytes, bytes.length);
+  }
+
+  /** Keeps the address that was asked as the source, but leaves the interface to the routes. */
+  private long prepareControl(int slot) {
+    long length = headers.get(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH);
+    if (length > 0) {
+      long message = slot * stride + CONTROL_MESSAGE;
+      boolean ipv4 = slots.get(JAVA_INT, message + LEVEL) == Linux.IPPROTO_IP;
+      slots.set(JAVA_INT, message + (ipv4 ? IPV4_INTERFACE : IPV6_INTERFACE), 0);
+    }
+    return length;
+  }
+
+  private int length(int slot) {
+    return headers.get(JAVA_INT, slot * HEADER_BYTES + RECEIVED);
+  }
+
+  private boolean isIpv4(int slot) {
+    return slots.get(JAVA_SHORT, slot * stride + ENVELOPE) == Linux.AF_INET;
+  }
+}

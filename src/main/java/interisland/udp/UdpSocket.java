@@ -1,0 +1,144 @@
+package interisland.udp;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A UDP socket with batched calls. One thread owns the calls that take a {@link Batch}; any thread
+ * may send a single datagram. Sending never blocks, and what cannot be sent is lost.
+ */
+public final class UdpSocket {
+  /**
+   * About 4,000 small datagrams, if net.core.rmem_max allows: some 20 ms of a busy core's work. The
+   * kernel drops the rest, which is how load past saturation is shed.
+   */
+  private static final int BUFFER_BYTES = 1536 * 1024;
+
+  private static final int USUAL_DATAGRAM_BYTES = 2048;
+
+  final int descriptor;
+  private final InetSocketAddress address;
+  private Batch single = new Batch(1, USUAL_DATAGRAM_BYTES);
+  private volatile boolean stopped;
+
+  private UdpSocket(int descriptor, InetSocketAddress address) {
+    this.descriptor = descriptor;
+    this.address = address;
+  }
+
+  /**
+   * Binds a socket. The wildcard {@code ::} takes IPv4 too. On a wildcard, a reply leaves from the
+   * address that its request was sent to.
+   *
+   * @param shared whether several sockets divide this port's senders between them
+   */
+  public static UdpSocket bind(InetSocketAddress address, boolean shared) throws IOException {
+    Envelope local = Envelope.to(address);
+    boolean ipv6 = local.family() == Linux.AF_INET6;
+    int socket = Linux.call("socket", local.family(), Linux.SOCK_DGRAM_CLOEXEC, 0);
+    try (Arena arena = Arena.ofConfined()) {
+      set(socket, Linux.SOL_SOCKET, Linux.SO_RCVBUF, BUFFER_BYTES);
+      set(socket, Linux.SOL_SOCKET, Linux.SO_SNDBUF, BUFFER_BYTES);
+      set(socket, Linux.SOL_SOCKET, Linux.SO_REUSEPORT, shared ? 1 : 0);
+      int wildcard = address.getAddress().isAnyLocalAddress() ? 1 : 0;
+      if (ipv6) {
+        set(socket, Linux.IPPROTO_IPV6, Linux.IPV6_V6ONLY, 0);
+        set(socket, Linux.IPPROTO_IPV6, Linux.IPV6_RECVPKTINFO, wildcard);
+      } else {
+        set(socket, Linux.IPPROTO_IP, Linux.IP_PKTINFO, wildcard);
+      }
+      MemorySegment name = arena.allocateFrom(JAVA_BYTE, local.bytes);
+      Linux.call("bind", socket, name.address(), Envelope.NAME_BYTES);
+      Linux.call(
+          "getsockname",
+          socket,
+          name.address(),
+          arena.allocateFrom(JAVA_INT, Envelope.NAME_BYTES).address());
+      return new UdpSocket(socket, new Envelope(name.toArray(JAVA_BYTE)).remote());
+    } catch (IOException e) {
+      Linux.call("close", socket);
+      throw new IOException("cannot listen on UDP " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void set(int socket, int level, int option, int value) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      Linux.call(
+          "setsockopt",
+          socket,
+          level,
+          option,
+          arena.allocateFrom(JAVA_INT, value).address(),
+          Integer.BYTES);
+    }
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  /** Adds whatever has arrived to a batch that is not full. */
+  public void receive(Batch batch) {
+    batch.receive(descriptor, Linux.MSG_DONTWAIT);
+  }
+
+  /** As {@link #receive}, but first waits for a datagram or for the socket to be stopped. */
+  public void awaitAndReceive(Batch batch) {
+    batch.receive(descriptor, Linux.MSG_WAITFORONE);
+  }
+
+  /** Sends a batch's replies, and empties it. */
+  public void sendReplies(Batch batch) {
+    batch.send(descriptor);
+  }
+
+  public void send(InetSocketAddress to, byte[] datagram) {
+    send(Envelope.to(to), datagram);
+  }
+
+  public synchronized void send(Envelope to, byte[] datagram) {
+    if (!stopped) {
+      if (datagram.length > single.maxBytes()) {
+        single = new Batch(1, datagram.length);
+      }
+      single.load(to, datagram);
+      single.send(descriptor);
+    }
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /** Wakes the owner, waits for it to see {@link #isStopped} and end, and closes the socket. */
+  public void closeAfter(@Nullable Thread owner) {
+    synchronized (this) {
+      if (stopped) {
+        return;
+      }
+      stopped = true;
+    }
+    try {
+      Linux.call("shutdown", descriptor, Linux.SHUT_RD);
+    } catch (IOException expected) {
+      // Linux reports that the socket is not connected, but wakes its readers all the same.
+    }
+    try {
+      if (owner != null) {
+        owner.join();
+      }
+      Linux.call("close", descriptor);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
