@@ -2,21 +2,33 @@ package interisland.access;
 
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Handles DNS requests that need a key: UPDATE, AXFR, IXFR and NOTIFY. Any thread may call. */
+/**
+ * Handles the DNS requests that involve a key. Any thread may call. Each call starts on a whole,
+ * unchecked message without blocking, and its future ends once the last reply has been sent.
+ */
 public interface Exchange {
   /** Where a request's replies go. */
   interface Replies {
     InetAddress client();
 
+    /** Whether a reply may be as large as 65,535 bytes. */
     boolean overTcp();
 
-    /**
-     * Sends one message. Over TCP it blocks while the client is slow, and throws if it has gone.
-     */
-    void send(byte[] message);
+    /** Whether a request may have several replies, as a transfer needs. */
+    default boolean streams() {
+      return overTcp();
+    }
+
+    /** Sends one message without blocking. Ends when it has left, or fails if the client has. */
+    CompletableFuture<?> send(byte[] message);
   }
 
-  /** Starts on a whole, unchecked DNS message without blocking, and ends after its last reply. */
+  /** Takes an UPDATE, AXFR, IXFR or NOTIFY. */
   CompletableFuture<?> handle(byte[] request, Replies replies);
+
+  /** Takes an ordinary query with a TSIG: checks it, then asks for the answer and signs that. */
+  CompletableFuture<?> handleSigned(
+      byte[] request, Replies replies, Supplier<CompletableFuture<byte[]>> answer);
 }

@@ -5,27 +5,32 @@ import interisland.dns.ZonePattern;
 import interisland.health.Refusal;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.xbill.DNS.TSIG;
+import java.util.TreeMap;
 
 /** A shared key for UPDATE, AXFR and IXFR (RFC 8945). */
 public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
   public static final int MIN_SECRET_BYTES = 16;
 
-  private static final List<Name> ALGORITHMS =
-      List.of(
-              TSIG.HMAC_SHA1,
-              TSIG.HMAC_SHA224,
-              TSIG.HMAC_SHA256,
-              TSIG.HMAC_SHA384,
-              TSIG.HMAC_SHA512)
-          .stream()
-          .map(Name::of)
-          .toList();
+  private static final Map<Name, Integer> MAC_BYTES =
+      new TreeMap<>(
+          Map.of(
+              Name.of("hmac-sha1"),
+              20,
+              Name.of("hmac-sha224"),
+              28,
+              Name.of("hmac-sha256"),
+              32,
+              Name.of("hmac-sha384"),
+              48,
+              Name.of("hmac-sha512"),
+              64));
 
   public TsigKey {
-    if (!ALGORITHMS.contains(algorithm)) {
-      throw invalid("TSIG key " + name + " must use one of " + ALGORITHMS);
+    if (!MAC_BYTES.containsKey(algorithm)) {
+      throw invalid("TSIG key " + name + " must use one of " + MAC_BYTES.keySet());
     }
     if (secret.length < MIN_SECRET_BYTES) {
       throw invalid("TSIG key " + name + " needs at least " + MIN_SECRET_BYTES + " bytes");
@@ -46,6 +51,10 @@ public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
       throw invalid("the secret of TSIG key " + name + " is not base64");
     }
     return new TsigKey(name, Name.of(parts[0]), secret, new Grant(name.toString(), rights, zones));
+  }
+
+  public int macBytes() {
+    return Objects.requireNonNull(MAC_BYTES.get(algorithm));
   }
 
   private static Refusal invalid(String message) {

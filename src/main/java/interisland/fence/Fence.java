@@ -170,7 +170,12 @@ public final class Fence implements Views {
             answer ->
                 network.send(
                     peer.member.address(),
-                    wire.write(Message.Kind.ANSWER, query.channel(), query.number(), 0, answer)),
+                    wire.write(
+                        Message.Kind.ANSWER,
+                        query.channel(),
+                        query.number(),
+                        0,
+                        answer.length > MAX_PASSED_BYTES ? Message.NO_BODY : answer)),
             loop);
   }
 

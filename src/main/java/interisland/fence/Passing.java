@@ -35,7 +35,9 @@ final class Passing {
         register.peers().stream()
             .filter(Peer::responsive)
             .max(Comparator.comparingLong(peer -> peer.built));
-    if (furthest.isEmpty() || outstanding.size() >= MAX_OUTSTANDING) {
+    if (furthest.isEmpty()
+        || outstanding.size() >= MAX_OUTSTANDING
+        || query.length > Fence.MAX_PASSED_BYTES) {
       answer.completeExceptionally(unanswered());
       return;
     }
@@ -46,7 +48,9 @@ final class Passing {
 
   void receive(Message answer) {
     Passed passed = answer.channel() == channel ? outstanding.remove(answer.number()) : null;
-    if (passed != null) {
+    if (passed != null && answer.body().length == 0) {
+      passed.answer().completeExceptionally(unanswered());
+    } else if (passed != null) {
       passed.answer().complete(answer.body());
     }
   }

@@ -87,7 +87,7 @@ class FenceSimulationTest {
                     : random.nextBoolean()
                         ? node.lookUp()
                         : node.fence.read().thenApply(View::position);
-            var unused =
+            var _ =
                 read.thenAccept(
                     position -> {
                       answered++;
@@ -99,7 +99,7 @@ class FenceSimulationTest {
 
     private void fault() {
       FenceIsland.Node node = any();
-      long lasts = 1 + random.nextInt(random.nextBoolean() ? 20 : 700);
+      long lasts = 1L + random.nextInt(random.nextBoolean() ? 20 : 700);
       switch (random.nextInt(9)) {
         case 0 -> {
           node.host.pause();
