@@ -66,21 +66,20 @@ public final class Transfers {
       return send(request, zone, everything(zone));
     }
     int theirs = serial.getAsInt();
-    int ours = Serials.of(soa(zone));
-    if (theirs == ours || !request.replies().streams()) {
+    if (theirs == Serials.of(soa(zone)) || !request.replies().streams()) {
       return sendSoa(request, zone);
     }
     return CompletableFuture.supplyAsync(() -> sequenceOf(zone, theirs), stateLoop)
-        .thenComposeAsync(
-            from -> {
-              if (from.isPresent()) {
-                return send(request, zone, new History(zone, from.getAsLong()));
-              }
-              return Serials.isNewer(theirs, ours)
-                  ? sendSoa(request, zone)
-                  : send(request, zone, everything(zone));
-            },
-            background);
+        .thenComposeAsync(from -> catchUp(request, zone, theirs, from), background);
+  }
+
+  private CompletableFuture<?> catchUp(Request request, Zone zone, int serial, OptionalLong from) {
+    if (from.isPresent()) {
+      return send(request, zone, new History(zone, from.getAsLong()));
+    }
+    return Serials.isNewer(serial, Serials.of(soa(zone)))
+        ? sendSoa(request, zone)
+        : send(request, zone, everything(zone));
   }
 
   private CompletableFuture<?> send(Request request, Zone zone, Transfer.Source source) {
