@@ -26,6 +26,7 @@ import org.xbill.DNS.Type;
  * Checks each request's key and rights, and hands it to the updater or to the transfers. The work
  * is done on one loop, so updates are proposed in the order in which they were handed in.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // each nested future is flattened at once
 public final class KeyedExchange implements Exchange {
   /** For the requests under way, each counted as its size and a fixed overhead. */
   private static final long MAX_BUSY_BYTES = 32 << 20;

@@ -68,10 +68,7 @@ final class Signer {
     if (length > full || length < Math.max(MIN_MAC_BYTES, full / 2)) {
       return Rcode.FORMERR;
     }
-    int id = request.getHeader().getID();
-    request.getHeader().setID(last.getOriginalID());
     int result = tsig.verify(request, bytes, null);
-    request.getHeader().setID(id);
     return result == Rcode.NOERROR && length < full ? Rcode.BADTRUNC : result;
   }
 
@@ -92,9 +89,10 @@ final class Signer {
     if (error == Rcode.FORMERR) {
       return reply;
     }
+    // Signing writes the request's original ID, which a forwarder may have changed, into its input.
     last =
         tsig != null
-            ? tsig.generate(request, reply, error, last, first)
+            ? tsig.generate(request, reply.clone(), error, last, first)
             : new TSIGRecord(
                 last.getName(),
                 DClass.ANY,

@@ -44,6 +44,7 @@ public final class Transfers {
     this.background = background;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
   CompletableFuture<?> serve(Request request) {
     OptionalInt serial = clientSerial(request);
     if (!places.tryAcquire()) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
+import interisland.transfer.ExchangeRig.Client;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -132,8 +133,6 @@ class KeyedExchangeTest {
         .isEqualTo(Rcode.NOERROR);
   }
 
-  private static final class Client extends ExchangeRig.Client {}
-
   @Test
   void aShortenedMacIsNotAccepted() throws IOException {
     assertRejected(withMacOf(16), Rcode.BADTRUNC, 32);
@@ -161,7 +160,11 @@ class KeyedExchangeTest {
   void aForwarderMayChangeTheId() throws IOException {
     byte[] request = signed(KEY);
     request[0] ^= 1;
-    Message reply = rig.ask(request);
+    Client client = new Client();
+    rig.replica.await(rig.exchange.handle(request, client));
+    Message reply = new Message(client.received.getFirst());
+    assertThat(KEY.verify(reply, client.received.getFirst(), new Message(request).getTSIG()))
+        .isEqualTo(Rcode.NOERROR);
     assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
     assertThat(reply.getHeader().getID()).isEqualTo(new Message(request).getHeader().getID());
   }
