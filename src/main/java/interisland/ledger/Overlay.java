@@ -15,6 +15,7 @@ import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,12 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.xbill.DNS.Type;
 
 /** A draft: the names that its transactions touched, laid over one version of a zone. */
 final class Overlay implements Draft, Held {
-  private static final int MIN_SOA_BYTES = 22;
-
   private final Zone base;
   private final Heads heads;
   private final ScriptWriter scripts;
@@ -116,13 +114,7 @@ final class Overlay implements Draft, Held {
   }
 
   private void checkSoa(Delta delta) {
-    Rr next = delta.soa();
-    if (next.type() != Type.SOA
-        || next.data().length < MIN_SOA_BYTES
-        || !next.owner().equals(base.apex())) {
-      throw new Refusal(
-          Refusal.Reason.INVALID, "a transaction must have the SOA of " + base.apex());
-    }
+    ZoneRules.checkSoa(base.apex(), delta.soa());
     if (!Serials.isNewer(delta.serial(), Serials.of(soa))) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
@@ -178,14 +170,7 @@ final class Overlay implements Draft, Held {
     }
     after.addAll(edit.adds());
     after.sort(null);
-    for (int i = 0; i < after.size(); i++) {
-      if (after.get(i).type() == Type.SOA) {
-        throw new Refusal(Refusal.Reason.INVALID, "an SOA cannot be added at " + edit.owner());
-      }
-      if (i > 0 && after.get(i).sameData(after.get(i - 1))) {
-        throw new Refusal(Refusal.Reason.CONFLICT, "the record is there already: " + after.get(i));
-      }
-    }
+    ZoneRules.check(base.apex(), edit.owner(), after);
     return after;
   }
 

@@ -1,0 +1,230 @@
+package interisland.ledger;
+
+import static interisland.ledger.RandomEdits.APEX;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.codec.MalformedException;
+import interisland.delta.CopyCodec;
+import interisland.delta.DeltaCodec;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.health.Refusal;
+import interisland.store.MemoryStore;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneTables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+class StoredLedgerTest {
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+
+  private static final class Island {
+    final ZoneEditor zones = new ZoneTables();
+    final Ledger ledger = new StoredLedger(new MemoryStore(), zones);
+
+    Island(RandomEdits model) {
+      ledger.create(model.build(zones), INFO, 1);
+    }
+
+    Zone zone() {
+      return zones.snapshot().get(APEX);
+    }
+
+    List<Rr> records() {
+      List<Rr> all = new ArrayList<>();
+      zone().names().forEach(name -> all.addAll(zone().at(name)));
+      return all.stream().sorted().toList();
+    }
+
+    void commit(Delta... deltas) {
+      Draft draft = ledger.draft(APEX);
+      Arrays.stream(deltas).forEach(draft::apply);
+      ledger.commit(draft);
+    }
+
+    void pullFrom(Island source, int maxBytes) {
+      while (zone().head().sequence() < source.zone().head().sequence()) {
+        List<Step> steps = source.ledger.history(APEX, zone().head().sequence(), maxBytes);
+        Draft draft = ledger.draft(APEX);
+        draft.applyEncoded(DeltaCodec.open(DeltaCodec.encode(steps)), steps.size());
+        assertThat(draft.head()).isEqualTo(source.ledger.headAt(APEX, steps.getLast().sequence()));
+        ledger.commit(draft);
+      }
+    }
+  }
+
+  @Property(tries = 40, seed = "1")
+  void replicasReachTheOriginsRecordsHoweverHistoryIsCut(@ForAll long seed) {
+    Random random = new Random(seed);
+    RandomEdits model = new RandomEdits(seed, -20);
+    Island origin = new Island(model);
+    Island hub = new Island(model);
+    Island outpost = new Island(model);
+    for (int i = 0; i < 40; i++) {
+      origin.commit(
+          model.next(1 << random.nextInt(9), 1), model.next(3, 1 + random.nextInt(2) * 1000));
+    }
+    hub.pullFrom(origin, 1 + random.nextInt(20_000));
+    outpost.pullFrom(hub, 1 + random.nextInt(200_000));
+    assertThat(outpost.records()).isEqualTo(List.copyOf(model.records));
+    assertThat(outpost.zone().soa()).isEqualTo(model.soa);
+    assertThat(outpost.zone().head().digest()).isEqualTo(new Island(model).zone().head().digest());
+  }
+
+  @Test
+  void namesThatShareATagAreToldApart() {
+    Map<Integer, Name> seen = new HashMap<>();
+    Name second;
+    int i = 0;
+    do {
+      second = Name.of("h" + i++ + ".earth.");
+    } while (seen.putIfAbsent(second.tag(), second) == null);
+    List<Rr> twins =
+        Stream.of(seen.get(second.tag()), second)
+            .map(name -> new Rr(name, Type.A, 60, new byte[4]))
+            .toList();
+    for (Rr deleted : twins) {
+      RandomEdits model = new RandomEdits(1, 1);
+      Island origin = new Island(model);
+      Island replica = new Island(model);
+      origin.commit(
+          new Delta(Serials.with(model.soa, 2), List.of(), twins),
+          new Delta(Serials.with(model.soa, 3), List.of(deleted), List.of()));
+      replica.pullFrom(origin, 1);
+      assertThat(replica.records()).hasSize(2).doesNotContain(deleted);
+    }
+  }
+
+  @Test
+  void aCopyInPartsInstallsAtItsHeadAndAnAlteredOneDoesNot() {
+    RandomEdits model = new RandomEdits(2, 0);
+    Island origin = new Island(model);
+    Island replica = new Island(model);
+    origin.commit(Stream.generate(() -> model.next(500, 1)).limit(5).toArray(Delta[]::new));
+    Random random = new Random(2);
+    List<Rr> large =
+        IntStream.range(0, 40)
+            .mapToObj(
+                i -> {
+                  byte[] data = new byte[60_000];
+                  random.nextBytes(data);
+                  return new Rr(Name.of("large.earth."), 731, 60, data);
+                })
+            .toList();
+    origin.commit(new Delta(Serials.with(model.soa, 99), List.of(), large));
+    List<byte[]> parts = new ArrayList<>();
+    CopyCodec.encode(origin.zone()).forEachRemaining(parts::add);
+    assertThat(parts).hasSizeGreaterThan(2).allMatch(part -> part.length < 1_000_000);
+    Function<List<byte[]>, Zone> build =
+        some -> {
+          ZoneEditor.Builder builder = replica.zones.newBuilder(APEX);
+          some.forEach(part -> CopyCodec.decode(part, builder::add));
+          return builder.finish();
+        };
+    assertThatThrownBy(
+            () ->
+                replica.ledger.install(
+                    build.apply(parts.subList(0, 1)), INFO, origin.zone().head()))
+        .hasMessageContaining("digest");
+    replica.ledger.install(build.apply(parts), INFO, origin.zone().head());
+    assertThat(replica.records()).isEqualTo(origin.records());
+  }
+
+  @Test
+  void aRefusedTransactionLeavesTheDraftAsItWas() {
+    RandomEdits model = new RandomEdits(3, 7);
+    Draft draft = new Island(model).ledger.draft(APEX);
+    Head before = draft.head();
+    Rr next = Serials.with(model.soa, 8);
+    Rr address = new Rr(Name.of("a.earth."), Type.A, 60, new byte[4]);
+    for (Delta bad :
+        List.of(
+            new Delta(model.soa, List.of(), List.of(address)),
+            new Delta(next, List.of(address), List.of()),
+            new Delta(next, List.of(), List.of(address, address)),
+            new Delta(
+                next,
+                List.of(),
+                List.of(address, new Rr(address.owner(), Type.CNAME, 60, APEX.wire()))),
+            new Delta(
+                next,
+                List.of(),
+                List.of(address, new Rr(Name.of("mars."), Type.A, 60, new byte[4]))))) {
+      assertThatThrownBy(() -> draft.apply(bad)).isInstanceOf(Refusal.class);
+      assertThat(draft.head()).isEqualTo(before);
+      assertThat(draft.at(address.owner())).isEmpty();
+    }
+  }
+
+  @Test
+  void serialsAreFoundAcrossTheWrapAndAcrossGaps() {
+    RandomEdits model = new RandomEdits(4, -1);
+    Island island = new Island(model);
+    island.commit(model.next(2, 1), model.next(2, 1));
+    assertThat(island.ledger.sequenceOf(APEX, 0)).hasValue(1);
+    assertThat(island.ledger.sequenceOf(APEX, -2)).isEmpty();
+    assertThat(island.ledger.sequenceOf(APEX, 2)).isEmpty();
+    island.commit(model.next(2, 10), model.next(2, 10));
+    assertThat(island.ledger.sequenceOf(APEX, -1)).hasValue(0);
+    assertThat(island.ledger.sequenceOf(APEX, 11)).hasValue(3);
+    assertThat(island.ledger.sequenceOf(APEX, 21)).hasValue(4);
+    assertThat(island.ledger.sequenceOf(APEX, 12)).isEmpty();
+  }
+
+  @Test
+  void onlyHistoryThatWasReleasedGoes() {
+    RandomEdits model = new RandomEdits(5, 0);
+    Island island = new Island(model);
+    for (int serial = 1; serial <= 300; serial++) {
+      Rr large = new Rr(Name.of("n" + serial + ".earth."), 731, 60, new byte[60_000]);
+      island.commit(new Delta(Serials.with(model.soa, serial), List.of(), List.of(large)));
+    }
+    island.ledger.release(APEX, 10);
+    assertThat(island.ledger.oldestSequence(APEX)).isEqualTo(10);
+    assertThat(island.ledger.history(APEX, 9, 1)).isEmpty();
+    assertThat(island.ledger.history(APEX, 10, 1).getFirst().delta().serial()).isEqualTo(11);
+    island.ledger.release(APEX, 300);
+    long oldest = island.ledger.oldestSequence(APEX);
+    assertThat(oldest).isGreaterThan(10);
+    assertThat(island.ledger.historyBytes(APEX, oldest)).isGreaterThanOrEqualTo(16 << 20);
+  }
+
+  @Property(tries = 1500, seed = "2")
+  void aDamagedSegmentIsRefusedOrEndsAtAnotherHead(@ForAll long seed) {
+    Random random = new Random(seed);
+    RandomEdits model = new RandomEdits(seed, 1);
+    model.next(10, 1);
+    Island origin = new Island(model);
+    Island replica = new Island(model);
+    origin.commit(model.next(4, 1), model.next(4, 2));
+    byte[] segment = DeltaCodec.encode(origin.ledger.history(APEX, 0, 1 << 20));
+    segment[random.nextInt(segment.length)] = (byte) random.nextInt();
+    Draft draft = replica.ledger.draft(APEX);
+    try {
+      draft.applyEncoded(DeltaCodec.open(segment), 2);
+    } catch (MalformedException | Refusal refused) {
+      return;
+    }
+    replica.ledger.commit(draft);
+    if (draft.head().equals(origin.zone().head())) {
+      assertThat(replica.records()).isEqualTo(origin.records());
+    }
+  }
+}
