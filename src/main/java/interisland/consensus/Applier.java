@@ -1,0 +1,260 @@
+package interisland.consensus;
+
+import interisland.codec.MalformedException;
+import interisland.store.Folders;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed entries from the log on disk, one a task, and writes checkpoints in the
+ * background. The state loop owns it; the methods that the raft loop calls say so.
+ */
+final class Applier {
+  /** Told on the raft loop. */
+  interface Listener {
+    /** A sealed checkpoint lies in scratch. */
+    void checkpointed(Checkpoint sealed, long logBytes);
+
+    void checkpointFailed(RuntimeException cause);
+
+    /** Applying has stopped, and needs a {@link #load}. */
+    void failed(LogStore source, RuntimeException cause);
+  }
+
+  /** Checkpoints that are not asked for take at most a tenth of the time. */
+  private static final int REST_PER_CHECKPOINT = 9;
+
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** What an entry costs to replay besides its bytes, as bytes. */
+  private static final int ENTRY_OVERHEAD = 256;
+
+  private final DataFolder data;
+  private final Surroundings around;
+  private final CheckpointPolicy policy;
+  private final ReplicatedState state;
+  private final Proposer proposer;
+  private final Listener listener;
+  private final AtomicBoolean stepDue = new AtomicBoolean();
+  private volatile @Nullable LogStore newestLog;
+  private volatile long committed;
+  private volatile long applied;
+  private volatile @Nullable Checkpoint newestCheckpoint;
+
+  private @Nullable LogStore log;
+  private boolean sound;
+  private long bytesSinceCheckpoint;
+  private long nanosSinceCheckpoint;
+  private long checkpointed;
+  private long wanted;
+  private long restUntilNanos;
+  private boolean writing;
+
+  Applier(
+      DataFolder data,
+      Surroundings around,
+      CheckpointPolicy policy,
+      ReplicatedState state,
+      Proposer proposer,
+      Listener listener) {
+    this.data = data;
+    this.around = around;
+    this.policy = policy;
+    this.state = state;
+    this.proposer = proposer;
+    this.listener = listener;
+    restUntilNanos = around.state().nanos();
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  long committed() {
+    return committed;
+  }
+
+  /**
+   * From the raft loop: reads this log from now on, from the checkpoint if the state is no good.
+   */
+  void load(LogStore source, Checkpoint checkpoint) {
+    newestLog = source;
+    committed = 0;
+    published(checkpoint);
+    around
+        .state()
+        .execute(
+            () -> {
+              if (!source.equals(newestLog)) {
+                return;
+              }
+              log = source;
+              checkpointed = checkpoint.position();
+              if (!sound || applied < checkpoint.position()) {
+                guarded(source, () -> restore(checkpoint));
+              }
+              wake();
+            });
+  }
+
+  /** From the raft loop: the log is about to close. */
+  void unload() {
+    newestLog = null;
+  }
+
+  /** From the raft loop. */
+  void published(Checkpoint checkpoint) {
+    newestCheckpoint = checkpoint;
+  }
+
+  /** From the raft loop. */
+  void commit(long position) {
+    if (position > committed) {
+      committed = position;
+      wake();
+    }
+  }
+
+  /** Has a checkpoint written at or past a position. Any thread may call. */
+  void requestCheckpoint(long position) {
+    around
+        .state()
+        .execute(
+            () -> {
+              wanted = Math.max(wanted, position);
+              wake();
+            });
+  }
+
+  private void restore(Checkpoint checkpoint) {
+    state.restore(checkpoint);
+    applied = checkpoint.position();
+    bytesSinceCheckpoint = 0;
+    nanosSinceCheckpoint = 0;
+    sound = true;
+    proposer.restored(state.mark().voters());
+  }
+
+  private void wake() {
+    if (!stepDue.getAndSet(true)) {
+      around.state().execute(this::step);
+    }
+  }
+
+  private void step() {
+    stepDue.set(false);
+    LogStore source = log;
+    long limit = committed;
+    if (source == null || !sound || !source.equals(newestLog)) {
+      return;
+    }
+    if (applied < limit) {
+      LogRecord entry = read(source);
+      if (entry == null) {
+        return;
+      }
+      guarded(source, () -> apply(entry));
+    }
+    if (sound && isCheckpointDue()) {
+      guarded(source, this::checkpoint);
+    }
+    if (applied < committed) {
+      wake();
+    }
+  }
+
+  /** A failure to read leaves the state as good as it was. */
+  private @Nullable LogRecord read(LogStore source) {
+    try {
+      LogRecord entry = source.entry(applied + 1);
+      if (entry == null) {
+        throw new MalformedException("the log lacks entry " + (applied + 1));
+      }
+      return entry;
+    } catch (UncheckedIOException | MalformedException e) {
+      around.raft().execute(() -> listener.failed(source, e));
+      return null;
+    }
+  }
+
+  private void apply(LogRecord entry) {
+    long start = around.state().nanos();
+    ReplicatedState.Outcome outcome = state.apply(entry);
+    applied = entry.position();
+    bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
+    nanosSinceCheckpoint += around.state().nanos() - start;
+    proposer.applied(outcome, state.mark());
+  }
+
+  /** After any failure the state may be half changed. Only a disk's can be recovered from. */
+  private void guarded(LogStore source, Runnable change) {
+    try {
+      change.run();
+    } catch (UncheckedIOException e) {
+      sound = false;
+      around.raft().execute(() -> listener.failed(source, e));
+    } catch (RuntimeException | Error e) {
+      sound = false;
+      throw e;
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    if (writing || applied <= checkpointed) {
+      return false;
+    }
+    boolean large =
+        bytesSinceCheckpoint >= policy.logBytes()
+            || nanosSinceCheckpoint >= policy.applyMs() * 1_000_000;
+    return (wanted > checkpointed && applied >= wanted)
+        || (large && around.state().nanos() - restUntilNanos >= 0);
+  }
+
+  private void checkpoint() {
+    long start = around.state().nanos();
+    long bytes = bytesSinceCheckpoint;
+    long nanos = nanosSinceCheckpoint;
+    Path folder = data.newScratch("checkpoint");
+    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint);
+    writing = true;
+    around
+        .background()
+        .execute(
+            () -> {
+              try {
+                Checkpoint sealed = writer.get();
+                around.raft().execute(() -> listener.checkpointed(sealed, bytes));
+                around
+                    .state()
+                    .execute(
+                        () -> {
+                          checkpointed = Math.max(checkpointed, sealed.position());
+                          bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
+                          nanosSinceCheckpoint = Math.max(0, nanosSinceCheckpoint - nanos);
+                          rest((around.state().nanos() - start) * REST_PER_CHECKPOINT);
+                        });
+              } catch (UncheckedIOException e) {
+                around.raft().execute(() -> listener.checkpointFailed(e));
+                around
+                    .state()
+                    .execute(
+                        () -> {
+                          wanted = 0;
+                          rest(RETRY_NANOS);
+                        });
+                Folders.delete(folder);
+              }
+            });
+  }
+
+  private void rest(long nanos) {
+    writing = false;
+    restUntilNanos = around.state().nanos() + nanos;
+    wake();
+    around.state().schedule(nanos / 1_000_000 + 1, this::wake);
+  }
+}

@@ -1,0 +1,144 @@
+package interisland.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.MalformedException;
+import interisland.health.Refusal;
+import interisland.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one checkpoint from a peer into scratch, a chunk at a time. The raft loop owns it. */
+final class CheckpointFetch {
+  private static final int MAX_SILENT_TICKS = 20;
+
+  private final Member source;
+  private final Message.Fetch request;
+  private final Path folder;
+  private final Surroundings around;
+  private final Peers peers;
+  private final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
+  private @Nullable Manifest manifest;
+  private Message.@Nullable Read wanted;
+  private int silentTicks;
+
+  CheckpointFetch(
+      Member source, Message.Fetch request, Path folder, Surroundings around, Peers peers) {
+    this.source = source;
+    this.request = request;
+    this.folder = folder;
+    this.around = around;
+    this.peers = peers;
+    peers.send(source, request);
+  }
+
+  /**
+   * The verified, durable copy. It ends on the raft loop, and never while a file is being written.
+   */
+  CompletableFuture<Checkpoint> result() {
+    return result;
+  }
+
+  void offered(Message.Offer offer) {
+    if (offer.transfer() != request.transfer() || manifest != null) {
+      return;
+    }
+    manifest = offer.manifest();
+    if (manifest.bytes() > around.disk().freeBytes()) {
+      result.completeExceptionally(
+          new Refusal(
+              Refusal.Reason.DISK_FULL,
+              "the disk has no room for a checkpoint of " + (manifest.bytes() >> 20) + " MiB"));
+    } else {
+      ask(manifest, 0, 0);
+    }
+  }
+
+  void received(Message.Chunk chunk) {
+    Message.Read read = chunk.of();
+    Manifest contents = manifest;
+    if (contents == null || !read.equals(wanted)) {
+      return;
+    }
+    wanted = null;
+    Manifest.File file = contents.files().get(read.file());
+    long next = read.offset() + chunk.bytes().length;
+    inBackground(
+        () -> append(folder.resolve(file.path()), chunk.bytes()),
+        () -> {
+          if (next < file.size()) {
+            ask(contents, read.file(), next);
+          } else {
+            ask(contents, read.file() + 1, 0);
+          }
+        });
+  }
+
+  /** Asks again, or gives up on a source that is gone. */
+  void tick() {
+    if (manifest == null) {
+      // Writing a fresh checkpoint may take the source any time.
+      if (source.equals(peers.claimedLeader()) || ++silentTicks < 3) {
+        peers.send(source, request);
+      } else {
+        giveUp();
+      }
+    } else if (wanted != null && ++silentTicks > MAX_SILENT_TICKS) {
+      giveUp();
+    } else if (wanted != null && silentTicks > 1) {
+      peers.send(source, wanted);
+    }
+  }
+
+  private void giveUp() {
+    result.completeExceptionally(
+        new Refusal(Refusal.Reason.UNAVAILABLE, source.name() + " stopped sending its checkpoint"));
+  }
+
+  private void ask(Manifest contents, int file, long offset) {
+    silentTicks = 0;
+    if (file < contents.files().size()) {
+      wanted = new Message.Read(request.transfer(), file, offset);
+      peers.send(source, wanted);
+    } else {
+      Checkpoint copy = new Checkpoint(folder, contents);
+      inBackground(() -> copy.adopt(around.disk()), () -> result.complete(copy));
+    }
+  }
+
+  private void inBackground(Runnable work, Runnable then) {
+    around
+        .background()
+        .execute(
+            () -> {
+              try {
+                work.run();
+                around.raft().execute(then);
+              } catch (UncheckedIOException | MalformedException e) {
+                around
+                    .raft()
+                    .execute(
+                        () -> {
+                          if (e instanceof MalformedException) {
+                            peers.send(source, new Message.Unsound(request.transfer()));
+                          }
+                          result.completeExceptionally(e);
+                        });
+              }
+            });
+  }
+
+  private static void append(Path file, byte[] bytes) {
+    try {
+      Folders.create(requireNonNull(file.getParent()));
+      Files.write(file, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

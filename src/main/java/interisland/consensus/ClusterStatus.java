@@ -1,0 +1,46 @@
+package interisland.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's knowledge of its cluster, at most half a second old.
+ *
+ * @param cluster the identity of the founding, in hexadecimal; empty if not yet known
+ * @param leader the leader's name, if known
+ * @param committed the last position known to be committed
+ * @param checkpoint the position of the newest durable checkpoint
+ */
+public record ClusterStatus(
+    String cluster,
+    Condition condition,
+    int term,
+    @Nullable String leader,
+    long committed,
+    long applied,
+    long checkpoint,
+    boolean diskNearlyFull,
+    List<Member> voters,
+    List<Peer> peers) {
+  /** Whether a node counts in quorums. */
+  public enum Condition {
+    /** It has not read its folder yet, or its disk has failed. */
+    STOPPED,
+    /** Its folder is empty, old or damaged, and it waits for a fresh checkpoint. */
+    RECOVERING,
+    RUNNING
+  }
+
+  /**
+   * Another node, as it last described itself.
+   *
+   * @param silentMs how long ago that was; -1 if never
+   */
+  public record Peer(
+      Member member,
+      boolean reachable,
+      long silentMs,
+      Condition condition,
+      long committed,
+      boolean diskNearlyFull) {}
+}

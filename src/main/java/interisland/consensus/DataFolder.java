@@ -1,0 +1,108 @@
+package interisland.consensus;
+
+import interisland.codec.MalformedException;
+import interisland.store.Disk;
+import interisland.store.Folders;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The layout of a gateway's data folder, and each step that changes it, safe against a crash. */
+final class DataFolder {
+  /** A log and the checkpoint that it follows. */
+  record Contents(LogStore log, Checkpoint checkpoint) {}
+
+  private final Disk disk;
+  private final Path log;
+  private final Path checkpoints;
+  private final Path scratch;
+  private final AtomicLong scratchNames = new AtomicLong();
+
+  DataFolder(Disk disk) {
+    this.disk = disk;
+    log = disk.root().resolve("log");
+    checkpoints = disk.root().resolve("checkpoints");
+    scratch = disk.root().resolve("scratch");
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  boolean isEmpty() {
+    return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
+  }
+
+  /** Removes what an earlier process left unfinished. */
+  void clearScratch() {
+    Folders.delete(scratch);
+  }
+
+  /** A new folder, which lasts until the next start at most. Any thread may call. */
+  Path newScratch(String purpose) {
+    return Folders.create(scratch.resolve(purpose + "-" + scratchNames.incrementAndGet()));
+  }
+
+  /** Oldest first. */
+  List<Path> checkpoints() {
+    return Folders.list(checkpoints).stream()
+        .filter(path -> String.valueOf(path.getFileName()).matches("\\d{19}"))
+        .toList();
+  }
+
+  Checkpoint newestCheckpoint() {
+    List<Path> all = checkpoints();
+    if (all.isEmpty()) {
+      throw new MalformedException("there is no checkpoint in " + checkpoints);
+    }
+    return Checkpoint.read(all.getLast());
+  }
+
+  /** Checks the contents for damage, but not whether they are the latest. */
+  Contents open() {
+    Checkpoint checkpoint = newestCheckpoint().verified();
+    LogStore opened = new LogStore(disk.open(log));
+    try {
+      opened.load(checkpoint.manifest().mark());
+      return new Contents(opened, checkpoint);
+    } catch (RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** Moves a sealed checkpoint from scratch into its place. */
+  Checkpoint publish(Checkpoint sealed) {
+    Path target =
+        Folders.create(checkpoints).resolve(String.format(Locale.ROOT, "%019d", sealed.position()));
+    Folders.move(sealed.folder(), target);
+    disk.sync(checkpoints);
+    return new Checkpoint(target, sealed.manifest());
+  }
+
+  /** Sets aside what the folder holds, and starts it anew from a sealed checkpoint. */
+  Checkpoint begin(Checkpoint sealed, long nonce) {
+    distrust();
+    if (!isEmpty()) {
+      Path aside = disk.root().resolve("set-aside");
+      Folders.delete(aside);
+      Folders.move(Folders.create(log), Folders.create(aside).resolve("log"));
+      Folders.move(Folders.create(checkpoints), aside.resolve("checkpoints"));
+    }
+    Checkpoint first = publish(sealed);
+    try (LogStore fresh = new LogStore(disk.open(log))) {
+      fresh.begin(first.manifest().mark(), nonce);
+      Stamp stamp = Stamp.create(disk, 1);
+      disk.sync(disk.root());
+      stamp.apply(disk, fresh);
+    }
+    return first;
+  }
+
+  /** Makes the next start, too, refuse to count on the contents. */
+  void distrust() {
+    Folders.delete(Stamp.folder(disk));
+    disk.sync(disk.root());
+  }
+}

@@ -1,0 +1,183 @@
+package interisland.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.health.Refusal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds and removes voters, one at a time, from any node. A node to be added has already fetched a
+ * checkpoint of its own accord, so it never holds up a quorum for long. The raft loop owns it.
+ */
+final class MemberChanges {
+  /** How long an order may wait for a leader, or for the new node to show itself. */
+  private static final int PATIENCE_TICKS = 60;
+
+  /** One step of an order. */
+  record Step(Member member, boolean add) {}
+
+  private static final class Order {
+    final long id;
+    final Deque<Step> steps;
+    final CompletableFuture<List<Member>> done;
+    int ticks;
+
+    Order(long id, List<Step> steps, CompletableFuture<List<Member>> done) {
+      this.id = id;
+      this.steps = new ArrayDeque<>(steps);
+      this.done = done;
+    }
+  }
+
+  private final Member self;
+  private final Peers peers;
+  private final Consumer<Message> toLeader;
+  private @Nullable Order order;
+
+  MemberChanges(Member self, Peers peers, Consumer<Message> toLeader) {
+    this.self = self;
+    this.peers = peers;
+    this.toLeader = toLeader;
+  }
+
+  /** Takes an order to remove the named voter, to add a member, or both. */
+  void begin(
+      long id,
+      List<Member> voters,
+      @Nullable String leaving,
+      @Nullable Member joining,
+      CompletableFuture<List<Member>> done) {
+    List<Step> steps = new ArrayList<>();
+    voters.stream()
+        .filter(voter -> voter.name().equals(leaving))
+        .forEach(voter -> steps.add(new Step(voter, false)));
+    if (order != null) {
+      done.completeExceptionally(
+          new Refusal(Refusal.Reason.CONFLICT, "another change of members is under way"));
+    } else if (voters.isEmpty()) {
+      done.completeExceptionally(
+          new Refusal(Refusal.Reason.UNAVAILABLE, "this node has not reached its island yet"));
+    } else if (leaving != null && steps.isEmpty()) {
+      done.completeExceptionally(
+          new Refusal(Refusal.Reason.NOT_FOUND, leaving + " is not a member"));
+    } else if (leaving != null && joining != null && voters.contains(joining)) {
+      done.completeExceptionally(
+          new Refusal(
+              Refusal.Reason.CONFLICT,
+              joining.name()
+                  + " is already a member; a node with an empty folder catches up by itself"));
+    } else {
+      if (joining != null) {
+        // Removing first avoids four voters, of whom MicroRaft lets two commit.
+        steps.add(voters.size() == 1 ? 0 : steps.size(), new Step(joining, true));
+      }
+      order = new Order(id, steps, done);
+      advance(voters);
+    }
+  }
+
+  void tick(List<Member> voters) {
+    Order now = order;
+    if (now != null && ++now.ticks > PATIENCE_TICKS) {
+      Member awaited = awaited(now);
+      fail(
+          awaited == null
+              ? new Refusal(
+                  Refusal.Reason.UNAVAILABLE,
+                  "the island did not commit the change in time; check its members and try again")
+              : new Refusal(
+                  Refusal.Reason.CONFLICT,
+                  awaited.name()
+                      + " is not running at "
+                      + awaited.address()
+                      + "; start it with an empty data folder first"));
+    }
+    advance(voters);
+  }
+
+  void refused(Message.ChangeRefused refusal) {
+    if (order != null && order.id == refusal.request()) {
+      fail(new Refusal(Refusal.Reason.CONFLICT, refusal.reason()));
+    }
+  }
+
+  /** On the leader: makes a change if it is safe, and returns the reason if it is not. */
+  @Nullable String decide(Message.Change change, RaftDriver raft, long logBase) {
+    List<Member> voters = new ArrayList<>(raft.voters());
+    Member member = change.member();
+    if (!voters.equals(change.voters())) {
+      return null;
+    }
+    if (change.add()) {
+      if (voters.stream()
+          .anyMatch(
+              voter ->
+                  voter.name().equals(member.name()) || voter.address().equals(member.address()))) {
+        return "a member already has the name or address of " + member.name();
+      }
+      if (voters.size() == Members.MAX_VOTERS) {
+        return "an island has at most " + Members.MAX_VOTERS + " members";
+      }
+      Message.Hello hello = peers.running().get(member);
+      if (hello == null || hello.committed() < logBase) {
+        peers.send(member, new Message.Behind(logBase));
+        return null;
+      }
+      voters.add(member);
+    } else {
+      voters.remove(member);
+    }
+    if (voters.stream().filter(this::isRunning).count() <= voters.size() / 2) {
+      return "the change would leave no running majority";
+    }
+    raft.change(member, change.add());
+    return null;
+  }
+
+  private void advance(List<Member> voters) {
+    Order now = order;
+    if (now == null) {
+      return;
+    }
+    while (!now.steps.isEmpty()
+        && voters.contains(now.steps.getFirst().member()) == now.steps.getFirst().add()) {
+      now.steps.removeFirst();
+      now.ticks = 0;
+    }
+    Member awaited = awaited(now);
+    if (now.steps.isEmpty()) {
+      order = null;
+      now.done.complete(voters);
+    } else if (awaited == null) {
+      toLeader.accept(
+          new Message.Change(
+              now.id, voters, now.steps.getFirst().member(), now.steps.getFirst().add()));
+    } else if (peers.current(awaited) != null && peers.claimedLeader() != null) {
+      now.ticks = 0;
+    }
+  }
+
+  /** The member to be added, while it is not ready. */
+  private @Nullable Member awaited(Order of) {
+    return of.steps.stream()
+        .filter(step -> step.add() && !isRunning(step.member()))
+        .map(Step::member)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isRunning(Member member) {
+    return member.equals(self) || peers.running().containsKey(member);
+  }
+
+  private void fail(Refusal why) {
+    requireNonNull(order).done.completeExceptionally(why);
+    order = null;
+  }
+}

@@ -1,0 +1,47 @@
+package interisland.consensus;
+
+import interisland.consensus.ClusterStatus.Condition;
+import java.util.List;
+
+/** What the nodes of an island say to each other. Any message may be lost, repeated or late. */
+sealed interface Message {
+  /** One of MicroRaft's messages, in {@link RaftCodec}'s form. */
+  record Raft(byte[] bytes) implements Message {}
+
+  /** Asks the leader to append an encoded operation. */
+  record Forward(byte[] operation) implements Message {}
+
+  /**
+   * Sent to every peer twice a second.
+   *
+   * @param yours the latest incarnation of the receiver that the sender knows
+   */
+  record Hello(
+      Condition condition,
+      boolean leading,
+      boolean diskNearlyFull,
+      long committed,
+      List<Member> voters,
+      Incarnation yours)
+      implements Message {}
+
+  /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */
+  record Behind(long base) implements Message {}
+
+  /** Asks for a checkpoint; if {@code fresh}, one past an entry committed after this request. */
+  record Fetch(long transfer, boolean fresh) implements Message {}
+
+  record Offer(long transfer, Manifest manifest) implements Message {}
+
+  record Read(long transfer, int file, long offset) implements Message {}
+
+  record Chunk(Read of, byte[] bytes) implements Message {}
+
+  /** What was sent does not match its manifest. */
+  record Unsound(long transfer) implements Message {}
+
+  /** Asks the leader to add or remove a member, if the voters are still these. */
+  record Change(long request, List<Member> voters, Member member, boolean add) implements Message {}
+
+  record ChangeRefused(long request, String reason) implements Message {}
+}

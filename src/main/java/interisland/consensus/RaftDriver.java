@@ -1,0 +1,283 @@
+package interisland.consensus;
+
+import interisland.time.Loop;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.transport.Transport;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of MicroRaft over a log, on the raft loop. Whatever changes the log from outside stops
+ * the driver and starts another.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // outcomes are read from the log, and senders retry
+final class RaftDriver implements RaftNodeExecutor, Transport {
+  /** The driver's owner. It has stopped when it reports anything but {@link #stepped}. */
+  interface Owner {
+    void send(Member to, Message message);
+
+    /** The commit position, the leader or the voters may have changed. */
+    void stepped();
+
+    /** The log lacks entries that this node acknowledged to the present leader. */
+    void forgot();
+
+    /** It has applied its own removal, and recorded that in the horizon. */
+    void removed();
+
+    void failed(RuntimeException cause);
+  }
+
+  /** In {@link RaftClock}'s time: a heartbeat every 0.1 s, and 0.4 s of silence for an election. */
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatTimeoutSecs(4)
+          .setLeaderElectionTimeoutMillis(1200)
+          .setCommitCountToTakeSnapshot(256)
+          .setMaxPendingLogEntryCount(128)
+          .setAppendEntriesRequestBatchSize(31)
+          .setRaftNodeReportPublishPeriodSecs(36_000)
+          .build();
+
+  private static final int MAX_BYTES_IN_MEMORY = 1 << 20;
+  private static final int MAX_ENTRIES_FROM_DISK = 256;
+
+  private final LogStore log;
+  private final Loop loop;
+  private final RaftClock clock;
+  private final Random random;
+  private final Owner owner;
+  private final RaftStorage storage;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private @Nullable RuntimeException failure;
+  private boolean fatal;
+  private boolean inStep;
+  private boolean stopped;
+
+  RaftDriver(Member self, LogStore log, Loop loop, RaftClock clock, long seed, Owner owner) {
+    this.log = log;
+    this.loop = loop;
+    this.clock = clock;
+    this.owner = owner;
+    random = new Random(seed);
+    storage = new RaftStorage(log, loop, clock);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP)
+                .setRestoredState(RaftModels.restore(self, log))
+                .setConfig(CONFIG)
+                .setExecutor(this)
+                .setTransport(this)
+                .setStore(storage)
+                .setStateMachine(storage)
+                .setRaftNodeReportListener(
+                    report ->
+                        fatal |=
+                            report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE)
+                .setRandom(random)
+                .setClock(clock)
+                .build();
+    state = node.state();
+  }
+
+  void start() {
+    node.start();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  int term() {
+    return state.term();
+  }
+
+  @Nullable Member leader() {
+    return state.leader() == null ? null : RaftModels.member(state.leader());
+  }
+
+  boolean isLeader() {
+    return state.leaderState() != null;
+  }
+
+  long committed() {
+    return state.lastApplied();
+  }
+
+  long last() {
+    return state.log().lastLogOrSnapshotIndex();
+  }
+
+  List<Member> voters() {
+    return RaftModels.members(state.committedGroupMembers().getVotingMembers());
+  }
+
+  /** Appends an encoded operation, if this node leads and is not too far ahead of its followers. */
+  void append(byte[] operation) {
+    if (isLeader()) {
+      node.replicate(operation);
+    }
+  }
+
+  /** Appends a change of voters, unless one is under way. */
+  void change(Member member, boolean add) {
+    node.changeMembership(
+        RaftModels.endpoint(member),
+        RaftModels.mode(add),
+        state.committedGroupMembers().getLogIndex());
+  }
+
+  void receive(Member sender, byte[] bytes) {
+    RaftCodec.Hinted hinted = RaftCodec.decode(sender, bytes);
+    RaftMessage message = hinted.message();
+    if (message instanceof AppendEntriesRequest
+        && message.getTerm() >= term()
+        && hinted.hint() > last()) {
+      stop();
+      owner.forgot();
+    } else {
+      node.handle(
+          message instanceof AppendEntriesFailureResponse refusal
+              ? skipBack(refusal, hinted.hint())
+              : message);
+    }
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    if (failure != null) {
+      return;
+    }
+    try {
+      RaftMessage sent =
+          message instanceof InstallSnapshotRequest request ? fromDisk(target, request) : message;
+      long hint = committed();
+      if (sent instanceof AppendEntriesRequest) {
+        hint = state.leaderState().getFollowerState(target).matchIndex();
+      } else {
+        storage.flush();
+      }
+      owner.send(RaftModels.member(target), new Message.Raft(RaftCodec.encode(sent, hint)));
+    } catch (UncheckedIOException e) {
+      failure = e;
+    }
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (inStep) {
+      submit(task);
+    } else {
+      step(task);
+    }
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    loop.execute(() -> step(task));
+  }
+
+  /** MicroRaft's own jitter is too small at our speed to break a tie between candidates. */
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    long millis = clock.realMillis(unit.toMillis(delay));
+    loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
+  }
+
+  private void step(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    inStep = true;
+    try {
+      clock.millis();
+      task.run();
+      if (node.getStatus() == RaftNodeStatus.TERMINATED && !fatal) {
+        log.setHorizon(new Mark(committed(), log.termAt(committed()), voters()));
+      }
+    } catch (RuntimeException e) {
+      failure = e;
+    } finally {
+      inStep = false;
+    }
+    if (failure != null || fatal) {
+      stop();
+      owner.failed(
+          failure != null ? failure : new IllegalStateException("the log could not be written"));
+    } else if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      stop();
+      owner.removed();
+    } else if (storage.bytesInMemory() > MAX_BYTES_IN_MEMORY && state.candidateState() == null) {
+      node.takeSnapshot();
+    } else {
+      owner.stepped();
+    }
+  }
+
+  /** MicroRaft would step back one entry a round trip; a follower's committed entries all match. */
+  private RaftMessage skipBack(AppendEntriesFailureResponse refusal, long committed) {
+    FollowerState follower =
+        isLeader() ? state.leaderState().getFollowerStateOrNull(refusal.getSender()) : null;
+    if (follower == null
+        || refusal.getTerm() != term()
+        || refusal.getExpectedNextIndex() != follower.nextIndex()) {
+      return refusal;
+    }
+    follower.nextIndex(
+        Math.min(follower.nextIndex(), Math.max(committed, follower.matchIndex()) + 2));
+    return RaftCodec.failure(
+        refusal.getSender(), term(), follower.nextIndex(), refusal.getFlowControlSequenceNumber());
+  }
+
+  /** Serves a follower that is behind MicroRaft's memory from the log on disk, if that reaches. */
+  private RaftMessage fromDisk(RaftEndpoint target, InstallSnapshotRequest request) {
+    long previous = state.leaderState().getFollowerState(target).nextIndex() - 1;
+    List<LogEntry> entries = new ArrayList<>();
+    if (previous < log.base()) {
+      previous = log.base();
+      owner.send(RaftModels.member(target), new Message.Behind(previous));
+    } else {
+      AtomicLong bytes = new AtomicLong();
+      log.scanFrom(
+          previous + 1,
+          record ->
+              record.position() <= request.getSnapshotIndex()
+                  && entries.add(RaftModels.entry(record))
+                  && entries.size() < MAX_ENTRIES_FROM_DISK
+                  && bytes.addAndGet(record.operation().length) < RaftCodec.APPEND_BYTES);
+    }
+    return RaftCodec.append(request.getSender(), request.getTerm())
+        .setPreviousLogIndex(previous)
+        .setPreviousLogTerm(log.termAt(previous))
+        .setLogEntries(entries)
+        .setCommitIndex(committed())
+        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+        .build();
+  }
+}

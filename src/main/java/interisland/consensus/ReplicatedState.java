@@ -1,0 +1,189 @@
+package interisland.consensus;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.consensus.Operation.Batch;
+import interisland.consensus.Operation.Item;
+import interisland.consensus.Operation.Open;
+import interisland.health.Refusal;
+import interisland.store.Folders;
+import interisland.store.Keyspace;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machine and its store, as a function of the log. Each voter has one session there, which
+ * makes its batches apply once and in order. One thread owns it.
+ */
+final class ReplicatedState {
+  /** What an entry means to the node that proposed it. */
+  sealed interface Outcome {}
+
+  record Nothing() implements Outcome {}
+
+  record Opened(Open open, long session) implements Outcome {}
+
+  /** One result, or refusal, for each item that is not a part. */
+  record Applied(Batch batch, List<Object> results) implements Outcome {}
+
+  private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
+
+  private static final int SESSIONS = 1;
+  private static final int PARTS = 2;
+
+  private final DataFolder data;
+  private final SwappableStore store;
+  private final Machine machine;
+  private Mark mark = new Mark(0, 0, List.of());
+  private @Nullable Path working;
+  private long cluster;
+
+  ReplicatedState(DataFolder data, SwappableStore store, Machine machine) {
+    this.data = data;
+    this.store = store;
+    this.machine = machine;
+  }
+
+  Mark mark() {
+    return mark;
+  }
+
+  void restore(Checkpoint checkpoint) {
+    Path old = working;
+    Path next = data.newScratch("state");
+    try {
+      store.replace(data.disk().openCopy(checkpoint.store(), next));
+    } catch (UncheckedIOException e) {
+      Folders.delete(next);
+      throw e;
+    }
+    working = next;
+    if (old != null) {
+      Folders.delete(old);
+    }
+    cluster = checkpoint.manifest().cluster();
+    mark = checkpoint.manifest().mark();
+    machine.restore(checkpoint.folder(), mark.position(), mark.voters());
+  }
+
+  /** Applies the entry that follows {@link #mark}. */
+  Outcome apply(LogRecord entry) {
+    List<Member> voters = mark.voters();
+    Outcome outcome = new Nothing();
+    switch (Operation.decode(entry.operation())) {
+      case Operation.NewTerm _ -> {}
+      case Operation.Voters change -> {
+        voters = change.voters();
+        endSession(change.changed());
+      }
+      case Open open -> outcome = open(open, entry.position());
+      case Batch batch -> outcome = run(batch, entry.position());
+    }
+    mark = new Mark(entry.position(), entry.term(), voters);
+    machine.applied(entry.position(), voters);
+    return outcome;
+  }
+
+  /** Fixes the present state. The supplier, which must be called, writes it on any thread. */
+  Supplier<Checkpoint> beginCheckpoint(Path folder, @Nullable Checkpoint previous) {
+    Runnable machineFiles = machine.checkpoint(folder);
+    Runnable storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
+    Mark at = mark;
+    long of = cluster;
+    return () -> {
+      try {
+        storeFiles.run();
+      } finally {
+        machineFiles.run();
+      }
+      return Checkpoint.seal(data.disk(), folder, of, at, previous);
+    };
+  }
+
+  private Outcome open(Open open, long position) {
+    Session old = session(open.member());
+    if (!mark.voters().contains(open.member()) || (old != null && old.nonce() == open.nonce())) {
+      return new Nothing();
+    }
+    endSession(open.member());
+    save(open.member(), new Session(position, open.nonce(), 0, 0));
+    return new Opened(open, position);
+  }
+
+  private Outcome run(Batch batch, long position) {
+    Member member = batch.member();
+    Session session = session(member);
+    if (session == null
+        || session.id() != batch.session()
+        || session.nextBatch() != batch.number()) {
+      return new Nothing();
+    }
+    long staged = session.stagedBytes();
+    List<Object> results = new ArrayList<>(batch.items().size());
+    for (Item item : batch.items()) {
+      switch (item.kind()) {
+        case BARRIER -> results.add(position);
+        case PART -> {
+          store.put(key(PARTS, member).u64(staged).toBytes(), item.bytes());
+          staged += item.bytes().length;
+        }
+        case COMMAND -> {
+          byte[] command = staged == 0 ? item.bytes() : assemble(member, staged, item.bytes());
+          staged = 0;
+          try {
+            results.add(machine.apply(position, batch.time(), command));
+          } catch (Refusal refusal) {
+            results.add(refusal);
+          }
+        }
+      }
+    }
+    save(member, new Session(session.id(), session.nonce(), batch.number() + 1, staged));
+    return new Applied(batch, results);
+  }
+
+  private byte[] assemble(Member member, long staged, byte[] end) {
+    ByteBuffer command = ByteBuffer.allocate(Math.toIntExact(staged + end.length));
+    byte[] parts = key(PARTS, member).toBytes();
+    store.scanPrefix(parts, (_, part) -> command.put(part).hasRemaining());
+    store.deletePrefix(parts);
+    return command.put(end).array();
+  }
+
+  private void endSession(Member member) {
+    Session session = session(member);
+    if (session != null && session.stagedBytes() > 0) {
+      store.deletePrefix(key(PARTS, member).toBytes());
+    }
+    store.delete(key(SESSIONS, member).toBytes());
+  }
+
+  private @Nullable Session session(Member member) {
+    byte[] value = store.get(key(SESSIONS, member).toBytes());
+    if (value == null) {
+      return null;
+    }
+    ByteReader in = new ByteReader(value);
+    return new Session(in.varint(), in.u64(), in.varint(), in.varint());
+  }
+
+  private void save(Member member, Session session) {
+    store.put(
+        key(SESSIONS, member).toBytes(),
+        new ByteWriter()
+            .varint(session.id())
+            .u64(session.nonce())
+            .varint(session.nextBatch())
+            .varint(session.stagedBytes())
+            .toBytes());
+  }
+
+  private static ByteWriter key(int table, Member member) {
+    return Members.write(Keyspace.CONSENSUS.key(table), member);
+  }
+}
