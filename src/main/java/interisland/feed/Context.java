@@ -1,0 +1,77 @@
+package interisland.feed;
+
+import interisland.codec.MalformedException;
+import interisland.directory.Directory;
+import interisland.dns.Name;
+import interisland.ledger.Ledger;
+import interisland.post.Post;
+import interisland.state.Command;
+import interisland.state.Replica;
+import interisland.store.Store;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of the feeds borrow from their node. */
+record Context(Replica replica, Ledger ledger, Post post, Directory directory) {
+  private static final String PURPOSE = "feed";
+
+  String island() {
+    return replica.island();
+  }
+
+  Store store() {
+    return replica.store();
+  }
+
+  ZoneEditor editor() {
+    return replica.zones();
+  }
+
+  @Nullable Zone zone(Name apex) {
+    return replica.zones().snapshot().get(apex);
+  }
+
+  /** A stretch of mission time, lengthened in a fast lab so that it lasts a real minimum. */
+  long atLeast(long missionMs, long realMs) {
+    return Math.max(missionMs, (long) (realMs * replica.clock().speed()));
+  }
+
+  /** Mission time since then. A clock that was set back counts as time gone by. */
+  long since(long time) {
+    return Math.abs(replica.clock().now() - time);
+  }
+
+  /** Any thread may call. */
+  byte[] sign(byte[] statement) {
+    return directory.keyring().sign(PURPOSE, statement);
+  }
+
+  void verify(String origin, byte[] statement, byte[] signature) {
+    if (!directory.keyring().verify(origin, PURPOSE, statement, signature)) {
+      throw new MalformedException("it is not what " + origin + " signed");
+    }
+  }
+
+  /** Proposes a command and, back on the state loop, says whether it is known to have applied. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the callback takes the failure
+  void propose(Command<?> command, Consumer<Boolean> applied) {
+    replica
+        .propose(command)
+        .whenComplete(
+            (result, failure) -> replica.loop().execute(() -> applied.accept(failure == null)));
+  }
+
+  /** Does slow work in the background, and takes its result on the state loop. */
+  <T> void inBackground(Supplier<T> work, Consumer<T> done) {
+    replica
+        .background()
+        .execute(
+            () -> {
+              T result = work.get();
+              replica.loop().execute(() -> done.accept(result));
+            });
+  }
+}

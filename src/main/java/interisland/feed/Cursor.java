@@ -1,0 +1,52 @@
+package interisland.feed;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.SortedMap;
+
+/**
+ * Where one subscriber stands in one zone.
+ *
+ * @param bulkLetters the bulk letters that the zone's next quick letter must follow, or 0
+ * @param needsAfter history is kept from this sequence
+ * @param confirmed the durable sequence of the subscriber, and of each island behind it
+ * @param forked whether its history is another than ours, so that nothing can be sent
+ */
+record Cursor(
+    Spot spot,
+    long bulkLetters,
+    long needsAfter,
+    SortedMap<String, Long> confirmed,
+    boolean forked) {
+  static final long NONE = -1;
+
+  /**
+   * What has been handed to the post.
+   *
+   * @param sent the last sequence, or NONE until a full copy has gone
+   * @param copyFrom the least sequence of the full copy that is owed, or NONE
+   * @param folder the kept copy that is being sent
+   * @param part the next of its parts
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Spot(long sent, long copyFrom, long folder, int part) {
+    static Spot at(long sequence) {
+      return new Spot(sequence, NONE, 0, 0);
+    }
+
+    static Spot awaitingCopy(long leastSequence) {
+      return new Spot(NONE, leastSequence, 0, 0);
+    }
+
+    boolean owesCopy() {
+      return copyFrom != NONE;
+    }
+
+    Spot withSent(long sequence) {
+      return new Spot(sequence, copyFrom, folder, part);
+    }
+  }
+
+  Cursor with(Spot next) {
+    return new Cursor(next, bulkLetters, needsAfter, confirmed, forked);
+  }
+}

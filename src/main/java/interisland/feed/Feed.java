@@ -1,0 +1,183 @@
+package interisland.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.codec.ByteReader;
+import interisland.codec.Cbor;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.store.Store;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that an island keeps about one origin, which may be itself: the zone list, the session with
+ * its upstream, and its own subscribers. The state loop owns it.
+ */
+final class Feed {
+  /** The small facts. They are saved whole at each checkpoint. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    Beat beat = Beat.NONE;
+
+    /** Counts the heartbeats taken here. */
+    long version;
+
+    /** The source of numbers for seals, folders and generations. */
+    long counter;
+
+    long lastZoneId;
+
+    /** Our own zones that may differ from their listings. */
+    SortedSet<Long> unlisted = new TreeSet<>();
+
+    /** What is held whole: our own patterns and our subscribers'. */
+    List<ZonePattern> wanted = List.of();
+
+    @Nullable String upstream;
+    long session;
+    boolean open;
+    boolean widened;
+    long openedAt;
+    long heardAt;
+    long reportedAt;
+    long[] lettersReceived = new long[2];
+    long[] lettersComplete = new long[2];
+    long[] lettersApplied = new long[2];
+    long parkedBytes;
+
+    SortedSet<Long> unreported = new TreeSet<>();
+    SortedSet<Long> copiesAsked = new TreeSet<>();
+    SortedSet<Long> refills = new TreeSet<>();
+    SortedSet<Long> forked = new TreeSet<>();
+    long offeredEpoch = Beat.NO_EPOCH;
+    long adoptedEpoch = Beat.NO_EPOCH;
+
+    /** Why the last session was given up, until transactions apply again. */
+    @Nullable String rejection;
+
+    /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
+    long restoredAt;
+
+    boolean unconfirmed;
+  }
+
+  final String origin;
+  final boolean own;
+  final State state;
+  final Catalog catalog;
+  final Table<Holding> holdings;
+  final Seals seals;
+  final Copies copies;
+  final SortedMap<String, Subscriber> subscribers = new TreeMap<>();
+
+  /** Zones to settle before the log entry ends. */
+  final SortedSet<Long> touched = new TreeSet<>();
+
+  private final Context context;
+  private Choice wanted;
+
+  Feed(Context context, String origin, State state) {
+    this.context = context;
+    this.origin = origin;
+    this.state = state;
+    own = origin.equals(context.island());
+    Store store = context.store();
+    catalog = new Catalog(store, origin);
+    holdings = new Table<>(store, Rows.HOLDINGS.key(origin), Holding.class);
+    seals = new Seals(store, origin);
+    copies = new Copies(store, origin, seals);
+    wanted = new Choice(state.wanted);
+    byte[] prefix = Rows.SUBSCRIBERS.key(origin).toBytes();
+    store.scanPrefix(
+        prefix,
+        (key, value) -> {
+          String island = new ByteReader(Arrays.copyOfRange(key, prefix.length, key.length)).text();
+          subscribers.put(
+              island,
+              new Subscriber(store, origin, island, Cbor.decode(value, Subscriber.State.class)));
+          return true;
+        });
+  }
+
+  long nextNumber() {
+    return ++state.counter;
+  }
+
+  long epoch() {
+    return state.beat.epoch();
+  }
+
+  boolean listed() {
+    return epoch() != Beat.NO_EPOCH;
+  }
+
+  boolean wants(Name apex) {
+    return wanted.matches(apex);
+  }
+
+  void want(Choice choice) {
+    wanted = choice;
+    state.wanted = choice.patterns();
+  }
+
+  /** The zone, if it is listed and held whole on the listed history. */
+  @Nullable Zone held(long id) {
+    Listing listing = catalog.get(id);
+    return listing == null || (!own && holdings.get(id) == null)
+        ? null
+        : context.zone(listing.apex());
+  }
+
+  /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */
+  List<Subscriber> served() {
+    return subscribers.values().stream()
+        .filter(subscriber -> listed() && subscriber.state.epoch == epoch())
+        .toList();
+  }
+
+  /** Gives up the session with the upstream. The leader opens another from what is then held. */
+  void endSession() {
+    state.open = false;
+    if (state.parkedBytes > 0) {
+      context.store().deletePrefix(Rows.PARKED.key(origin).toBytes());
+    }
+    state.parkedBytes = 0;
+    state.lettersReceived = new long[2];
+    state.lettersComplete = new long[2];
+    state.lettersApplied = new long[2];
+    copies.dropAllStaged();
+  }
+
+  void dropSubscriber(String island) {
+    Subscriber subscriber = subscribers.remove(island);
+    if (subscriber != null) {
+      touched.addAll(subscriber.cursors.keys());
+      subscriber.cursors.clear();
+      subscriber.cursors.flush();
+      context.store().delete(Rows.SUBSCRIBERS.key(origin).text(island).toBytes());
+    }
+  }
+
+  void flush() {
+    context.store().put(Rows.FEEDS.key(origin).toBytes(), Cbor.encode(state));
+    catalog.flush();
+    holdings.flush();
+    seals.flush();
+    copies.flush();
+    subscribers.forEach(
+        (island, subscriber) -> {
+          context
+              .store()
+              .put(
+                  Rows.SUBSCRIBERS.key(origin).text(island).toBytes(),
+                  Cbor.encode(subscriber.state));
+          subscriber.cursors.flush();
+        });
+  }
+}

@@ -1,0 +1,252 @@
+package interisland.feed;
+
+import interisland.codec.MalformedException;
+import interisland.directory.Directory;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.health.Refusal;
+import interisland.ledger.Ledger;
+import interisland.post.Post;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Whole zones between islands. This island publishes its own zones, follows other origins, and
+ * serves what it holds to the islands behind it. The state loop owns it. Add it to the state after
+ * every subject that changes zones or the directory, so that it finishes each entry after them.
+ */
+public final class Feeds implements Subject<FeedCommand> {
+  /**
+   * Hears, while a command is applied, of changes to other islands' zones that are no transactions.
+   */
+  public interface Listener {
+    /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
+    default void zoneChanged(Name apex) {}
+
+    /** The origin's zone list has come, and its claims say so. */
+    default void listed(String origin) {}
+  }
+
+  /**
+   * A zone of a seeded lab.
+   *
+   * @param built called only if this island holds the zone whole
+   */
+  public record SeedZone(String origin, Name apex, long staleAfterMs, Supplier<Zone> built) {}
+
+  private static final long ALARM_PAUSE_MS = 1000;
+  private static final int CHECKS_A_MEASURE = 30;
+
+  private final Context context;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Serving serving;
+  private final Replicas replicas;
+  private final Publisher publisher;
+  private final Receiver receiver;
+  private final Inbox inbox;
+  private final Reporter reporter;
+  private final Sessions sessions;
+  private final Orders orders;
+  private final Leader leader;
+  private final Inspector inspector;
+  private Registry registry;
+  private long alarmChecks;
+
+  public Feeds(Replica replica, Ledger ledger, Post post, Directory directory) {
+    context = new Context(replica, ledger, post, directory);
+    registry = new Registry(context);
+    serving = new Serving(context);
+    replicas = new Replicas(context, serving, () -> registry.topology(), new Broadcast());
+    publisher = new Publisher(context, replicas);
+    receiver = new Receiver(context, replicas);
+    inbox = new Inbox(context, receiver);
+    reporter = new Reporter(context, serving, () -> registry.topology());
+    sessions = new Sessions(context, () -> registry, serving, replicas, inbox);
+    orders = new Orders(context, () -> registry);
+    leader = new Leader(context, () -> registry, reporter, inbox);
+    inspector = new Inspector(context, serving);
+    post.listen(Post.Channel.CONTROL, sessions);
+    for (Lane lane : Lane.values()) {
+      post.listen(lane.channel, (from, letter) -> sessions.read(from, lane, letter));
+    }
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Set<Name> owners) {
+            infoChanged(apex);
+          }
+
+          @Override
+          public void replaced(Name apex) {
+            publisher.replaced(registry.own(), apex);
+          }
+        });
+    replica
+        .loop()
+        .repeat(
+            ALARM_PAUSE_MS,
+            () -> inspector.checkAlarms(registry, ++alarmChecks % CHECKS_A_MEASURE == 0));
+  }
+
+  private final class Broadcast implements Listener {
+    @Override
+    public void zoneChanged(Name apex) {
+      listeners.forEach(listener -> listener.zoneChanged(apex));
+    }
+
+    @Override
+    public void listed(String origin) {
+      registry.updateClaims(replicas);
+      listeners.forEach(listener -> listener.listed(origin));
+    }
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Starts following an island's zone list, if we do not yet. Only while a command is applied. */
+  public void follow(String origin) {
+    if (registry.topology().isIsland(origin)) {
+      registry.follow(origin);
+    }
+  }
+
+  /**
+   * Whether what an origin says in this epoch may be used: it is the epoch of the zone list held,
+   * or no list is held. Another waits for that epoch's list, and so for an operator's adoption.
+   */
+  public boolean accepts(String origin, long epoch) {
+    Feed feed = registry.feeds.get(origin);
+    return feed == null || !feed.listed() || feed.epoch() == epoch;
+  }
+
+  /** Whether the zone is in the list of the island that it belongs to. */
+  public boolean isListed(Name apex) {
+    String origin = registry.topology().owner(apex);
+    Feed feed = origin == null ? null : registry.feeds.get(origin);
+    return feed != null && feed.catalog.get(apex) != null;
+  }
+
+  /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
+  public void infoChanged(Name apex) {
+    publisher.changed(registry.own(), apex);
+  }
+
+  /** At founding, once our zones and the directory are there: sets our subscriptions. */
+  public void found(List<ZonePattern> patterns) {
+    context.editor().setConfirmedAt(context.island(), Zones.ALWAYS);
+    registry.choose(patterns);
+    finishEntry();
+  }
+
+  /**
+   * Founds an island of a lab in which replicas start current and sessions open. All its islands
+   * must be given the same epoch and arguments.
+   *
+   * @param patterns every island's subscriptions
+   * @param zones every other island's zones; ours are ignored
+   */
+  public void seed(Map<String, List<ZonePattern>> patterns, List<SeedZone> zones) {
+    found(patterns.getOrDefault(context.island(), List.of()));
+    founding().seed(patterns, zones);
+    finishEntry();
+  }
+
+  /** At a restore, once the new epoch has begun: withholds the whole replicas and refills them. */
+  public void restored() {
+    founding().restored();
+    finishEntry();
+  }
+
+  private Founding founding() {
+    return new Founding(context, registry, serving, replicas, reporter);
+  }
+
+  public FeedStatus status() {
+    return inspector.status(registry);
+  }
+
+  /** Who has confirmed a serial. Only the zone's origin knows of every island. */
+  public FeedStatus.Trace trace(Name apex, int serial) {
+    Orders.Held held = orders.held(apex);
+    return inspector.trace(held.feed(), held.listing(), serial);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.FEED;
+  }
+
+  @Override
+  public Class<FeedCommand> commands() {
+    return FeedCommand.class;
+  }
+
+  @Override
+  public Object apply(FeedCommand command) {
+    // An earlier command of this entry may have replaced a zone that this one has by number.
+    publisher.finishEntry(registry.own());
+    switch (command) {
+      case FeedCommand.Subscribe subscribe -> {
+        return orders.subscribe(subscribe.patterns());
+      }
+      case FeedCommand.Unsubscribe unsubscribe -> orders.unsubscribe(unsubscribe.patterns());
+      case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
+      case FeedCommand.Adopt adopt -> orders.adopt(adopt.origin());
+      case FeedCommand.Refill refill -> orders.refill(refill.apex());
+      case FeedCommand.Heartbeat _ -> publisher.beat(registry.own());
+      case FeedCommand.Report report -> reporter.report(registry.follow(report.origin()));
+      case FeedCommand.Resume resume -> inbox.resume(registry.follow(resume.origin()));
+      case FeedCommand.Disown _ -> sessions.disown();
+      case FeedCommand.Spool spool -> spool(spool.message());
+      case FeedCommand.Send send -> serving.send(registry.follow(send.origin()), send);
+    }
+    return true;
+  }
+
+  private void spool(byte[] message) {
+    try {
+      receiver.apply(registry.own(), Lane.QUICK, Message.decode(message));
+    } catch (MalformedException e) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the copy was overtaken: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void finishEntry() {
+    publisher.finishEntry(registry.own());
+    registry.reconcile(replicas);
+    for (Feed feed : registry.feeds.values()) {
+      if (!feed.touched.isEmpty()) {
+        List<Subscriber> served = feed.served();
+        feed.touched.forEach(id -> serving.settle(feed, served, id));
+        feed.touched.clear();
+      }
+    }
+  }
+
+  @Override
+  public void reload() {
+    registry = new Registry(context);
+  }
+
+  @Override
+  public void flush() {
+    registry.flush();
+  }
+
+  @Override
+  public void lead() {
+    leader.lead();
+  }
+}

@@ -1,0 +1,90 @@
+package interisland.feed;
+
+import interisland.post.Post;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Proposes what is due while this node leads. Nothing here is replicated. The state loop owns it.
+ */
+final class Leader {
+  private static final long BEAT_PAUSE_MS = 60_000;
+  private static final long BEAT_PAUSE_REAL_MS = 1000;
+  private static final long SHORTEST_BEAT_PAUSE_REAL_MS = 200;
+  private static final int BEATS_A_BOUND = 4;
+
+  private final Context context;
+  private final Supplier<Registry> registry;
+  private final Reporter reporter;
+  private final Inbox inbox;
+  private final CopyMaker copyMaker;
+  private final Sender sender;
+  private final Set<FeedCommand> proposed = new HashSet<>();
+
+  Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
+    this.context = context;
+    this.registry = registry;
+    this.reporter = reporter;
+    this.inbox = inbox;
+    copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
+    sender = new Sender(context, copyMaker);
+  }
+
+  void lead() {
+    if (!registry.get().settings.orphans.isEmpty()) {
+      propose(new FeedCommand.Disown(), () -> {});
+    }
+    for (Feed feed : registry.get().feeds.values()) {
+      if (feed.own && isBeatDue(feed)) {
+        // The heartbeat goes first, so that a subscriber sees how far it has to go.
+        propose(new FeedCommand.Heartbeat(), () -> pump(feed));
+      } else {
+        pump(feed);
+      }
+      if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
+        if (reporter.isDue(feed)) {
+          propose(new FeedCommand.Report(feed.origin), () -> {});
+        }
+        resume(feed.origin);
+      }
+    }
+    copyMaker.lead();
+  }
+
+  private void pump(Feed feed) {
+    feed.subscribers.values().forEach(subscriber -> sender.pump(feed, subscriber));
+  }
+
+  private void resume(String origin) {
+    Feed feed = registry.get().feeds.get(origin);
+    if (feed != null && inbox.ready(feed) != null) {
+      propose(new FeedCommand.Resume(origin), () -> resume(origin));
+    }
+  }
+
+  /** Heartbeats are made only while one could leave, and often enough for the shortest bound. */
+  private boolean isBeatDue(Feed own) {
+    long usual = context.atLeast(BEAT_PAUSE_MS, BEAT_PAUSE_REAL_MS);
+    long pause =
+        context.atLeast(
+            Math.min(usual, own.catalog.shortestBoundMs() / BEATS_A_BOUND),
+            SHORTEST_BEAT_PAUSE_REAL_MS);
+    return context.since(own.state.beat.time()) >= pause
+        && own.subscribers.keySet().stream()
+            .anyMatch(island -> context.post().room(island, Post.Channel.DELTA) > 0);
+  }
+
+  private void propose(FeedCommand command, Runnable then) {
+    if (proposed.add(command)) {
+      context.propose(
+          command,
+          applied -> {
+            proposed.remove(command);
+            if (applied) {
+              then.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package interisland.feed;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.zone.Head;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What an upstream sends a subscriber about one origin. Any thread may encode one. */
+sealed interface Message {
+  int BULLETIN = 0;
+  int SEGMENT = 1;
+  int PART = 2;
+  int COPIES = 3;
+
+  byte[] encode();
+
+  static Message decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return switch (in.u8()) {
+      case BULLETIN -> Bulletin.read(in);
+      case SEGMENT -> Segment.read(in);
+      case PART -> new Part(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
+      case COPIES -> CopyEnds.read(in);
+      default -> throw new MalformedException("a feed message of an unknown kind");
+    };
+  }
+
+  /** A listing, without its shape if the subscriber has that. */
+  record Entry(long id, Listing.@Nullable Shape shape, long sequence, long confirmedAt) {}
+
+  /**
+   * A heartbeat, with the changes that bring the subscriber's zone list to its root. The root
+   * itself is not sent.
+   *
+   * @param complete whether the entries are the whole list
+   */
+  record Bulletin(Beat beat, boolean complete, List<Entry> entries, List<Long> delisted)
+      implements Message {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
+      out.varint(beat.epoch()).varint(beat.number()).varint(beat.time()).sized(beat.signature());
+      ByteWriter table = new ByteWriter().varint(entries.size());
+      Packing.Gaps ids = new Packing.Gaps();
+      for (Entry entry : entries) {
+        ids.write(table, entry.id());
+        table.varint(entry.sequence()).varint(entry.confirmedAt() + 1);
+        table.u8(entry.shape() == null ? 0 : 1);
+        if (entry.shape() != null) {
+          entry.shape().write(table);
+        }
+      }
+      table.varint(delisted.size());
+      delisted.forEach(id -> ids.write(table, id));
+      Packing.write(out, table);
+      return out.toBytes();
+    }
+
+    private static Bulletin read(ByteReader in) {
+      boolean complete = in.u8() == 1;
+      Beat beat = new Beat(in.varint(), in.varint(), in.varint(), new byte[0], in.sized());
+      ByteReader table = Packing.read(in);
+      Packing.Gaps ids = new Packing.Gaps();
+      List<Entry> entries =
+          Packing.list(
+              table,
+              Catalog.MAX_ZONES,
+              () -> {
+                long id = ids.read(table);
+                long sequence = table.varint();
+                long confirmedAt = table.varint() - 1;
+                return new Entry(
+                    id, table.u8() == 1 ? Listing.Shape.read(table) : null, sequence, confirmedAt);
+              });
+      return new Bulletin(
+          beat, complete, entries, Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table)));
+    }
+  }
+
+  /** Items that one seal covers, by their places in it. */
+  record Sealed<T>(Seal seal, SortedMap<Integer, T> items) {
+    private static <T> void write(
+        ByteWriter out, List<Sealed<T>> groups, BiConsumer<ByteWriter, T> item) {
+      ByteWriter table = new ByteWriter().varint(groups.size());
+      for (Sealed<T> group : groups) {
+        group.seal().write(table);
+        table.varint(group.items().size());
+        Packing.Gaps places = new Packing.Gaps();
+        group
+            .items()
+            .forEach(
+                (place, value) -> {
+                  places.write(table, place);
+                  item.accept(table, value);
+                });
+      }
+      Packing.write(out, table);
+    }
+
+    private static <T> List<Sealed<T>> read(ByteReader in, Function<ByteReader, T> item) {
+      ByteReader table = Packing.read(in);
+      return Packing.list(
+          table,
+          Seal.MAX_SIZE,
+          () -> {
+            Seal seal = Seal.read(table);
+            SortedMap<Integer, T> items = new TreeMap<>();
+            Packing.Gaps places = new Packing.Gaps();
+            for (int left = table.count(seal.size()); left > 0; left--) {
+              items.put((int) Math.min(places.read(table), Seal.MAX_SIZE), item.apply(table));
+            }
+            return new Sealed<>(seal, items);
+          });
+    }
+  }
+
+  /** A zone's next transactions. The receiver works out the head that they lead to. */
+  record Run(long id, int transactions) {}
+
+  /** Transactions of many zones, encoded together in the order of the runs. */
+  record Segment(List<Sealed<Run>> groups, byte[] encoded) implements Message {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(SEGMENT);
+      Packing.Gaps ids = new Packing.Gaps();
+      Sealed.write(
+          out,
+          groups,
+          (table, run) -> {
+            ids.write(table, run.id());
+            table.varint(run.transactions());
+          });
+      return out.raw(encoded).toBytes();
+    }
+
+    private static Segment read(ByteReader in) {
+      Packing.Gaps ids = new Packing.Gaps();
+      List<Sealed<Run>> groups =
+          Sealed.read(in, table -> new Run(ids.read(table), table.count(Integer.MAX_VALUE)));
+      return new Segment(groups, in.raw(in.remaining()));
+    }
+  }
+
+  /** A part of a full copy, other than its last. */
+  record Part(long id, int index, byte[] bytes) implements Message {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(PART).varint(id).varint(index).raw(bytes).toBytes();
+    }
+  }
+
+  /**
+   * The last part of a full copy, and what the origin states about the copy.
+   *
+   * @param install false if the subscriber has the zone, and wants the copy only to pass on
+   */
+  record CopyEnd(Part last, Head head, long confirmedAt, boolean install) {}
+
+  /** The ends of full copies. Small zones have no other parts, and so travel together. */
+  record CopyEnds(List<Sealed<CopyEnd>> groups) implements Message {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(COPIES);
+      Packing.Gaps ids = new Packing.Gaps();
+      Sealed.write(
+          out,
+          groups,
+          (table, end) -> {
+            ids.write(table, end.last().id());
+            table.varint(end.last().index()).sized(end.last().bytes());
+            Head head = end.head();
+            table
+                .varint(head.epoch())
+                .varint(head.sequence())
+                .sized(head.chain())
+                .sized(head.digest());
+            table.varint(end.confirmedAt()).u8(end.install() ? 1 : 0);
+          });
+      return out.toBytes();
+    }
+
+    private static CopyEnds read(ByteReader in) {
+      Packing.Gaps ids = new Packing.Gaps();
+      return new CopyEnds(
+          Sealed.read(
+              in,
+              table ->
+                  new CopyEnd(
+                      new Part(ids.read(table), table.count(Integer.MAX_VALUE), table.sized()),
+                      new Head(table.varint(), table.varint(), table.sized(), table.sized()),
+                      table.varint(),
+                      table.u8() == 1)));
+    }
+  }
+}

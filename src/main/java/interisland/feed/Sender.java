@@ -1,0 +1,304 @@
+package interisland.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.consensus.ReplicatedLog;
+import interisland.delta.DeltaCodec;
+import interisland.ledger.Ledger;
+import interisland.ledger.Step;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's choice of what to send each subscriber next, made only when the link can take it:
+ * the zone list, then transactions, then full copies. The state loop owns it.
+ */
+final class Sender {
+  /** History bytes a segment: some 8,000 edits, which a receiver applies in about 15 ms. */
+  static final int SEGMENT_BYTES = 640_000;
+
+  /** What a zone adds to the receiver's work, in history bytes. */
+  private static final int ZONE_BYTES = 1000;
+
+  private static final int USUAL_COMPRESSION = 16;
+  private static final int SMALL_COPY_BYTES = 32_000;
+  private static final int SMALL_COPIES_BYTES = 96_000;
+  private static final int MAX_SMALL_COPIES = 256;
+
+  private record Stretch(
+      long id, Cursor.Spot from, List<Step> steps, Seals.@Nullable Place place, byte[] leaf) {}
+
+  private final Context context;
+  private final CopyMaker copyMaker;
+
+  Sender(Context context, CopyMaker copyMaker) {
+    this.context = context;
+    this.copyMaker = copyMaker;
+  }
+
+  void pump(Feed feed, Subscriber subscriber) {
+    Pipeline pipeline = subscriber.pipeline;
+    while (!pipeline.isFull()
+        && !subscriber.state.forgotten
+        && context.replica().log().role() == ReplicatedLog.Role.LEADER
+        && subscriber.equals(feed.subscribers.get(subscriber.island))
+        && (!subscriber.due.isEmpty() || pipeline.listSent(subscriber) != feed.state.version)
+        && hasRoom(subscriber, Lane.QUICK)) {
+      Pipeline.Plan plan = plan(feed, subscriber);
+      if (plan == null) {
+        return;
+      }
+      pipeline.add(context, feed, subscriber, plan, () -> pump(feed, subscriber));
+    }
+  }
+
+  private boolean hasRoom(Subscriber subscriber, Lane lane) {
+    return context.post().room(subscriber.island, lane.channel) > subscriber.pipeline.bytes();
+  }
+
+  private Pipeline.@Nullable Plan plan(Feed feed, Subscriber subscriber) {
+    Subscriber.State state = subscriber.state;
+    Beat beat = feed.state.beat;
+    long listSent = subscriber.pipeline.listSent(subscriber);
+    boolean signed = feed.own || beat.signature().length > 0;
+    if (state.epoch != feed.epoch()) {
+      // One signed list tells it of the new epoch. The rest waits for its operator.
+      return signed && listSent == Cursor.NONE && (feed.own || state.epoch < feed.epoch())
+          ? bulletin(feed, listSent)
+          : null;
+    }
+    if (listSent != feed.state.version) {
+      // A subscriber that has heard more than we have, by another way, waits for us.
+      return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
+          ? bulletin(feed, listSent)
+          : null;
+    }
+    if (beat.number() < state.beat) {
+      return null;
+    }
+    List<Long> owedCopies = new ArrayList<>();
+    Map<Long, Cursor.Spot> planned = subscriber.pipeline.spots();
+    Pipeline.Plan plan = segment(feed, subscriber, planned, owedCopies);
+    return plan != null ? plan : copies(feed, subscriber, planned, owedCopies);
+  }
+
+  private Pipeline.Plan bulletin(Feed feed, long listSent) {
+    List<Message.Entry> entries = new ArrayList<>();
+    for (Catalog.Row row : feed.catalog.changedAfter(listSent)) {
+      Listing listing = row.listing();
+      entries.add(
+          new Message.Entry(
+              listing.id(),
+              row.shapeVersion() > listSent ? listing.shape() : null,
+              listing.sequence(),
+              listing.confirmedAt()));
+    }
+    boolean complete = listSent == Cursor.NONE;
+    List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
+    Beat beat = feed.state.beat;
+    return new Pipeline.Plan(
+        Lane.QUICK,
+        feed.state.version,
+        List.of(),
+        entries.size(),
+        () -> {
+          byte[] signature =
+              feed.own ? context.sign(beat.statement(feed.origin)) : beat.signature();
+          return new Message.Bulletin(
+              new Beat(beat.epoch(), beat.number(), beat.time(), beat.root(), signature),
+              complete,
+              entries,
+              delisted);
+        });
+  }
+
+  /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */
+  private Pipeline.@Nullable Plan segment(
+      Feed feed, Subscriber subscriber, Map<Long, Cursor.Spot> planned, List<Long> owedCopies) {
+    Pipeline pipeline = subscriber.pipeline;
+    List<Stretch> stretches = new ArrayList<>();
+    boolean bulkDrained = hasRoom(subscriber, Lane.BULK);
+    long room = SEGMENT_BYTES;
+    for (int left = subscriber.due.size();
+        left > 0 && room > ZONE_BYTES && owedCopies.size() < MAX_SMALL_COPIES;
+        left--) {
+      Long next = subscriber.due.ceiling(pipeline.nextZone);
+      long id = next == null ? subscriber.due.first() : next;
+      pipeline.nextZone = id + 1;
+      Cursor cursor = subscriber.cursors.get(id);
+      Zone zone = feed.held(id);
+      if (cursor == null || cursor.forked() || zone == null) {
+        subscriber.due.remove(id);
+        continue;
+      }
+      Cursor.Spot spot = planned.getOrDefault(id, cursor.spot());
+      boolean copyReady = spot.owesCopy() && Serving.copyFor(feed, zone, id, spot) != null;
+      if (copyReady) {
+        owedCopies.add(id);
+      } else if (spot.owesCopy() && feed.own) {
+        copyMaker.request(id);
+      }
+      if (spot.sent() == Cursor.NONE || spot.sent() >= zone.head().sequence()) {
+        if (!copyReady) {
+          subscriber.due.remove(id);
+        }
+        continue;
+      }
+      // Behind queued bulk, this zone's transactions would hold up the whole quick lane.
+      if (pipeline.hasBulk(id) || (cursor.bulkLetters() > 0 && !bulkDrained)) {
+        continue;
+      }
+      Stretch stretch = stretch(feed, zone, id, spot, (int) room);
+      long bytes = bytes(stretch);
+      if (bytes > room && !stretches.isEmpty()) {
+        pipeline.nextZone = id;
+        break;
+      }
+      if (bytes > 2 * SEGMENT_BYTES) {
+        return write(feed, Lane.BULK, List.of(stretch));
+      }
+      stretches.add(stretch);
+      room -= bytes + ZONE_BYTES;
+    }
+    return stretches.isEmpty() ? null : write(feed, Lane.QUICK, stretches);
+  }
+
+  /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */
+  private Stretch stretch(Feed feed, Zone zone, long id, Cursor.Spot spot, int room) {
+    Ledger ledger = context.ledger();
+    List<Step> steps = new ArrayList<>(ledger.history(zone.apex(), spot.sent(), room));
+    long last = steps.getLast().sequence();
+    if (feed.own) {
+      return new Stretch(
+          id, spot, steps, null, Seal.headLeaf(id, ledger.headAt(zone.apex(), last)));
+    }
+    Seals.Mark mark = feed.seals.markNear(id, spot.sent(), last);
+    while (steps.getLast().sequence() < mark.sequence()) {
+      steps.addAll(ledger.history(zone.apex(), steps.getLast().sequence(), SEGMENT_BYTES / 8));
+    }
+    return new Stretch(
+        id,
+        spot,
+        steps.subList(0, (int) (mark.sequence() - spot.sent())),
+        mark.place(),
+        new byte[0]);
+  }
+
+  private static long bytes(Stretch stretch) {
+    return stretch.steps().stream().mapToLong(step -> step.stored().length).sum();
+  }
+
+  private Pipeline.Plan write(Feed feed, Lane lane, List<Stretch> stretches) {
+    List<FeedCommand.Move> moves = new ArrayList<>();
+    Proofs<Stretch> proofs = new Proofs<>(feed.seals);
+    for (Stretch stretch : stretches) {
+      moves.add(
+          new FeedCommand.Move(
+              stretch.id(),
+              stretch.from(),
+              stretch.from().withSent(stretch.steps().getLast().sequence())));
+      if (stretch.place() != null) {
+        proofs.add(stretch.place(), stretch);
+      }
+    }
+    long epoch = feed.epoch();
+    long bytes = stretches.stream().mapToLong(Sender::bytes).sum() / USUAL_COMPRESSION;
+    return new Pipeline.Plan(
+        lane,
+        feed.state.version,
+        moves,
+        bytes,
+        () -> {
+          List<Step> steps = new ArrayList<>();
+          List<Message.Sealed<Message.Run>> groups = new ArrayList<>();
+          for (Message.Sealed<Stretch> group :
+              feed.own
+                  ? List.of(Proofs.sign(context, epoch, stretches, Stretch::leaf))
+                  : proofs.narrow()) {
+            SortedMap<Integer, Message.Run> runs = new TreeMap<>();
+            group
+                .items()
+                .forEach(
+                    (leaf, stretch) -> {
+                      runs.put(leaf, new Message.Run(stretch.id(), stretch.steps().size()));
+                      steps.addAll(stretch.steps());
+                    });
+            groups.add(new Message.Sealed<>(group.seal(), runs));
+          }
+          return new Message.Segment(groups, DeltaCodec.encode(steps));
+        });
+  }
+
+  /** Small copies together, or else the next part of the large one that is nearest its end. */
+  private Pipeline.@Nullable Plan copies(
+      Feed feed, Subscriber subscriber, Map<Long, Cursor.Spot> planned, List<Long> owed) {
+    List<FeedCommand.Move> moves = new ArrayList<>();
+    Proofs<Message.CopyEnd> proofs = new Proofs<>(feed.seals);
+    long bytes = 0;
+    long large = Cursor.NONE;
+    long leastLeft = Long.MAX_VALUE;
+    for (long id : owed) {
+      Copies.Kept kept = requireNonNull(feed.copies.kept(id));
+      Cursor.Spot spot =
+          planned.getOrDefault(id, requireNonNull(subscriber.cursors.get(id)).spot());
+      Copies.Parts parts = kept.parts();
+      if (parts.count() > 1 || parts.bytes() > SMALL_COPY_BYTES) {
+        long left = parts.bytes() * (parts.count() - nextPart(kept, spot)) / parts.count();
+        if (left < leastLeft) {
+          leastLeft = left;
+          large = id;
+        }
+      } else if (bytes < SMALL_COPIES_BYTES) {
+        bytes += parts.bytes();
+        moves.add(end(feed, id, kept, spot, proofs));
+      }
+    }
+    if (!moves.isEmpty()) {
+      return new Pipeline.Plan(
+          Lane.QUICK,
+          feed.state.version,
+          moves,
+          bytes,
+          () -> new Message.CopyEnds(proofs.narrow()));
+    }
+    if (large == Cursor.NONE || !hasRoom(subscriber, Lane.BULK)) {
+      return null;
+    }
+    Copies.Kept kept = requireNonNull(feed.copies.kept(large));
+    Cursor.Spot spot =
+        planned.getOrDefault(large, requireNonNull(subscriber.cursors.get(large)).spot());
+    int index = nextPart(kept, spot);
+    bytes = kept.parts().bytes() / kept.parts().count();
+    if (index == kept.parts().count() - 1) {
+      moves.add(end(feed, large, kept, spot, proofs));
+      return new Pipeline.Plan(
+          Lane.BULK, feed.state.version, moves, bytes, () -> new Message.CopyEnds(proofs.narrow()));
+    }
+    Message.Part part = new Message.Part(large, index, feed.copies.part(kept.parts(), index));
+    moves.add(
+        new FeedCommand.Move(
+            large,
+            spot,
+            new Cursor.Spot(spot.sent(), spot.copyFrom(), kept.parts().folder(), index + 1)));
+    return new Pipeline.Plan(Lane.BULK, feed.state.version, moves, bytes, () -> part);
+  }
+
+  private static int nextPart(Copies.Kept kept, Cursor.Spot spot) {
+    return spot.folder() == kept.parts().folder() ? spot.part() : 0;
+  }
+
+  private static FeedCommand.Move end(
+      Feed feed, long id, Copies.Kept kept, Cursor.Spot spot, Proofs<Message.CopyEnd> proofs) {
+    int index = kept.parts().count() - 1;
+    boolean install = spot.sent() == Cursor.NONE;
+    Message.Part last = new Message.Part(id, index, feed.copies.part(kept.parts(), index));
+    proofs.add(kept.place(), new Message.CopyEnd(last, kept.head(), kept.confirmedAt(), install));
+    return new FeedCommand.Move(
+        id, spot, Cursor.Spot.at(install ? kept.head().sequence() : spot.sent()));
+  }
+}

@@ -1,0 +1,262 @@
+package interisland.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.health.Refusal;
+import interisland.post.Post;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated side of serving a feed: subscribers' sessions, what has been sent to them and
+ * acknowledged, and so what history and copies must stay. It runs only while a command is applied.
+ */
+final class Serving {
+  /** A kept copy goes once the history that it holds back is this many times its size. */
+  private static final int COPY_HISTORY_FACTOR = 20;
+
+  private static final long MIN_COPY_HISTORY_BYTES = 1 << 20;
+  private static final long MAX_BEAT_JUMP = 1 << 24;
+
+  private final Context context;
+
+  Serving(Context context) {
+    this.context = context;
+  }
+
+  void open(Feed feed, String island, long session, Control.Open open) {
+    feed.dropSubscriber(island);
+    Subscriber.State state = new Subscriber.State();
+    state.session = session;
+    state.epoch = open.epoch() == Beat.NO_EPOCH ? feed.epoch() : open.epoch();
+    state.beat = open.beat();
+    state.heardAt = context.replica().time();
+    Subscriber subscriber = new Subscriber(context.store(), feed.origin, island, state);
+    feed.subscribers.put(island, subscriber);
+    boolean served = feed.listed() && state.epoch == feed.epoch();
+    Beat beat = feed.state.beat;
+    if (served && Arrays.equals(open.root(), beat.root())) {
+      state.listSent = feed.state.version;
+    }
+    if (served && feed.own && open.beat() > beat.number()) {
+      // Our disks went back in time. Only a later heartbeat can tell the subscriber anything.
+      long number = Math.min(open.beat(), beat.number() + MAX_BEAT_JUMP);
+      feed.state.beat = new Beat(beat.epoch(), number, 0, beat.root(), beat.signature());
+    }
+    List<Long> forked = new ArrayList<>();
+    for (Control.Position position : open.positions()) {
+      boolean fork = served && !position.refill() && isFork(feed, position);
+      long sequence = position.sequence();
+      Cursor.Spot spot =
+          position.refill() ? Cursor.Spot.awaitingCopy(sequence) : Cursor.Spot.at(sequence);
+      SortedMap<String, Long> confirmed = new TreeMap<>(fork ? Map.of() : Map.of(island, sequence));
+      subscriber.cursors.put(position.id(), new Cursor(spot, 0, sequence, confirmed, fork));
+      feed.touched.add(position.id());
+      if (fork) {
+        forked.add(position.id());
+      }
+    }
+    choose(feed, subscriber, open.patterns());
+    if (!forked.isEmpty()) {
+      context
+          .post()
+          .send(
+              island,
+              Post.Channel.CONTROL,
+              new Control(feed.origin, session, new Control.Forked(forked)).encode());
+    }
+  }
+
+  private boolean isFork(Feed feed, Control.Position position) {
+    Zone zone = feed.held(position.id());
+    if (zone == null || position.sequence() < context.ledger().oldestSequence(zone.apex())) {
+      return false;
+    }
+    if (position.sequence() > zone.head().sequence()) {
+      return feed.own;
+    }
+    Head head = context.ledger().headAt(zone.apex(), position.sequence());
+    return position.check() != Control.Position.check(position.id(), head);
+  }
+
+  void choose(Feed feed, Subscriber subscriber, List<ZonePattern> patterns) {
+    subscriber.choose(patterns);
+    subscriber.state.generation = feed.nextNumber();
+    if (subscriber.state.epoch == feed.epoch()) {
+      feed.catalog.all().forEach(listing -> offer(feed, subscriber, listing));
+    }
+  }
+
+  /** Owes the subscriber a full copy, if it wants the zone and has no position in it. */
+  void offer(Feed feed, Subscriber subscriber, Listing listing) {
+    long id = listing.id();
+    if (subscriber.wants(listing.apex()) && subscriber.cursors.get(id) == null) {
+      Zone zone = feed.held(id);
+      long needsAfter = zone == null ? 0 : zone.head().sequence();
+      subscriber.cursors.put(
+          id, new Cursor(Cursor.Spot.awaitingCopy(0), 0, needsAfter, new TreeMap<>(), false));
+      feed.touched.add(id);
+    }
+  }
+
+  void acknowledge(Feed feed, Subscriber subscriber, Control.Acknowledge acknowledge) {
+    for (Control.Progress progress : acknowledge.zones()) {
+      Cursor cursor = subscriber.cursors.get(progress.id());
+      if (cursor != null && !cursor.forked()) {
+        Cursor.Spot spot = cursor.spot();
+        if (progress.copyFrom() > spot.copyFrom()) {
+          spot = new Cursor.Spot(spot.sent(), progress.copyFrom(), spot.folder(), spot.part());
+        }
+        long least =
+            progress.confirmed().values().stream().min(Long::compare).orElse(cursor.needsAfter());
+        subscriber.cursors.put(
+            progress.id(),
+            new Cursor(spot, cursor.bulkLetters(), least, progress.confirmed(), false));
+        feed.touched.add(progress.id());
+      }
+    }
+  }
+
+  /** Posts a message that the leader wrote, unless the session has moved since it was planned. */
+  void send(Feed feed, FeedCommand.Send send) {
+    Subscriber subscriber = feed.subscribers.get(send.to());
+    if (subscriber == null || !fits(subscriber, send)) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the letter no longer fits its session");
+    }
+    Subscriber.State state = subscriber.state;
+    long after = send.lane() == Lane.BULK ? state.lettersSent[Lane.QUICK.index] : 0;
+    if (send.lane() == Lane.QUICK) {
+      for (FeedCommand.Move move : send.moves()) {
+        after = Math.max(after, requireNonNull(subscriber.cursors.get(move.id())).bulkLetters());
+      }
+    }
+    byte[] message = send.message();
+    for (int start = 0; start < message.length; start += Envelope.MAX_BODY_BYTES) {
+      int end = Math.min(message.length, start + Envelope.MAX_BODY_BYTES);
+      Envelope envelope =
+          new Envelope(
+              feed.origin,
+              state.session,
+              after,
+              end < message.length,
+              Arrays.copyOfRange(message, start, end));
+      context.post().send(send.to(), send.lane().channel, envelope.encode());
+      state.lettersSent[send.lane().index]++;
+    }
+    state.listSent = send.listTo();
+    long bulkLetters = send.lane() == Lane.BULK ? state.lettersSent[Lane.BULK.index] : 0;
+    for (FeedCommand.Move move : send.moves()) {
+      Cursor cursor = requireNonNull(subscriber.cursors.get(move.id()));
+      Cursor.Spot to = move.to();
+      long needsAfter =
+          to.sent() == Cursor.NONE ? cursor.needsAfter() : Math.min(cursor.needsAfter(), to.sent());
+      subscriber.cursors.put(
+          move.id(), new Cursor(to, bulkLetters, needsAfter, cursor.confirmed(), false));
+      subscriber.due.add(move.id());
+      if (move.from().owesCopy()) {
+        feed.touched.add(move.id());
+      }
+    }
+  }
+
+  private static boolean fits(Subscriber subscriber, FeedCommand.Send send) {
+    return subscriber.state.generation == send.generation()
+        && subscriber.state.listSent == send.listFrom()
+        && send.moves().stream()
+            .allMatch(
+                move -> {
+                  Cursor cursor = subscriber.cursors.get(move.id());
+                  return cursor != null && cursor.spot().equals(move.from());
+                });
+  }
+
+  /** Draws the consequences of whatever happened to a zone or its cursors in this log entry. */
+  void settle(Feed feed, List<Subscriber> served, long id) {
+    Zone zone = feed.held(id);
+    if (zone == null) {
+      return;
+    }
+    Name apex = zone.apex();
+    long head = zone.head().sequence();
+    long floor = head;
+    boolean copyOwed = false;
+    for (Subscriber subscriber : served) {
+      Cursor cursor = subscriber.cursors.get(id);
+      if (cursor == null || cursor.forked()) {
+        continue;
+      }
+      long sent = cursor.spot().sent();
+      if (sent != Cursor.NONE && sent < head && sent < context.ledger().oldestSequence(apex)) {
+        cursor = cursor.with(Cursor.Spot.awaitingCopy(sent));
+        subscriber.cursors.put(id, cursor);
+      }
+      subscriber.due.add(id);
+      copyOwed |= cursor.spot().owesCopy();
+      floor = Math.min(floor, cursor.needsAfter());
+    }
+    Copies.Kept kept = feed.copies.kept(id);
+    if (kept != null) {
+      long from = kept.head().sequence();
+      boolean unusable = from < context.ledger().oldestSequence(apex);
+      long worth = Math.max(MIN_COPY_HISTORY_BYTES, kept.parts().bytes() * COPY_HISTORY_FACTOR);
+      if (unusable
+          || (!copyOwed
+              && (floor >= from
+                  && from < head
+                  && context.ledger().historyBytes(apex, from) > worth))) {
+        feed.copies.dropKept(id);
+      } else {
+        floor = Math.min(floor, from);
+      }
+    }
+    context.ledger().release(apex, floor);
+    Holding holding = feed.holdings.get(id);
+    if (holding != null) {
+      feed.state.unreported.add(id);
+      if (floor > holding.marksFrom()) {
+        feed.seals.dropMarks(id, holding.marksFrom(), floor);
+        feed.holdings.put(id, new Holding(holding.floor(), holding.awaited(), floor));
+      }
+    }
+  }
+
+  /** The kept copy, if it will do for a subscriber at this spot. */
+  static Copies.@Nullable Kept copyFor(Feed feed, Zone zone, long id, Cursor.Spot spot) {
+    Copies.Kept kept = feed.copies.kept(id);
+    long least = feed.own ? Math.min(spot.copyFrom(), zone.head().sequence()) : spot.copyFrom();
+    return kept != null && kept.head().sequence() >= least ? kept : null;
+  }
+
+  static boolean lacksCopy(Feed feed, Zone zone, long id, @Nullable Cursor cursor) {
+    return cursor != null
+        && cursor.spot().owesCopy()
+        && copyFor(feed, zone, id, cursor.spot()) == null;
+  }
+
+  /** The durable sequence of a zone here and at each island behind us. */
+  SortedMap<String, Long> confirmed(Feed feed, long id) {
+    SortedMap<String, Long> confirmed = new TreeMap<>();
+    for (Subscriber subscriber : feed.served()) {
+      Cursor cursor = subscriber.cursors.get(id);
+      if (cursor != null && !subscriber.island.equals(feed.state.upstream)) {
+        cursor
+            .confirmed()
+            .forEach((island, sequence) -> confirmed.merge(island, sequence, Math::max));
+      }
+    }
+    Zone zone = feed.held(id);
+    if (zone != null) {
+      confirmed.put(context.island(), zone.head().sequence());
+    }
+    return confirmed;
+  }
+}

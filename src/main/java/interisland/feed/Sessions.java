@@ -1,0 +1,152 @@
+package interisland.feed;
+
+import interisland.post.Post;
+import interisland.zone.Zone;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the post's letters to the sessions that they belong to, while a command is applied. */
+final class Sessions implements Post.Reader {
+  private final Context context;
+  private final Supplier<Registry> registry;
+  private final Serving serving;
+  private final Replicas replicas;
+  private final Inbox inbox;
+
+  Sessions(
+      Context context,
+      Supplier<Registry> registry,
+      Serving serving,
+      Replicas replicas,
+      Inbox inbox) {
+    this.context = context;
+    this.registry = registry;
+    this.serving = serving;
+    this.replicas = replicas;
+    this.inbox = inbox;
+  }
+
+  void read(String from, Lane lane, byte[] letter) {
+    Envelope envelope = Envelope.decode(letter);
+    Feed feed = followed(from, envelope.origin(), envelope.session());
+    if (feed != null) {
+      feed.state.heardAt = context.replica().time();
+      inbox.receive(feed, lane, envelope, letter);
+    }
+  }
+
+  @Override
+  public void read(String from, byte[] letter) {
+    Control control = Control.decode(letter);
+    String origin = control.origin();
+    if (!registry.get().topology().isIsland(origin)) {
+      return;
+    }
+    switch (control.body()) {
+      case Control.Open open -> {
+        if (!origin.equals(from)) {
+          serving.open(registry.get().follow(origin), from, control.session(), open);
+          registry.get().changed(origin);
+        }
+      }
+      case Control.Widen widen ->
+          withSubscriber(
+              from,
+              control,
+              (feed, subscriber) -> {
+                serving.choose(feed, subscriber, widen.patterns());
+                registry.get().changed(origin);
+              });
+      case Control.Acknowledge acknowledge ->
+          withSubscriber(
+              from,
+              control,
+              (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
+      case Control.Close _ ->
+          withSubscriber(
+              from,
+              control,
+              (feed, subscriber) -> {
+                feed.dropSubscriber(from);
+                registry.get().changed(origin);
+              });
+      case Control.Forked forked -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          for (long id : forked.ids()) {
+            Zone zone = feed.held(id);
+            if (zone != null) {
+              feed.state.forked.add(id);
+              replicas.stopClock(feed, zone.apex());
+            }
+          }
+        }
+      }
+      case Control.Unknown _ -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          feed.endSession();
+        }
+      }
+    }
+  }
+
+  @Override
+  public void restarted(String island) {
+    for (Feed feed : registry.get().feeds.values()) {
+      if (island.equals(feed.state.upstream)) {
+        feed.endSession();
+      }
+      // Its place and history stay until it subscribes again, which replaces this session.
+      Subscriber subscriber = feed.subscribers.get(island);
+      if (subscriber != null) {
+        subscriber.state.forgotten = true;
+      }
+    }
+  }
+
+  void disown() {
+    List<Registry.Orphan> orphans = registry.get().settings.orphans;
+    for (Registry.Orphan orphan : orphans) {
+      if (registry.get().topology().isIsland(orphan.island())) {
+        sendUnknown(orphan.island(), orphan.origin(), orphan.session());
+      }
+    }
+    orphans.clear();
+  }
+
+  private @Nullable Feed followed(String from, String origin, long session) {
+    Feed feed = registry.get().feeds.get(origin);
+    return feed != null
+            && feed.state.open
+            && feed.state.session == session
+            && from.equals(feed.state.upstream)
+        ? feed
+        : null;
+  }
+
+  private void withSubscriber(String from, Control control, BiConsumer<Feed, Subscriber> action) {
+    Feed feed = registry.get().feeds.get(control.origin());
+    Subscriber subscriber = feed == null ? null : feed.subscribers.get(from);
+    if (feed != null
+        && subscriber != null
+        && subscriber.state.session == control.session()
+        && !subscriber.state.forgotten) {
+      subscriber.state.heardAt = context.replica().time();
+      action.accept(feed, subscriber);
+    } else {
+      sendUnknown(from, control.origin(), control.session());
+    }
+  }
+
+  private void sendUnknown(String island, String origin, long session) {
+    context
+        .post()
+        .send(
+            island,
+            Post.Channel.CONTROL,
+            new Control(origin, session, new Control.Unknown()).encode());
+  }
+}
