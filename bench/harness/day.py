@@ -1,0 +1,116 @@
+"""One worst day of Interisland, from `lab up` to the last ticket."""
+
+import time
+from argparse import Namespace
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import drain, tickets
+from harness.lab import BLACKOUT_S, LIGHT_S, Idleness, Lab
+from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
+from harness.machine import Layout, Server, await_true, note
+from harness.workload import Workload
+
+IDLE_BEFORE_SKIP_S = 4
+STALLED_AFTER_S = 20
+SKIP_STEP_S = LIGHT_S / 2 + 15
+MAX_SKIPS = 24
+LATE = "p99 over 50 ms"
+
+
+def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figures:
+    threads = options.threads or threads_for(rate)
+    layout = Layout.of(options.cpus, options.cores, threads)
+    ticket_log = home / "tickets.txt"
+    note("starting the lab")
+    with Lab(options, workload, layout, home) as lab:
+        note("posting the backlog at Earth")
+        began = time.monotonic()
+        lab.post(workload.edits)
+        figures = {"rate": rate, "post_s": round(time.monotonic() - began, 1)}
+        servers = lab.servers()
+        with Load(
+            layout.load,
+            **workload_options(workload, options.uniform),
+            target=[server.dns for server in servers],
+            rate=rate,
+            threads=threads,
+            attempts=1 if options.no_retry else ATTEMPTS,
+            edns=options.edns,
+            miss_sources=workload.hosts,
+            tickets=ticket_log,
+        ) as load:
+            _send_backlog(lab)
+            seen = _receive_backlog(lab, load, workload, options.kill)
+        (home / "timeline.tsv").write_text(seen.tally.timeline())
+        alive = [server for server in servers if server != seen.killed]
+        figures |= seen.figures | {"needed_round_trip": seen.catch_up_s is None}
+        if seen.catch_up_s is None:
+            if _skip_until(lab, lambda: all(s.serial() == workload.last_serial for s in alive)):
+                figures["catch_up_s"] = round(lab.now() - BLACKOUT_S - LIGHT_S, 1)
+        figures["link_bytes"] = lab.link_bytes()
+        figures["rejoin_s"] = _rejoin(lab, seen.killed, workload) if figures["catch_up_s"] else None
+
+        note("waiting for the tickets' replies")
+        _skip_until(lab, lambda: all(lab.status(each)["tickets_open"] == 0 for each in alive))
+        answering = lab.servers() if figures["catch_up_s"] else alive
+        count, bad = tickets.check(ticket_log, workload, list(map(lab.url, answering)))
+        for fault in bad[:10]:
+            note(fault)
+        figures |= {"tickets": count, "tickets_bad": len(bad)}
+        zones = lab.status(alive[0])["zones"]
+        faults = {
+            "a wrong answer": figures["wrong_answers"],
+            "an older serial": figures["older_serials"],
+            "a lost or wrong ticket": bad,
+            "no miss got a ticket": not count,
+            "the backlog did not drain": not figures["catch_up_s"],
+            "no stale mark in the blackout": not seen.tally.count("stale", slice(drain.WARM_UP_S)),
+            "still stale after the drain": any(zone["stale"] for zone in zones),
+            LATE: not figures["on_time"] and not options.no_retry,
+        }
+    found = [fault for fault, happened in faults.items() if happened]
+    return figures | {"faults": found, "passed": not found}
+
+
+def _send_backlog(lab: Lab) -> None:
+    """Opens the contact, and waits at speed 1 until Earth has sent all that it is going to."""
+    lab.skip_to(BLACKOUT_S - 3)
+    note("the contact opens")
+    time.sleep(max(0, BLACKOUT_S + 1 - lab.now()))
+    Idleness(lab).wait(IDLE_BEFORE_SKIP_S)
+    note(f"Earth has sent {lab.link_bytes()['earth>orbiter']:,} bytes")
+
+
+def _receive_backlog(lab: Lab, load: Load, workload: Workload, kill: str) -> drain.Drain:
+    first_light = BLACKOUT_S + LIGHT_S
+    lab.skip_to(first_light - drain.FIRST_LIGHT_S - 1)
+    note(f"the load starts, {first_light - lab.now():.0f} s before first light")
+    load.start()
+    downlink = Idleness(lab, "orbiter>tharsis")
+    return drain.watch(
+        load,
+        lab.servers(),
+        workload,
+        lab.second_zero + first_light,
+        victim=lambda: None if kill == "none" else lab.with_role(kill),
+        stalled=lambda: downlink.seconds() > STALLED_AFTER_S,
+    )
+
+
+def _rejoin(lab: Lab, killed: Server | None, workload: Workload) -> float | None:
+    if not killed:
+        return None
+    server = lab.restart(killed)
+    await_true(f"{server.name} to rejoin", lambda: server.serial() == workload.last_serial, 600)
+    return round(server.age_seconds(), 1)
+
+
+def _skip_until(lab: Lab, done: Callable[[], bool]) -> bool:
+    """Skips on whenever all links are idle. What falls due in a skip arrives late, never early."""
+    for _ in range(MAX_SKIPS):
+        Idleness(lab).wait(IDLE_BEFORE_SKIP_S / 2)
+        if done():
+            return True
+        lab.skip_to(lab.now() + SKIP_STEP_S)
+    return False

@@ -1,0 +1,203 @@
+"""The worst day's lab, driven only through the product's commands and HTTP interface."""
+
+import json
+import math
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from argparse import Namespace
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from harness.machine import Failure, Layout, Server, await_true, format_cpus, pinned
+from harness.workload import ON_DEMAND_ZONE, Workload
+
+DAY_S = 86_400
+BLACKOUT_S = 14 * DAY_S
+WINDOW_S = 8 * 3600
+LIGHT_S = 1320
+UNTHROTTLED_BITS_PER_S = 1e9
+POST_BYTES = 2 << 20
+
+# A link is idle when it carries less than this, which leaves room for heartbeats.
+IDLE_BYTES_PER_S = 500
+
+SCENARIO = """\
+speed = 1
+seeded = true
+seed = {seed}
+relays = ["orbiter"]
+
+[islands.earth]
+nodes = 3
+suffixes = ["earth.", "{on_demand_zone}"]
+zones = {earth_zones}
+cpus = {earth_cpus}
+
+[islands.tharsis]
+nodes = 3
+suffixes = ["tharsis."]
+zones = {tharsis_zones}
+replicate = ["earth."]
+cpus = {tharsis_cpus}
+"""
+
+CONTACT = """
+[[contacts]]
+from = "{near}"
+to = "{far}"
+both_ways = true
+start_s = {start}
+end_s = {end}
+every_s = 86400
+bits_per_s = {rate:.0f}
+delay_s = {delay}
+loss = {loss}
+burst = {burst}
+"""
+
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def call(url: str, body: bytes | None = None, token: str = "", seconds: float = 30) -> Any:
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    try:
+        with DIRECT.open(urllib.request.Request(url, body, headers), timeout=seconds) as reply:
+            return json.load(reply)
+    except urllib.error.HTTPError as error:
+        raise Failure(f"{url}: {error.code} {error.read().decode()[:500]}") from error
+    except OSError as error:
+        raise Failure(f"{url}: {error}") from error
+
+
+def scenario(options: Namespace, workload: Workload, layout: Layout) -> str:
+    def listed(items: list[Any], text: Callable[[Any], str] = str) -> str:
+        return json.dumps([text(item) for item in items])
+
+    link = {
+        "start": BLACKOUT_S,
+        "rate": options.link_rate or UNTHROTTLED_BITS_PER_S,
+        "loss": options.loss,
+        "burst": options.burst,
+    }
+    return (
+        SCENARIO.format(
+            seed=options.link_seed,
+            on_demand_zone=ON_DEMAND_ZONE,
+            earth_zones=listed([workload.earth, workload.on_demand()]),
+            tharsis_zones=listed([workload.tharsis]),
+            earth_cpus=listed(layout.origin, format_cpus),
+            tharsis_cpus=listed(layout.nodes, format_cpus),
+        )
+        + CONTACT.format(
+            near="earth", far="orbiter", end=BLACKOUT_S + WINDOW_S, delay=LIGHT_S, **link
+        )
+        + CONTACT.format(near="orbiter", far="tharsis", end=BLACKOUT_S + DAY_S, delay=0.01, **link)
+    )
+
+
+class Lab:
+    """Earth, the orbiter and Tharsis, for the length of a `with` block."""
+
+    def __init__(self, options: Namespace, workload: Workload, layout: Layout, home: Path) -> None:
+        self.program = options.checkout.resolve() / "bin" / "interisland"
+        self.cpus, self.folder, self.file = layout.rest, home / "lab", home / "scenario.toml"
+        self.file.write_text(scenario(options, workload, layout))
+        self.second_zero = time.monotonic()
+
+    def __enter__(self) -> "Lab":
+        try:
+            self._command("up", self.file)
+        except BaseException:
+            self.__exit__()
+            raise
+        self.second_zero = time.monotonic()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self.folder.exists():
+            subprocess.run(self._words("down"), capture_output=True, check=False)
+
+    def _words(self, *words: object) -> list[str]:
+        return pinned(self.cpus, self.program, "lab", *words, "--dir", self.folder)
+
+    def _command(self, *words: object) -> None:
+        done = subprocess.run(self._words(*words), capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise Failure(f"lab {words[0]}: {done.stdout}{done.stderr}")
+
+    @property
+    def endpoints(self) -> Any:
+        return json.loads((self.folder / "endpoints.json").read_text())
+
+    def servers(self, island: str = "tharsis") -> list[Server]:
+        nodes = self.endpoints["nodes"]
+        return [Server(n["name"], n["dns"], n["pid"]) for n in nodes if n["island"] == island]
+
+    def url(self, server: Server) -> str:
+        return str(next(n["http"] for n in self.endpoints["nodes"] if n["name"] == server.name))
+
+    def status(self, server: Server) -> Any:
+        return call(f"{self.url(server)}/v1/status")
+
+    def with_role(self, role: str, island: str = "tharsis") -> Server:
+        found: list[Server] = []
+
+        def look() -> list[Server]:
+            found.extend(each for each in self.servers(island) if self.status(each)["role"] == role)
+            return found
+
+        await_true(f"a {role} on {island}", look, 30)
+        return found[0]
+
+    def restart(self, dead: Server) -> Server:
+        await_true(f"{dead.name} to end", lambda: not dead.resident_mib(), 30)
+        self._command("start", dead.name)
+        return next(server for server in self.servers() if server.name == dead.name)
+
+    def post(self, edits: Path) -> None:
+        url, token = self.url(self.with_role("leader", "earth")), self.endpoints["token"]
+        with edits.open("rb") as file:
+            while lines := file.readlines(POST_BYTES):
+                reply = call(f"{url}/v1/updates", b"".join(lines), token, 600)
+                if reply["applied"] != len(lines):
+                    raise Failure(f"Earth applied {reply['applied']} of {len(lines)} transactions")
+
+    def now(self) -> float:
+        """Mission time. It is ahead by up to the start-up time of one `lab skip`, never behind."""
+        return time.monotonic() - self.second_zero
+
+    def skip_to(self, seconds: float) -> None:
+        asked = time.monotonic()
+        self._command("skip", "--to", math.ceil(seconds))
+        self.second_zero = min(self.second_zero, asked - math.ceil(seconds))
+
+    def link_bytes(self) -> dict[str, int]:
+        links = call(f"{self.endpoints['emulator']}/v1/links")
+        return {f"{link['from']}>{link['to']}": link["bytes"] for link in links}
+
+
+class Idleness:
+    """Tells for how long some links have been idle. Ask it about once a second."""
+
+    def __init__(self, lab: Lab, *links: str) -> None:
+        self.lab, self.links = lab, links
+        self.total = self._total()
+        self.asked = self.busy = time.monotonic()
+
+    def _total(self) -> int:
+        counts = self.lab.link_bytes()
+        return sum(counts[link] for link in self.links or counts)
+
+    def seconds(self) -> float:
+        total, now = self._total(), time.monotonic()
+        if total - self.total > IDLE_BYTES_PER_S * max(1, now - self.asked):
+            self.busy = now
+        self.total, self.asked = total, now
+        return now - self.busy
+
+    def wait(self, seconds: float) -> None:
+        while self.seconds() < seconds:
+            time.sleep(0.5)

@@ -1,0 +1,146 @@
+"""Knot and NSD, set up as an island would run them: three secondaries of one primary."""
+
+import os
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+
+from harness.machine import Failure, Server, await_true, pinned
+from harness.workload import ON_DEMAND_ZONE, Workload
+
+KNOT = """\
+server:
+    rundir: "{home}"
+    listen: 127.0.0.1@{port}
+    udp-workers: {workers}
+    tcp-workers: 1
+    background-workers: {workers}
+log:
+  - target: stderr
+    any: warning
+database:
+    storage: "{home}"
+remote:
+  - id: primary
+    address: 127.0.0.1@{primary}
+acl:
+  - id: local
+    address: 127.0.0.1
+    action: [notify, update]
+template:
+  - id: default
+    storage: "{home}"
+    acl: local
+    zonefile-sync: -1
+    journal-content: changes
+    journal-max-usage: 4G
+zone:
+  - domain: tharsis.
+  - domain: archive.
+  - domain: earth.
+"""
+KNOT_SECONDARY = "    master: primary\n"
+
+NSD = """\
+server:
+    ip-address: 127.0.0.1@{port}
+    do-ip6: no
+    server-count: {workers}
+    reuseport: yes
+    username: ""
+    database: ""
+    zonesdir: "{home}"
+    zonelistfile: "{home}/zone.list"
+    xfrdfile: "{home}/xfrd.state"
+    xfrdir: "{home}"
+    pidfile: "{home}/nsd.pid"
+    cookie-secret-file: "{home}/cookies"
+    zonefiles-write: 0
+    minimal-responses: yes
+    rrl-ratelimit: 0
+    rrl-whitelist-ratelimit: 0
+remote-control:
+    control-enable: no
+zone:
+    name: tharsis.
+    zonefile: tharsis.zone
+zone:
+    name: archive.
+    zonefile: archive.zone
+zone:
+    name: earth.
+    zonefile: earth.zone
+"""
+NSD_SECONDARY = "    allow-notify: 127.0.0.1 NOKEY\n    request-xfr: 127.0.0.1@{primary} NOKEY\n"
+
+PEERS = {
+    "knot": (["knotd", "-c"], KNOT, KNOT_SECONDARY),
+    "nsd": (["nsd", "-d", "-c"], NSD, NSD_SECONDARY),
+}
+
+
+def free_port() -> int:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return int(probe.getsockname()[1])
+
+
+class Peers:
+    """One server on each list of processors, for the length of a `with` block."""
+
+    def __init__(
+        self, kind: str, workload: Workload, cpus: list[list[int]], home: Path, primary: int = 0
+    ) -> None:
+        program, config, secondary = PEERS[kind]
+        if not shutil.which(program[0]):
+            raise Failure(f"{program[0]} is not on the PATH; install the package {kind}")
+        self.kind, self.home, self.cpus = kind, home, cpus
+        self.commands: dict[str, tuple[list[str], int]] = {}
+        self.running: dict[str, tuple[Server, subprocess.Popen[bytes]]] = {}
+        for number, mine in enumerate(cpus, 1):
+            name, port = f"{kind}-{number}", free_port()
+            (folder := home / name).mkdir()
+            for zone in workload.zones():
+                (folder / zone.name).symlink_to(zone)
+            text = (config + (secondary if primary else "")).format(
+                home=folder, port=port, workers=len(mine), primary=primary or 53
+            )
+            (folder / "server.conf").write_text(text)
+            self.commands[name] = pinned(mine, *program, folder / "server.conf"), port
+
+    def __enter__(self) -> "Peers":
+        try:
+            for server, mine in zip([self._start(name) for name in self.commands], self.cpus):
+                for zone in ("earth.", "tharsis.", ON_DEMAND_ZONE):
+                    await_true(f"{server.name} to load {zone}", lambda: server.serial(zone), 600)
+                # Knot pins its workers to the machine's first processors, whatever it was given.
+                for thread in os.listdir(f"/proc/{server.pid}/task"):
+                    if not os.sched_getaffinity(int(thread)) <= set(mine):
+                        os.sched_setaffinity(int(thread), mine)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for server, process in self.running.values():
+            server.kill()
+            process.wait()
+
+    def _start(self, name: str) -> Server:
+        command, port = self.commands[name]
+        with (self.home / name / "output.log").open("a") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+        server = Server(name, f"127.0.0.1:{port}", process.pid, forks=self.kind == "nsd")
+        self.running[name] = server, process
+        return server
+
+    def servers(self) -> list[Server]:
+        return [server for server, _ in self.running.values()]
+
+    def restart(self, dead: Server) -> Server:
+        self.running[dead.name][1].wait()
+        await_true(f"{dead.name} to end", lambda: not dead.resident_mib(), 30)
+        (self.home / dead.name / "knot.pid").unlink(missing_ok=True)
+        return self._start(dead.name)
