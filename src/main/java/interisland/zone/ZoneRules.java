@@ -118,6 +118,9 @@ public final class ZoneRules {
 
   /** Checks the types whose data a lookup reads. */
   private static boolean isWellFormed(int type, byte[] data) {
+    if (data.length == 0) {
+      return type == Type.NULL || type == Type.APL || Type.string(type).startsWith("TYPE");
+    }
     try {
       return data.length
           == switch (type) {

@@ -1,0 +1,105 @@
+package interisland.lookup;
+
+import interisland.dns.Name;
+import interisland.zone.Node;
+import interisland.zone.Records;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** One name of a chain, and the records that it adds to the reply. */
+final class Link {
+  final byte[] name = new byte[Name.MAX_BYTES];
+  final Node node = new Node();
+  int length;
+  long hash;
+
+  /** The zone that was read for the name, if one was. */
+  @Nullable Zone zone;
+
+  /** The selected records within the node's bytes. */
+  int from;
+
+  int to;
+
+  /** Whether the selection is a DNAME that implies a CNAME from this name to the next. */
+  boolean redirects;
+
+  /** Whether the selection is a DNAME that an earlier link has already given. */
+  boolean repeats;
+
+  /** Starts on the name that has been written to {@link #name}. */
+  void start(int nameLength, long nameHash) {
+    length = nameLength;
+    hash = nameHash;
+    from = 0;
+    to = 0;
+    redirects = false;
+    repeats = false;
+  }
+
+  /** Selects the set of a type, or for ANY the first set, and says whether there is one. */
+  boolean select(int type) {
+    byte[] bytes = node.bytes();
+    int end = node.recordsTo();
+    int at = node.recordsFrom();
+    int wanted = type == Type.ANY && at < end ? Records.type(bytes, at) : type;
+    while (at < end && Records.type(bytes, at) < wanted) {
+      at = Records.next(bytes, at);
+    }
+    from = at;
+    while (at < end && Records.type(bytes, at) == wanted) {
+      at = Records.next(bytes, at);
+    }
+    to = at;
+    return from < to;
+  }
+
+  boolean selectAll() {
+    from = node.recordsFrom();
+    to = node.recordsTo();
+    return from < to;
+  }
+
+  void emit(RecordSink sink, int maxTtl) {
+    byte[] bytes = node.bytes();
+    for (int at = from; at < to; at = Records.next(bytes, at)) {
+      sink.accept(
+          name,
+          node.ownerOffset(),
+          length,
+          Records.type(bytes, at),
+          Math.min(Records.ttl(bytes, at), maxTtl),
+          bytes,
+          at + Records.HEADER_BYTES,
+          Records.next(bytes, at));
+    }
+  }
+
+  /** Makes the next link's name from this one's first bytes and the selected record's target. */
+  boolean lead(Link next, int keptBytes) {
+    int targetLength = Records.dataLength(node.bytes(), from);
+    int total = keptBytes + targetLength;
+    if (total > Name.MAX_BYTES) {
+      return false;
+    }
+    System.arraycopy(name, 0, next.name, 0, keptBytes);
+    System.arraycopy(node.bytes(), from + Records.HEADER_BYTES, next.name, keptBytes, targetLength);
+    next.start(total, Name.hash(next.name, 0, total));
+    return true;
+  }
+
+  boolean hasNameOf(Link other) {
+    return hash == other.hash && Arrays.equals(name, 0, length, other.name, 0, other.length);
+  }
+
+  boolean hasOwnerOf(Link other) {
+    return Arrays.equals(
+        name, node.ownerOffset(), length, other.name, other.node.ownerOffset(), other.length);
+  }
+
+  Name toName() {
+    return Name.fromWire(name);
+  }
+}

@@ -1,0 +1,47 @@
+package interisland.lookup;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Looks a name up for a caller that wants records and not a DNS message. Any thread may call. */
+public final class Lookup {
+  private Lookup() {}
+
+  /** Follows aliases through every zone. ANY gives every set. */
+  public static Answer answer(Zones zones, Name name, int type, long now) {
+    return answer(zones, name, type, now, _ -> {});
+  }
+
+  /** The same, reporting the hash of each name that is found in a partial replica. */
+  public static Answer answer(Zones zones, Name name, int type, long now, LongConsumer used) {
+    Walk walk = new Walk(used);
+    walk.ask(name.wire(), name.length(), name.hash());
+    Answer.Status status = walk.run(zones, type, true, true, now);
+    List<Rr> records = new ArrayList<>();
+    List<Rr> authority = new ArrayList<>();
+    if (status != Answer.Status.MISS) {
+      walk.answers(into(records));
+      walk.authority(into(authority));
+    }
+    List<Answer.Source> sources = new ArrayList<>();
+    for (Zone zone : walk.zonesRead()) {
+      int serial = Serials.of(Walk.soa(zone));
+      sources.add(
+          new Answer.Source(zone, serial, zones.isStale(zone, now), zones.ageMs(zone, now)));
+    }
+    return new Answer(status, records, authority, sources, walk.chain());
+  }
+
+  private static RecordSink into(List<Rr> records) {
+    return (owner, ownerFrom, _, type, ttl, data, from, to) ->
+        records.add(
+            new Rr(Name.fromWire(owner, ownerFrom), type, ttl, Arrays.copyOfRange(data, from, to)));
+  }
+}

@@ -1,0 +1,45 @@
+package interisland.zonefile;
+
+import interisland.dns.Rr;
+import interisland.health.Refusal;
+import java.io.IOException;
+
+/** Reads single records. Any thread may call. */
+public final class RecordText {
+  private static final int MAX_QUOTED_CHARS = 200;
+
+  private RecordText() {}
+
+  /** Reads {@code name ttl IN TYPE data}. The class and the names' final dots are optional. */
+  public static Rr parse(String text) {
+    try {
+      Entries entries = new Entries(text);
+      if (!entries.next()) {
+        throw new IOException("it is empty");
+      }
+      org.xbill.DNS.Name root = org.xbill.DNS.Name.root;
+      Fields fields = Fields.of(entries.words(), 1);
+      if (fields.ttl() == Fields.NO_TTL) {
+        throw new IOException("it has no TTL; write 'name ttl IN TYPE data'");
+      }
+      Rr record =
+          fields.toRecord(Fields.name(entries.words().getFirst(), root), fields.ttl(), root);
+      if (entries.next()) {
+        throw new IOException("it is more than one record");
+      }
+      return record;
+    } catch (IOException e) {
+      String quoted = text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS));
+      throw new Refusal(Refusal.Reason.INVALID, "bad record '" + quoted + "': " + Fields.cause(e));
+    }
+  }
+
+  /** Reads a type's name in any case, or {@code TYPE} and a number. */
+  public static int type(String text) {
+    try {
+      return Fields.type(text);
+    } catch (IOException e) {
+      throw new Refusal(Refusal.Reason.INVALID, Fields.cause(e));
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package interisland.zonefile;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.health.Refusal;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * Builds zones from RFC 1035 text. The apex is the owner of the SOA. Any thread may call. A fault
+ * is refused as {@code file:line: cause}.
+ */
+public final class ZoneFiles {
+  private ZoneFiles() {}
+
+  public static Zone read(Path file) {
+    return build(file.toString(), sink -> new ZoneReader(sink).read(file));
+  }
+
+  /**
+   * Reads text that came from no file, and so may not use $INCLUDE. The label names it in faults.
+   */
+  public static Zone parse(String text, String label) {
+    String unmarked = text.startsWith("\ufeff") ? text.substring(1) : text;
+    return build(label, sink -> new ZoneReader(sink).read(new Entries(unmarked), label, null));
+  }
+
+  /** A file itself, or a folder's {@code *.zone} files in order, hidden ones aside. */
+  public static List<Path> list(Path fileOrFolder) {
+    if (!Files.isDirectory(fileOrFolder)) {
+      return List.of(fileOrFolder);
+    }
+    try (Stream<Path> files = Files.list(fileOrFolder)) {
+      return files.filter(ZoneFiles::isZoneFile).sorted().toList();
+    } catch (IOException e) {
+      throw new Refusal(Refusal.Reason.INVALID, fileOrFolder + ": cannot be listed: " + e);
+    }
+  }
+
+  /** Reads files and folders, and refuses two files of one zone. */
+  public static List<Zone> readAll(List<Path> filesOrFolders) {
+    Map<Name, Path> sources = new HashMap<>();
+    List<Zone> zones = new ArrayList<>();
+    for (Path path : filesOrFolders) {
+      for (Path file : list(path)) {
+        Zone zone = read(file);
+        Path earlier = sources.put(zone.apex(), file);
+        if (earlier != null) {
+          throw new Refusal(
+              Refusal.Reason.INVALID,
+              file + ": the zone " + zone.apex() + " is also in " + earlier);
+        }
+        zones.add(zone);
+      }
+    }
+    return zones;
+  }
+
+  private static boolean isZoneFile(Path file) {
+    String name = String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+    return name.endsWith(".zone") && !name.startsWith(".") && !Files.isDirectory(file);
+  }
+
+  private static Zone build(String label, Consumer<ZoneReader.Sink> reading) {
+    Collector collector = new Collector();
+    reading.accept(collector);
+    ZoneBuilder builder = collector.builder;
+    if (builder == null) {
+      throw new Refusal(Refusal.Reason.INVALID, label + ": there is no SOA record");
+    }
+    try {
+      return builder.finish();
+    } catch (Refusal refusal) {
+      // The builder keeps no places, so read again for the last record of the faulty name.
+      AtomicReference<String> place = new AtomicReference<>(label);
+      reading.accept(
+          (record, file, line) -> {
+            if (record.owner().equals(builder.faultyOwner())) {
+              place.set(file + ":" + line);
+            }
+          });
+      throw new Refusal(refusal.reason(), place.get() + ": " + refusal.getMessage());
+    }
+  }
+
+  /** Holds records back until an SOA names the apex. */
+  private static final class Collector implements ZoneReader.Sink {
+    private final List<Rr> early = new ArrayList<>();
+    @Nullable ZoneBuilder builder;
+
+    @Override
+    public void accept(Rr record, String file, int line) {
+      if (builder == null && record.type() == Type.SOA) {
+        builder = new ZoneBuilder(record.owner());
+        early.forEach(builder::add);
+      }
+      if (builder == null) {
+        early.add(record);
+      } else {
+        builder.add(record);
+      }
+    }
+  }
+}
