@@ -221,15 +221,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void failed(RuntimeException cause) {
-    String why =
-        (cause.getCause() instanceof UncheckedIOException inner ? inner : cause).getMessage();
+
     LOG.debug("leaving the log", cause);
     around
         .alarms()
         .raise(
             DISK_FAILED,
             self.name(),
-            "it takes no part in the log until its disk works and has room: " + why);
+            "it takes no part in the log until its disk works and has room: " + cause.getMessage());
     retryTick = ticks + RETRY_TICKS;
     stop(Condition.STOPPED);
   }

@@ -16,7 +16,6 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -52,13 +51,17 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(4)
           .setLeaderElectionTimeoutMillis(1200)
-          .setCommitCountToTakeSnapshot(256)
-          .setMaxPendingLogEntryCount(128)
+
+          // Below 20 it keeps one entry behind a snapshot. With more, a snapshot soon after a start
+          // moves the head of its ring backwards, over entries that are gone.
+          .setCommitCountToTakeSnapshot(16)
+          // Room for the first entries of many terms, should none of them commit.
+          .setMaxPendingLogEntryCount(4096)
           .setAppendEntriesRequestBatchSize(31)
           .setRaftNodeReportPublishPeriodSecs(36_000)
           .build();
 
-  private static final int MAX_BYTES_IN_MEMORY = 1 << 20;
+  private static final int MAX_UNCOMMITTED_ENTRIES = 64;
   private static final int MAX_ENTRIES_FROM_DISK = 256;
 
   private final LogStore log;
@@ -69,7 +72,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private final RaftStorage storage;
   private final RaftNodeImpl node;
   private final RaftState state;
-  private @Nullable RuntimeException failure;
+
   private boolean fatal;
   private boolean inStep;
   private boolean stopped;
@@ -135,7 +138,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   /** Appends an encoded operation, if this node leads and is not too far ahead of its followers. */
   void append(byte[] operation) {
-    if (isLeader()) {
+    if (isLeader() && last() - committed() < MAX_UNCOMMITTED_ENTRIES) {
       node.replicate(operation);
     }
   }
@@ -166,22 +169,22 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (failure != null) {
-      return;
-    }
-    try {
-      RaftMessage sent =
-          message instanceof InstallSnapshotRequest request ? fromDisk(target, request) : message;
-      long hint = committed();
-      if (sent instanceof AppendEntriesRequest) {
-        hint = state.leaderState().getFollowerState(target).matchIndex();
-      } else {
-        storage.flush();
-      }
-      owner.send(RaftModels.member(target), new Message.Raft(RaftCodec.encode(sent, hint)));
-    } catch (UncheckedIOException e) {
-      failure = e;
-    }
+    storage.attempt(
+        () -> {
+          RaftMessage sent =
+              message instanceof InstallSnapshotRequest request
+                  ? fromDisk(target, request)
+                  : message;
+          long hint = committed();
+          if (sent instanceof AppendEntriesRequest) {
+            hint = state.leaderState().getFollowerState(target).matchIndex();
+          } else {
+            storage.flush();
+          }
+          if (storage.failure() == null) {
+            owner.send(RaftModels.member(target), new Message.Raft(RaftCodec.encode(sent, hint)));
+          }
+        });
   }
 
   @Override
@@ -218,23 +221,22 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     try {
       clock.millis();
       task.run();
-      if (node.getStatus() == RaftNodeStatus.TERMINATED && !fatal) {
-        log.setHorizon(new Mark(committed(), log.termAt(committed()), voters()));
-      }
-    } catch (RuntimeException e) {
-      failure = e;
     } finally {
       inStep = false;
     }
+    if (node.getStatus() == RaftNodeStatus.TERMINATED && !fatal) {
+      storage.attempt(
+          () -> log.setHorizon(new Mark(committed(), log.termAt(committed()), voters())));
+    }
+    RuntimeException failure = storage.failure();
     if (failure != null || fatal) {
       stop();
       owner.failed(
-          failure != null ? failure : new IllegalStateException("the log could not be written"));
+          failure != null ? failure : new IllegalStateException("MicroRaft stopped on an error"));
     } else if (node.getStatus() == RaftNodeStatus.TERMINATED) {
       stop();
       owner.removed();
-    } else if (storage.bytesInMemory() > MAX_BYTES_IN_MEMORY && state.candidateState() == null) {
-      node.takeSnapshot();
+
     } else {
       owner.stepped();
     }
@@ -267,7 +269,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
       log.scanFrom(
           previous + 1,
           record ->
-              record.position() <= request.getSnapshotIndex()
+              record.position() <= committed()
                   && entries.add(RaftModels.entry(record))
                   && entries.size() < MAX_ENTRIES_FROM_DISK
                   && bytes.addAndGet(record.operation().length) < RaftCodec.APPEND_BYTES);

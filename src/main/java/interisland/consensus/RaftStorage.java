@@ -8,8 +8,10 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What MicroRaft takes for its store and its state machine. Its snapshots hold nothing: each only
@@ -20,7 +22,7 @@ final class RaftStorage implements RaftStore, StateMachine {
   private final LogStore log;
   private final Loop loop;
   private final RaftClock clock;
-  private long bytesInMemory;
+  private @Nullable UncheckedIOException failure;
 
   RaftStorage(LogStore log, Loop loop, RaftClock clock) {
     this.log = log;
@@ -28,56 +30,76 @@ final class RaftStorage implements RaftStore, StateMachine {
     this.clock = clock;
   }
 
-  /** The size of the committed entries above the horizon. */
-  long bytesInMemory() {
-    return bytesInMemory;
+  /**
+   * The disk's first failure. MicroRaft is not told, as it would swallow some; instead nothing more
+   * is written, sent or applied.
+   */
+  @Nullable UncheckedIOException failure() {
+    return failure;
+  }
+
+  void attempt(Runnable diskWork) {
+    try {
+      if (failure == null) {
+        diskWork.run();
+      }
+    } catch (UncheckedIOException e) {
+      failure = e;
+    }
   }
 
   /** The sync waits for the next message out, so that a new term and a vote in it cost one. */
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState term) {
-    log.setVote(
-        new LogStore.Vote(
-            term.getTerm(),
-            term.getVotedFor() == null ? null : RaftModels.member(term.getVotedFor())));
+    attempt(
+        () ->
+            log.setVote(
+                new LogStore.Vote(
+                    term.getTerm(),
+                    term.getVotedFor() == null ? null : RaftModels.member(term.getVotedFor()))));
   }
 
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
-    entries.forEach(entry -> log.append(RaftModels.record(entry)));
+    attempt(() -> entries.forEach(entry -> log.append(RaftModels.record(entry))));
   }
 
   @Override
   public void truncateLogEntriesFrom(long position) {
-    log.dropFrom(position);
+    attempt(() -> log.dropFrom(position));
   }
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) {
-    log.setHorizon(
-        new Mark(
-            chunk.getIndex(),
-            chunk.getTerm(),
-            RaftModels.members(chunk.getGroupMembersView().getVotingMembers())));
+    attempt(
+        () ->
+            log.setHorizon(
+                new Mark(
+                    chunk.getIndex(),
+                    chunk.getTerm(),
+                    RaftModels.members(chunk.getGroupMembersView().getVotingMembers()))));
   }
 
   @Override
   public void flush() {
-    long start = loop.nanos();
-    if (log.sync()) {
-      clock.synced(loop.nanos() - start);
-    }
+    attempt(
+        () -> {
+          long start = loop.nanos();
+          if (log.sync()) {
+            clock.synced(loop.nanos() - start);
+          }
+        });
   }
 
   @Override
   public Object runOperation(long position, Object operation) {
-    bytesInMemory += ((byte[]) operation).length;
+
     return position;
   }
 
   @Override
   public void takeSnapshot(long position, Consumer<Object> chunks) {
-    bytesInMemory = 0;
+
     chunks.accept(position);
   }
 

@@ -1,0 +1,117 @@
+package interisland.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.health.Refusal;
+import interisland.store.Keyspace;
+import interisland.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * A machine whose state is a hash of every command so far, kept both in its own file and in the
+ * store. A command starts with a 64-bit number; a negative one is refused.
+ */
+final class ChainMachine implements Machine {
+  /** Sees each step, to compare it with other nodes'. */
+  interface Witness {
+    default void command(long position, long number, long count) {}
+
+    default void state(long position, long hash, List<Member> voters) {}
+  }
+
+  private static final byte[] HASH = Keyspace.GATEWAY.key(0).toBytes();
+  private static final String FILE = "chain";
+
+  private final Store store;
+  private final Witness witness;
+  volatile long position;
+  long count;
+  volatile long hash;
+  int restores;
+
+  ChainMachine(Store store, Witness witness) {
+    this.store = store;
+    this.witness = witness;
+  }
+
+  static Founding.Contents first(String input) {
+    return (store, folder) -> {
+      new ChainMachine(store, new Witness() {}).checkpoint(folder).run();
+      return input.getBytes(UTF_8);
+    };
+  }
+
+  static byte[] command(long number, int size) {
+    byte[] command = new byte[Math.max(size, Long.BYTES)];
+    new SplittableRandom(number).nextBytes(command);
+    return ByteBuffer.wrap(command).putLong(number).array();
+  }
+
+  boolean holds(long number) {
+    return store.get(Keyspace.GATEWAY.key(1).u64(number).toBytes()) != null;
+  }
+
+  /** Returns the command's number. */
+  @Override
+  public Object apply(long at, long time, byte[] command) {
+    long number = ByteBuffer.wrap(command).getLong();
+    if (number < 0) {
+      throw new Refusal(Refusal.Reason.INVALID, "a negative number");
+    }
+    if (holds(number) || !Arrays.equals(command, command(number, command.length))) {
+      throw new AssertionError("command " + number + " was applied twice, or garbled");
+    }
+    hash = (hash * 31 + number) * 31 + time + command.length;
+    count++;
+    store.put(Keyspace.GATEWAY.key(1).u64(number).toBytes(), new byte[0]);
+    witness.command(at, number, count);
+    return number;
+  }
+
+  @Override
+  public void applied(long at, List<Member> voters) {
+    assertThat(at).isEqualTo(position + 1);
+    position = at;
+    witness.state(at, hash, voters);
+  }
+
+  @Override
+  public Runnable checkpoint(Path folder) {
+    byte[] saved = new ByteWriter().u64(hash).u64(count).toBytes();
+    store.put(HASH, saved);
+    return () -> {
+      try {
+        Files.write(folder.resolve(FILE), saved);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+
+  @Override
+  public void restore(Path folder, long at, List<Member> voters) {
+    byte[] saved;
+    try {
+      saved = Files.readAllBytes(folder.resolve(FILE));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    assertThat(store.get(HASH)).isEqualTo(saved);
+    ByteReader in = new ByteReader(saved);
+    hash = in.u64();
+    count = in.u64();
+    position = at;
+    restores++;
+    witness.state(at, hash, voters);
+  }
+}
