@@ -173,10 +173,11 @@ final class Outbound {
   }
 
   private void settle(long from, long to, boolean released) {
-    for (Ranges.Run run : unconfirmed.remove(from, to)) {
+    for (Ranges.Run run : unconfirmed.within(from, to)) {
       for (long at = run.from(); at < run.to(); ) {
         Flight flight = requireNonNull(flights.floorEntry(at)).getValue();
         long end = Math.min(run.to(), flight.end());
+        unconfirmed.remove(at, end);
         if (released) {
           outcomes.released(flight.lane(), flight.indexOf(at), flight.indexOf(end));
         } else {

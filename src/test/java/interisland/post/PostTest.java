@@ -1,0 +1,335 @@
+package interisland.post;
+
+import static interisland.post.Conjunction.loss;
+import static interisland.post.Space.DAY;
+import static interisland.post.Space.HOUR;
+import static interisland.post.Space.Hours.ALWAYS;
+import static interisland.post.Space.MINUTE;
+import static interisland.post.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.codec.MalformedException;
+import interisland.config.Scenario.Noise;
+import interisland.federation.Party;
+import interisland.health.Alarms;
+import interisland.post.Post.Channel;
+import interisland.post.Space.Hours;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PostTest {
+  private static final long RATE = 2_000_000;
+  private static final Noise CLEAN = Noise.NONE;
+
+  private static Space pair(double speed, long rate, long delay) {
+    return new Space(1, speed)
+        .islands("a", "b")
+        .link("a", "b", ALWAYS, rate, delay, CLEAN)
+        .publish();
+  }
+
+  private static void arrives(Space space, Island at, String from, int letters, long within) {
+    assertThat(space.runUntil(() -> at.read(from, Channel.DELTA) == letters, within))
+        .as("%d letters within %d ms; %d came", letters, within, at.read(from, Channel.DELTA))
+        .isTrue();
+  }
+
+  @Test
+  void lettersOfEverySizeArriveWhole() {
+    Space space = pair(1, 100_000_000, 5);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    List<Integer> sizes =
+        List.of(0, 1, Mail.PIECE_BYTES, Mail.PIECE_BYTES + 1, Post.MAX_LETTER_BYTES);
+    sizes.forEach(size -> a.write("b", Channel.DELTA, 1, size));
+    arrives(space, b, "a", sizes.size(), 2 * SECOND);
+    assertThat(b.alarms.active()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1000, 2", "5000, 1000, 20", "1000, 2000000, 4000", "1, 1000000000, 8000"})
+  void keepsToTheRateAndFillsIt(double speed, long rate, int kilobytes) {
+    Space space = pair(speed, rate, 100);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    int letters = Math.min(kilobytes, 40);
+    a.write("b", Channel.DELTA, letters, kilobytes * 1000 / letters);
+    arrives(space, b, "a", letters, kilobytes * 8_000_000L / rate * 3 / 2 + (long) (700 * speed));
+    assertThat(space.direction("a", "b").refused).isZero();
+    assertThat(a.status().neighbours().getFirst().resentParcels()).isZero();
+  }
+
+  @Test
+  void aLoneRequestSurvivesABurstOfAHundred() {
+    Space space = pair(1, RATE, 10 * MINUTE);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    AtomicInteger seen = new AtomicInteger();
+    space.direction("a", "b").drop = () -> seen.incrementAndGet() <= 100;
+    a.write("b", Channel.REQUEST, 1, 60);
+    assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 10 * MINUTE + 2 * SECOND))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000000, 1320", "2000000, 0", "256000, 240"})
+  void aHeartbeatAMinuteTakesFarUnderOnePercent(long rate, long delaySeconds) {
+    Space space = pair(1, rate, delaySeconds * SECOND);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    for (int minute = 0; minute < 120; minute++) {
+      a.write("b", Channel.DELTA, 1, 150);
+      b.write("a", Channel.DELTA, 1, 150);
+      space.run(MINUTE);
+    }
+    assertThat(space.direction("a", "b").bytes).isLessThan(rate / 8 * 7200 / 300);
+    space.run(2 * HOUR);
+    long bytes = space.direction("a", "b").bytes;
+    long commands = a.commands;
+    space.run(HOUR);
+    assertThat(space.direction("a", "b").bytes).as("nothing to say, nothing sent").isEqualTo(bytes);
+    assertThat(a.commands).isEqualTo(commands);
+  }
+
+  @Test
+  void thereIsRoomOnlyJustBeforeAContactAndDuringIt() {
+    Space space = new Space(1, 1).islands("a", "b");
+    space.link("a", "b", new Hours(MINUTE, 2 * MINUTE, 0), RATE, 0, CLEAN).publish();
+    Island a = new Island(space, "a");
+    space.run(50 * SECOND);
+    assertThat(a.post().room("b", Channel.DELTA)).isZero();
+    space.run(7 * SECOND);
+    assertThat(a.post().room("b", Channel.DELTA)).isEqualTo(1_000_000);
+    assertThat(a.post().room("nobody", Channel.DELTA)).isZero();
+    space.run(64 * SECOND);
+    assertThat(a.post().room("b", Channel.DELTA)).isZero();
+  }
+
+  private static Space neverUpTogether() {
+    return new Space(1, 100)
+        .islands("a", "b")
+        .relays("r")
+        .link("a", "r", new Hours(0, 2 * HOUR, 8 * HOUR), RATE, 10 * MINUTE, CLEAN)
+        .link("r", "b", new Hours(4 * HOUR, 5 * HOUR, 8 * HOUR), RATE, 0, CLEAN)
+        .publish();
+  }
+
+  @Test
+  void aRelayKeepsParcelsThroughACrashUntilItsOtherLinkOpens() {
+    Space space = neverUpTogether();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter relay = new Orbiter(space, "r");
+    a.write("b", Channel.DELTA, 10, 100_000);
+    space.run(3 * HOUR);
+    relay.restart(false);
+    arrives(space, b, "a", 10, HOUR + MINUTE);
+    space.run(DAY);
+    assertThat(a.status().destinations().getFirst().unacknowledgedPieces()).isZero();
+    assertThat(space.direction("a", "r").bytes).as("sent once").isLessThan(2_000_000);
+  }
+
+  @Test
+  void theSourceSendsAgainWhatAWipedRelayLost() {
+    Space space = neverUpTogether();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter relay = new Orbiter(space, "r");
+    a.write("b", Channel.DELTA, 10, 100_000);
+    space.run(3 * HOUR);
+    relay.restart(true);
+    arrives(space, b, "a", 10, 9 * HOUR + MINUTE);
+  }
+
+  @Test
+  void aRelayWithAFullDiskLeavesParcelsWithTheirSender() {
+    Space space = new Space(1, 1).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter relay = new Orbiter(space, "r");
+    relay.diskNearlyFull = true;
+    a.write("b", Channel.DELTA, 3, 100);
+    space.run(MINUTE);
+    assertThat(a.status().heldParcels()).isEqualTo(3);
+    relay.diskNearlyFull = false;
+    arrives(space, b, "a", 3, 10 * SECOND);
+  }
+
+  @Test
+  void routesRoundADeadRelayAndReturnsWhenItDoes() {
+    Space space = new Space(1, 1).islands("a", "b").relays("near", "far");
+    space
+        .link("a", "near", ALWAYS, RATE, 5 * SECOND, CLEAN)
+        .link("near", "b", ALWAYS, RATE, 0, CLEAN);
+    space
+        .link("a", "far", ALWAYS, RATE, 20 * SECOND, CLEAN)
+        .link("far", "b", ALWAYS, RATE, 0, CLEAN)
+        .publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter near = new Orbiter(space, "near");
+    var _ = new Orbiter(space, "far");
+    near.kill();
+    a.write("b", Channel.DELTA, 2, 10_000);
+    arrives(space, b, "a", 2, 40 * SECOND);
+    a.write("b", Channel.DELTA, 1, 10_000);
+    arrives(space, b, "a", 3, 21 * SECOND);
+    near.restart(true);
+    space.run(MINUTE);
+    a.write("b", Channel.DELTA, 1, 10_000);
+    arrives(space, b, "a", 4, 6 * SECOND);
+  }
+
+  @Test
+  void aDeadEndHandsParcelsBackForTheOtherRoute() {
+    Space space = new Space(1, 1).islands("a", "b", "hub").relays("dead", "slow");
+    space.link("a", "hub", ALWAYS, RATE, 10, CLEAN).link("hub", "dead", ALWAYS, RATE, 10, CLEAN);
+    space.link("dead", "b", ALWAYS, RATE, 10, CLEAN).link("a", "slow", ALWAYS, RATE, 9000, CLEAN);
+    space.link("slow", "b", ALWAYS, RATE, 10, CLEAN).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Island(space, "hub");
+    var _ = new Orbiter(space, "slow");
+    a.write("b", Channel.DELTA, 2, 10_000);
+    arrives(space, b, "a", 2, 16 * SECOND);
+  }
+
+  @Test
+  void aHopRunsThroughAnotherImplementationsAgent() {
+    Space space = new Space(1, 1).islands("a", "b").party("ion", Party.Kind.AGENT);
+    space
+        .link("a", "ion", ALWAYS, RATE, MINUTE, loss(0.02, 1))
+        .link("ion", "b", ALWAYS, RATE, 0, loss(0.02, 1));
+    Island a = new Island(space.publish(), "a");
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 10, 100_000);
+    arrives(space, b, "a", 10, MINUTE + 8 * SECOND);
+    space.run(5 * MINUTE);
+    assertThat(a.status().heldParcels()).isZero();
+    assertThat(a.status().neighbours()).singleElement().matches(hop -> hop.resentParcels() == 0);
+  }
+
+  @Test
+  void linksMayRunOneWayRoundARing() {
+    Space space = new Space(1, 1).islands("a", "b").relays("r");
+    space
+        .oneWay("a", "b", ALWAYS, RATE, 10, loss(0.4, 5))
+        .oneWay("b", "r", ALWAYS, RATE, 10, CLEAN);
+    space.oneWay("r", "a", ALWAYS, RATE, 10, CLEAN).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Orbiter(space, "r");
+    a.write("b", Channel.DELTA, 10, 50_000);
+    arrives(space, b, "a", 10, HOUR);
+  }
+
+  @Test
+  void aFollowerThatAloneHearsTheLinkCommitsWhatItHears() {
+    Space space = pair(1, RATE, MINUTE);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b", 3, 1);
+    b.onlyListener = b.gateways.getLast();
+    a.write("b", Channel.DELTA, 10, 100_000);
+    arrives(space, b, "a", 10, MINUTE + 8 * SECOND);
+  }
+
+  @Test
+  void lettersOutlastAYearsCutAndTheEndOfThePlan() {
+    Space space = new Space(1, 1).islands("a", "b");
+    space.link("a", "b", new Hours(0, MINUTE, 0), RATE, 5 * SECOND, CLEAN).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 1, 100);
+    arrives(space, b, "a", 1, 6 * SECOND);
+    space.run(50 * SECOND);
+    space.setDown("a", "b", true);
+    a.write("b", Channel.DELTA, 5, 50_000);
+    space.run(MINUTE);
+    space.skip(365 * DAY);
+    space.run(MINUTE);
+    space.setDown("a", "b", false);
+    space.contacts.clear();
+    space.link("a", "b", new Hours(366 * DAY, 367 * DAY, 0), RATE, 5 * SECOND, CLEAN).publish();
+    space.run(SECOND);
+    space.skip(366 * DAY - space.elapsed());
+    arrives(space, b, "a", 6, 2 * MINUTE);
+  }
+
+  @Test
+  void aRebuiltIslandResetsTheStreamsAndReplaysAreHarmless() {
+    Space space = pair(1, RATE, SECOND);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    space.recording = true;
+    a.write("b", Channel.DELTA, 3, 3000);
+    b.write("a", Channel.DELTA, 2, 3000);
+    space.run(10 * SECOND);
+    space.recording = false;
+    b.destroy();
+    Island rebuilt = new Island(space, "b", 1, 2);
+    a.write("b", Channel.DELTA, 1, 3000);
+    arrives(space, rebuilt, "a", 4, 10 * SECOND);
+    assertThat(a.restarts("b")).isOne();
+    // A relay that was restored from a copy of its disk would do the same.
+    a.gateways.getFirst().reloadFromStore();
+    space.recorded.forEach(
+        datagram -> List.of("a", "b").forEach(to -> space.deliver(to, datagram)));
+    rebuilt.write("a", Channel.DELTA, 5, 3000);
+    space.run(MINUTE);
+    assertThat(
+            List.of(a.restarts("b"), a.read("b", Channel.DELTA), rebuilt.read("a", Channel.DELTA)))
+        .containsExactly(1, 5, 4);
+  }
+
+  @Test
+  void aRestoredIslandTellsThoseThatItKnew() {
+    Space space = pair(1, RATE, SECOND);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 3, 3000);
+    space.run(10 * SECOND);
+    b.restore(7);
+    space.run(10 * SECOND);
+    assertThat(List.of(a.restarts("b"), b.restarts("a"), b.read("a", Channel.DELTA)))
+        .containsExactly(1, 1, 3);
+  }
+
+  @Test
+  void aBadLetterIsDiscardedWithAnAlarm() {
+    Space space = pair(1, RATE, 0);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    b.post()
+        .listen(
+            Channel.COPY,
+            (_, _) -> {
+              throw new MalformedException("nonsense");
+            });
+    a.write("b", Channel.COPY, 2, 10);
+    a.write("b", Channel.DELTA, 1, 10);
+    space.run(5 * SECOND);
+    assertThat(b.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("bad-letter");
+    assertThat(b.status().destinations().getFirst().undeliveredPieces()).isZero();
+  }
+
+  @Test
+  void aWrongKeyRaisesAnAlarmAndLettersFollowOnceItIsRight() {
+    Space space = new Space(1, 1).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    Island a = new Island(space, "a");
+    var _ = new Orbiter(space, "r");
+    Party listed = space.parties.set(0, new Party("a", 1, Party.Kind.ISLAND, List.of(), List.of()));
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 3, 3000);
+    space.run(MINUTE);
+    assertThat(b.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("unknown-key");
+    space.parties.set(0, listed);
+    space.publish();
+    arrives(space, b, "a", 3, 5 * MINUTE);
+    assertThat(b.alarms.active()).isEmpty();
+  }
+}
