@@ -1,0 +1,120 @@
+package interisland.update;
+
+import interisland.codec.ByteReader;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.health.Refusal;
+import interisland.ledger.Draft;
+import interisland.ledger.Ledger;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.update.UpdateCommand.Requests;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
+/** Applies clients' updates through the ledger. The state loop owns it, and it stores nothing. */
+public final class UpdateSubject implements Subject<UpdateCommand> {
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Predicate<Name> followsPrimary;
+
+  /** The predicate says which zones are copies from another server. It reads replicated state. */
+  public UpdateSubject(Replica replica, Ledger ledger, Predicate<Name> followsPrimary) {
+    this.replica = replica;
+    this.ledger = ledger;
+    this.followsPrimary = followsPrimary;
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.UPDATE;
+  }
+
+  @Override
+  public Class<UpdateCommand> commands() {
+    return UpdateCommand.class;
+  }
+
+  @Override
+  public Object apply(UpdateCommand command) {
+    Map<Name, Draft> drafts = new LinkedHashMap<>();
+    List<Object> results = new ArrayList<>();
+    for (byte[] request : ((Requests) command).requests()) {
+      ByteReader in = new ByteReader(request);
+      results.add(
+          in.u8() == Requests.DYNAMIC
+              ? dynamic(DynamicUpdate.read(in), drafts)
+              : transactions(in, drafts));
+    }
+    drafts.values().forEach(ledger::commit);
+    return results;
+  }
+
+  private Applied transactions(ByteReader in, Map<Name, Draft> drafts) {
+    Map<Name, Integer> serials = new LinkedHashMap<>();
+    int count = 0;
+    try {
+      for (; in.remaining() > 0; count++) {
+        Transaction transaction = Transaction.read(in);
+        Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
+        Change change = new Change(draft);
+        transaction.deletes().forEach(change::delete);
+        for (Rr record : transaction.adds()) {
+          if (record.type() == Type.SOA) {
+            change.setSoa(record);
+          } else {
+            change.add(record);
+          }
+        }
+        change.apply();
+        serials.put(transaction.zone(), Serials.of(draft.soa()));
+      }
+      return new Applied(count, serials, null);
+    } catch (Refusal refusal) {
+      return new Applied(count, serials, refusal);
+    }
+  }
+
+  private Integer dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
+    try {
+      return update.applyTo(drafts.computeIfAbsent(update.zone(), this::draft));
+    } catch (Refusal refusal) {
+      return switch (refusal.reason()) {
+        case NOT_FOUND -> Rcode.NOTAUTH;
+        case INVALID -> Rcode.FORMERR;
+        default -> Rcode.REFUSED;
+      };
+    }
+  }
+
+  private Draft draft(Name apex) {
+    Zones zones = replica.zones().snapshot();
+    Zone zone = zones.get(apex);
+    if (zone == null) {
+      Zone enclosing = zones.enclosing(apex);
+      String hint = enclosing == null ? "" : "; that name is in the zone " + enclosing.apex();
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "there is no zone " + apex + " here" + hint);
+    }
+    String origin = zone.info().origin();
+    if (!origin.equals(replica.island())) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " belongs to the island " + origin + "; update it there");
+    }
+    if (followsPrimary.test(apex)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " is copied from another server; update it there");
+    }
+    return ledger.draft(apex);
+  }
+}

@@ -1,0 +1,251 @@
+package interisland.update;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.health.Refusal;
+import interisland.ledger.Ledger;
+import interisland.ledger.StoredLedger;
+import interisland.state.LocalReplica;
+import interisland.time.Scheduler;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneTables;
+import interisland.zonefile.RecordText;
+import interisland.zonefile.ZoneFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+import org.xbill.DNS.Update;
+
+class UpdaterTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final String WWW = "www.earth. 60 IN A 10.0.0.1";
+  private static final String SECOND = "www.earth. 60 IN A 10.0.0.2";
+  private static final String SERVER = "earth. 60 IN NS ns.earth.";
+
+  private final ZoneTables tables = new ZoneTables();
+  private final LocalReplica replica = new LocalReplica("earth", tables, new Scheduler(), () -> 5);
+  private final Ledger ledger = new StoredLedger(replica.state.store(), tables);
+  private final Updater updater = new Updater(replica.state, replica);
+
+  @BeforeEach
+  void createZones() {
+    replica.state.add(new UpdateSubject(replica.state, ledger, Name.of("copy.")::equals));
+    create("earth.", "earth", 1);
+    create("wrap.", "earth", 0xffffffffL);
+    create("copy.", "earth", 1);
+    create("luna.", "luna", 1);
+  }
+
+  @Test
+  void anAdditionJoinsItsSetAndGivesItItsTtl() {
+    assertThat(apply(add(SECOND)).serials()).containsEntry(EARTH, 2);
+    assertThat(at("www.earth.")).containsExactly(WWW, SECOND);
+    apply(add("www.earth. 5 A 10.0.0.3", "www.earth. 7 A 10.0.0.1"));
+    assertThat(at("www.earth.")).hasSize(3).allMatch(text -> text.contains(" 7 IN "));
+  }
+
+  @Test
+  void whatChangesNothingSucceedsAndKeepsTheSerial() {
+    Applied applied =
+        apply(add(WWW), edit(List.of(SECOND), List.of()), edit(List.of(WWW), List.of(WWW)), add());
+    assertThat(applied).isEqualTo(new Applied(4, Map.of(EARTH, 1), null));
+    apply(edit(List.of("www.earth. 0 A 10.0.0.1"), List.of("www.earth. 9 CNAME earth.")));
+    assertThat(at("www.earth.")).containsExactly("www.earth. 9 IN CNAME earth.");
+  }
+
+  @Test
+  void theSerialWrapsThroughZero() {
+    Name zone = Name.of("wrap.");
+    for (int serial = 0; serial < 2; serial++) {
+      Rr record = RecordText.parse("a.wrap. 1 TXT " + serial);
+      assertThat(apply(new Transaction(zone, List.of(), List.of(record))).serials())
+          .containsEntry(zone, serial);
+    }
+  }
+
+  @Test
+  void anSoaSetsItsFieldsAndOnlyANewerSerial() {
+    assertThat(apply(add("earth. 9 SOA a. b. 0 5 5 5 5")).serials()).containsEntry(EARTH, 2);
+    assertThat(zone().soa()).hasToString("earth. 9 IN SOA a. b. 2 5 5 5 5");
+    assertThat(apply(add("earth. 9 SOA a. b. 70 5 5 5 5")).serials()).containsEntry(EARTH, 70);
+  }
+
+  @Test
+  void aLongListStopsAtTheFirstRefusal() {
+    List<Transaction> list = new ArrayList<>();
+    for (int i = 0; i < 12_000; i++) {
+      list.add(
+          i == 7000
+              ? add("ok.earth. 1 A 1.1.1.1", "www.earth. 1 CNAME a.")
+              : add("h" + i + ".earth. 1 A 1.1.1.1"));
+    }
+    Applied applied = replica.await(updater.apply(list));
+    assertThat(applied.count()).isEqualTo(7000);
+    assertThat(applied.refusal()).hasMessageContaining("www.earth. has a CNAME beside other data");
+    assertThat(Serials.of(zone().soa())).isEqualTo(7001);
+    assertThat(at("h6999.earth.")).hasSize(1);
+    assertThat(at("ok.earth.")).isEmpty();
+    assertThat(at("h11999.earth.")).isEmpty();
+  }
+
+  @Test
+  void refusalsNameTheirCause() {
+    Map.of(
+            "luna.",
+            "belongs to the island luna",
+            "copy.",
+            "another server",
+            "a.earth.",
+            "in the zone earth.")
+        .forEach(
+            (zone, cause) ->
+                assertThat(apply(new Transaction(Name.of(zone), List.of(), List.of())).refusal())
+                    .hasMessageContaining(cause));
+    assertThat(apply(add("a.mars. 1 A 1.1.1.1")).refusal()).hasMessageContaining("outside");
+    assertThat(apply(edit(List.of(SERVER), List.of())).refusal()).hasMessageContaining("NS");
+    replica.diskNearlyFull = true;
+    assertThat(apply(add(SECOND)).refusal().reason()).isEqualTo(Refusal.Reason.DISK_FULL);
+    assertThatThrownBy(() -> send(update -> update.add(record(SECOND))))
+        .hasMessageContaining("disk");
+    assertThat(Serials.of(zone().soa())).isEqualTo(1);
+  }
+
+  @Test
+  void eachFailedPrerequisiteHasItsRcodeAndChangesNothing() {
+    apply(add(SECOND, "a.empty.earth. 1 A 1.1.1.1"));
+    Map<Consumer<Update>, Integer> cases = new LinkedHashMap<>();
+    cases.put(update -> update.present(name("empty.earth.")), Rcode.NXDOMAIN);
+    cases.put(update -> update.present(name("www.earth."), Type.TXT), Rcode.NXRRSET);
+    cases.put(update -> update.absent(name("www.earth.")), Rcode.YXDOMAIN);
+    cases.put(update -> update.absent(name("earth."), Type.SOA), Rcode.YXRRSET);
+    cases.put(update -> update.present(record("www.earth. 0 A 10.0.0.1")), Rcode.NXRRSET);
+    cases.put(update -> update.addRecord(record(WWW), Section.PREREQ), Rcode.FORMERR);
+    cases.put(update -> update.absent(name("mars.")), Rcode.NOTZONE);
+    cases.put(update -> update.delete(name("mars.")), Rcode.NOTZONE);
+    cases.put(update -> update.delete(name("earth."), Type.AXFR), Rcode.FORMERR);
+    cases.put(
+        update ->
+            update.add(org.xbill.DNS.Record.newRecord(name("earth."), Type.TXT, DClass.IN, 5)),
+        Rcode.FORMERR);
+    cases.forEach(
+        (fault, rcode) ->
+            assertThat(send(fault.andThen(update -> update.add(record("new.earth. 1 A 1.1.1.1")))))
+                .isEqualTo(rcode));
+    assertThat(at("new.earth.")).isEmpty();
+    int rcode =
+        send(
+            update -> {
+              update.present(record("www.earth. 0 A 10.0.0.2"));
+              update.present(record("www.earth. 0 A 10.0.0.1"));
+              update.absent(name("empty.earth."));
+              update.delete(name("www.earth."), Type.A);
+            });
+    assertThat(rcode).isEqualTo(Rcode.NOERROR);
+    assertThat(at("www.earth.")).isEmpty();
+    assertThat(replica.await(updater.update(new Update(name("mars."))))).isEqualTo(Rcode.NOTAUTH);
+    assertThat(replica.await(updater.update(new Update(name("luna."))))).isEqualTo(Rcode.REFUSED);
+    assertThat(replica.await(updater.update(new Message()))).isEqualTo(Rcode.FORMERR);
+  }
+
+  @Test
+  void whatWouldBreakTheZoneIsSkippedInSilence() {
+    apply(add("alias.earth. 1 CNAME a."));
+    int rcode =
+        send(
+            update -> {
+              update.add(record("www.earth. 1 CNAME a."));
+              update.add(record("earth. 1 CNAME a."));
+              update.add(record("alias.earth. 1 A 1.1.1.1"));
+              update.add(record("earth. 1 SOA a. b. 2 5 5 5 5"));
+              update.delete(name("earth."));
+              update.delete(name("earth."), Type.NS);
+              update.delete(name("earth."), Type.SOA);
+              update.delete(record(SERVER));
+            });
+    assertThat(rcode).isEqualTo(Rcode.NOERROR);
+    assertThat(Serials.of(zone().soa())).isEqualTo(2);
+    assertThat(at("www.earth.")).containsExactly(WWW);
+    send(update -> update.add(record("alias.earth. 1 CNAME b.")));
+    assertThat(at("alias.earth.")).containsExactly("alias.earth. 1 IN CNAME b.");
+  }
+
+  @Test
+  void concurrentUpdatesShareCommandsButNotSerials() {
+    long before = replica.state.position();
+    List<CompletableFuture<Integer>> results = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      Update update = new Update(name("earth."));
+      update.present(name(i == 0 ? "earth." : "h" + (i - 1) + ".earth."));
+      update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
+      results.add(updater.update(update));
+    }
+    assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
+    assertThat(Serials.of(zone().soa())).isEqualTo(1001);
+    assertThat(replica.state.position() - before).isLessThan(10);
+  }
+
+  private void create(String apex, String origin, long serial) {
+    String text =
+        "$ORIGIN %s\n@ 60 SOA ns a %d 1 1 1 1\n NS ns\nwww A 10.0.0.1".formatted(apex, serial);
+    ZoneInfo info = new ZoneInfo(origin, 1, ZoneInfo.WITH_ORIGIN, false);
+    replica.entry(() -> ledger.create(ZoneFiles.parse(text, apex), info, 1));
+  }
+
+  private int send(Consumer<Update> filling) {
+    Update update = new Update(name("earth."));
+    filling.accept(update);
+    try {
+      return replica.await(updater.update(new Message(update.toWire())));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Applied apply(Transaction... transactions) {
+    return replica.await(updater.apply(List.of(transactions)));
+  }
+
+  private static Transaction add(String... adds) {
+    return edit(List.of(), List.of(adds));
+  }
+
+  private static Transaction edit(List<String> deletes, List<String> adds) {
+    return new Transaction(
+        EARTH,
+        deletes.stream().map(RecordText::parse).toList(),
+        adds.stream().map(RecordText::parse).toList());
+  }
+
+  private Zone zone() {
+    return replica.latest().zones().get(EARTH);
+  }
+
+  private List<String> at(String owner) {
+    return zone().at(Name.of(owner)).stream().map(Rr::toString).toList();
+  }
+
+  private static org.xbill.DNS.Name name(String text) {
+    return Name.of(text).toDnsjava();
+  }
+
+  private static org.xbill.DNS.Record record(String text) {
+    return RecordText.parse(text).toDnsjava();
+  }
+}
