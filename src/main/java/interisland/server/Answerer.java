@@ -1,0 +1,220 @@
+package interisland.server;
+
+import interisland.access.Access;
+import interisland.access.Exchange;
+import interisland.fence.Fence;
+import interisland.lookup.Query;
+import interisland.lookup.Responder;
+import interisland.state.View;
+import interisland.ticket.TicketDesk;
+import interisland.time.Loop;
+import interisland.time.MissionClock;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a DNS message from a client and gives its reply, for every transport. It owns no socket or
+ * thread: any thread may call, and replies are written on the fence's loop.
+ */
+public final class Answerer {
+  private static final byte[] NO_REPLY = {};
+
+  final Fence fence;
+  final Access access;
+  final MissionClock clock;
+  private final Loop loop;
+  private final Misses misses;
+  private final Exchange exchange;
+  private final LongConsumer used;
+  private final Counters counters = new Counters();
+  private final Respondent respondent;
+
+  /** {@code used} hears the hash of each name that is answered from a partial replica. */
+  public Answerer(
+      Fence fence,
+      Loop loop,
+      Access access,
+      TicketDesk desk,
+      Exchange exchange,
+      MissionClock clock,
+      LongConsumer used) {
+    this.fence = fence;
+    this.loop = loop;
+    this.access = access;
+    this.misses = new Misses(desk);
+    this.exchange = exchange;
+    this.clock = clock;
+    this.used = used;
+    this.respondent = newRespondent();
+    fence.answerPassed(this::answerForPeer);
+  }
+
+  public Counters counters() {
+    return counters;
+  }
+
+  /**
+   * Gives the one reply to a message, or an empty array if it deserves none. A transfer needs
+   * {@link #handle}.
+   *
+   * @param tcp whether the reply may be as large as 65,535 bytes
+   */
+  public CompletableFuture<byte[]> answer(byte[] message, InetAddress client, boolean tcp) {
+    OneReply replies = new OneReply(client, tcp);
+    return handle(message, replies).thenApply(_ -> replies.reply);
+  }
+
+  /** Sends a message's replies, and ends after the last. */
+  public CompletableFuture<?> handle(byte[] message, Exchange.Replies replies) {
+    Query query = new Query();
+    return switch (query.parse(message, 0, message.length, replies.overTcp())) {
+      case PLAIN -> lookUp(message, query, replies).thenCompose(replies::send);
+      case SIGNED -> exchange.handleSigned(message, replies, () -> lookUp(message, query, replies));
+      case EXCHANGE -> {
+        counters.add(Counters.Event.EXCHANGE, 1);
+        yield exchange.handle(message, replies);
+      }
+      case IGNORE -> {
+        counters.add(Counters.Event.IGNORED, 1);
+        yield CompletableFuture.completedFuture(NO_REPLY);
+      }
+    };
+  }
+
+  Respondent newRespondent() {
+    return new Respondent(new Responder(used), counters);
+  }
+
+  /** Gives the reply to a miss, or null if too many wait. The query must not change meanwhile. */
+  @Nullable CompletableFuture<byte[]> miss(Query query, InetAddress client) {
+    CompletableFuture<TicketDesk.Pending> issued = misses.issue(client, query);
+    if (issued == null) {
+      return null;
+    }
+    return issued.handleAsync(
+        (ticket, failure) -> {
+          if (failure == null) {
+            respondent.pending(query, ticket);
+          } else {
+            respondent.failed(query, failure);
+          }
+          return respondent.take();
+        },
+        loop);
+  }
+
+  private CompletableFuture<byte[]> lookUp(byte[] message, Query query, Exchange.Replies replies) {
+    InetAddress client = replies.client();
+    if (!access.mayLookUp(client)) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            respondent.prohibited(query);
+            return respondent.take();
+          },
+          loop);
+    }
+    return orFailure(
+        query,
+        fence
+            .readPromptly()
+            .thenComposeAsync(
+                view ->
+                    view.isPresent()
+                        ? respond(query, client, view.get())
+                        : pass(message, query, replies),
+                loop));
+  }
+
+  private CompletableFuture<byte[]> respond(Query query, InetAddress client, View view) {
+    if (!respondent.respond(query, view, clock.now())) {
+      CompletableFuture<byte[]> reply = miss(query, client);
+      if (reply != null) {
+        return reply;
+      }
+      respondent.overloaded(query);
+    }
+    return CompletableFuture.completedFuture(respondent.take());
+  }
+
+  private CompletableFuture<byte[]> waitAndRespond(Query query, InetAddress client) {
+    return fence.read().thenComposeAsync(view -> respond(query, client, view), loop);
+  }
+
+  /** If no peer answers, a UDP client is refused, to try another node; a TCP client waits. */
+  private CompletableFuture<byte[]> pass(byte[] message, Query query, Exchange.Replies replies) {
+    byte[] address = replies.client().getAddress();
+    ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
+    passed
+        .put((byte) (replies.overTcp() ? 1 : 0))
+        .put((byte) address.length)
+        .put(address)
+        .put(message);
+    return fence
+        .pass(passed.array())
+        .whenComplete((_, failure) -> counters.add(Counters.Event.PASSED, failure == null ? 1 : 0))
+        .exceptionallyCompose(
+            failure ->
+                replies.overTcp()
+                    ? waitAndRespond(query, replies.client())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The peer has checked the client's address and any key. A query is passed only once. */
+  private CompletableFuture<byte[]> answerForPeer(byte[] passed) {
+    int start = 2 + passed[1];
+    Query query = new Query();
+    query.parse(passed, start, passed.length - start, passed[0] == 1);
+    try {
+      InetAddress client = InetAddress.getByAddress(Arrays.copyOfRange(passed, 2, start));
+      return orFailure(query, waitAndRespond(query, client));
+    } catch (UnknownHostException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private CompletableFuture<byte[]> orFailure(Query query, CompletableFuture<byte[]> reply) {
+    return reply.exceptionallyAsync(
+        failure -> {
+          respondent.failed(query, failure);
+          return respondent.take();
+        },
+        loop);
+  }
+
+  private static final class OneReply implements Exchange.Replies {
+    private final InetAddress client;
+    private final boolean tcp;
+    private volatile byte[] reply = NO_REPLY;
+
+    OneReply(InetAddress client, boolean tcp) {
+      this.client = client;
+      this.tcp = tcp;
+    }
+
+    @Override
+    public InetAddress client() {
+      return client;
+    }
+
+    @Override
+    public boolean overTcp() {
+      return tcp;
+    }
+
+    @Override
+    public boolean streams() {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<?> send(byte[] message) {
+      reply = message;
+      return CompletableFuture.completedFuture(message);
+    }
+  }
+}

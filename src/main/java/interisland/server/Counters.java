@@ -1,0 +1,48 @@
+package interisland.server;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** What the DNS port has done since the node started. Any thread may use it. */
+public final class Counters {
+  /** Each request counts once in one of the events up to {@link #IGNORED}. */
+  public enum Event {
+    ANSWERED,
+    STALE,
+    /** A miss that got its ticket. */
+    PENDING,
+    /** A miss that was past a limit. */
+    NO_TICKET,
+    /** The name is under no island's suffix. */
+    REFUSED,
+    /** The client is outside the networks that may look up. */
+    PROHIBITED,
+    /** The node could not prove that it is current. */
+    NOT_CURRENT,
+    /** A peer answered, as this node was behind. */
+    PASSED,
+    /** Malformed, unsupported, or a failure of the node's own. */
+    ERROR,
+    /** An update, transfer or NOTIFY. */
+    EXCHANGE,
+    IGNORED,
+    /** A batch of UDP queries, which shared their rounds of the fence. */
+    BATCH,
+    TCP_ACCEPTED,
+    /** A connection that was closed, or turned away, by a limit. */
+    TCP_DROPPED
+  }
+
+  private final LongAdder[] counts =
+      Stream.generate(LongAdder::new).limit(Event.values().length).toArray(LongAdder[]::new);
+
+  @SuppressWarnings("EnumOrdinal")
+  void add(Event event, int count) {
+    counts[event.ordinal()].add(count);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public long get(Event event) {
+    return counts[event.ordinal()].sum();
+  }
+}

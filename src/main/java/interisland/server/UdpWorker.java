@@ -1,0 +1,233 @@
+package interisland.server;
+
+import interisland.access.Exchange;
+import interisland.fence.FencePort;
+import interisland.fence.Rounds;
+import interisland.lookup.Query;
+import interisland.state.View;
+import interisland.udp.Batch;
+import interisland.udp.Envelope;
+import interisland.udp.Poller;
+import interisland.udp.UdpSocket;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Header;
+
+/**
+ * One core's share of the UDP port: it receives queries in batches, runs the fence's rounds for
+ * them, and answers. A lookup allocates nothing and stays on this thread; everything else is handed
+ * to the {@link Answerer}, which replies later.
+ */
+final class UdpWorker implements AutoCloseable {
+  /** A larger request is told to use TCP. */
+  static final int MAX_DATAGRAM_BYTES = 2048;
+
+  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
+  private static final int MAX_WAITING_BATCHES = 32;
+
+  /** With this many rounds under way, only a full batch starts another. */
+  private static final int EAGER_ROUNDS = 2;
+
+  private static final int QUERIES = 0;
+  private static final int FLOORS = 1;
+  private static final int MAX_FLOOR_BYTES = 128;
+  private static final Logger LOG = LoggerFactory.getLogger(UdpWorker.class);
+
+  private final Answerer answerer;
+  private final UdpSocket socket;
+  private final UdpSocket probeSocket;
+  private final Poller poller;
+  private final Rounds rounds;
+  private final Respondent respondent;
+  private final Thread thread;
+
+  /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
+  private final Deque<Batch> spare = new ArrayDeque<>();
+
+  /** The batches whose reads have begun, oldest first, of which the first few have settled. */
+  private final Deque<Batch> begun = new ArrayDeque<>();
+
+  private final @Nullable View[] settledViews = new View[MAX_WAITING_BATCHES];
+  private int settled;
+  private Batch open = newBatch();
+
+  private final Batch floors = new Batch(Batch.MAX_SLOTS, MAX_FLOOR_BYTES);
+  private final byte[] message = new byte[MAX_DATAGRAM_BYTES];
+  private final Query[] queries =
+      Stream.generate(Query::new).limit(Batch.MAX_SLOTS).toArray(Query[]::new);
+  private final int[] slots = new int[Batch.MAX_SLOTS];
+
+  UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port) throws IOException {
+    this.answerer = answerer;
+    this.socket = socket;
+    this.probeSocket = port.openProbeSocket();
+    this.poller = new Poller(socket, probeSocket);
+    this.respondent = answerer.newRespondent();
+    this.rounds = answerer.fence.newRounds(port.from(probeSocket), this::settle);
+    this.thread = Thread.ofPlatform().name(name).daemon().start(this::run);
+  }
+
+  private void run() {
+    while (!socket.isStopped()) {
+      turn();
+    }
+  }
+
+  /** A new round leaves before older batches are answered, so that the two overlap. */
+  private void turn() {
+    poller.watch(QUERIES, !open.isFull());
+    poller.await(mayBegin() ? 0 : rounds.nanosUntilTick(System.nanoTime()));
+    long now = System.nanoTime();
+    if (poller.isReady(FLOORS)) {
+      probeSocket.receive(floors);
+      for (int slot = 0; slot < floors.size(); slot++) {
+        rounds.receive(floors.copy(slot), now);
+      }
+      floors.clear();
+    }
+    if (poller.isReady(QUERIES)) {
+      socket.receive(open);
+    }
+    if (mayBegin()) {
+      begun.add(open);
+      open = spare.isEmpty() ? newBatch() : spare.pop();
+      rounds.begin(now);
+    }
+    rounds.tick(now);
+    for (int i = 0; i < settled; i++) {
+      finish(begun.remove(), settledViews[i], false);
+      settledViews[i] = null;
+    }
+    settled = 0;
+    if (!begun.isEmpty() && rounds.leftBehind(now)) {
+      rounds.abandon();
+      while (!begun.isEmpty()) {
+        finish(begun.remove(), null, true);
+      }
+    }
+  }
+
+  private boolean mayBegin() {
+    return open.size() > 0
+        && begun.size() < MAX_WAITING_BATCHES
+        && (open.isFull() || rounds.waiting() < EAGER_ROUNDS);
+  }
+
+  private void settle(int reads, @Nullable View view) {
+    Arrays.fill(settledViews, settled, settled + reads, view);
+    settled += reads;
+  }
+
+  private void finish(Batch batch, @Nullable View view, boolean behind) {
+    try {
+      answer(batch, view, sort(batch, behind));
+    } catch (RuntimeException e) {
+      LOG.error("cannot answer a batch of queries", e);
+    }
+    socket.sendReplies(batch);
+    spare.push(batch);
+    respondent.flushCounts();
+    answerer.counters().add(Counters.Event.BATCH, 1);
+  }
+
+  /** Parses a batch, deals with all but its lookups, and returns how many of those there are. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
+  private int sort(Batch batch, boolean behind) {
+    int lookups = 0;
+    for (int slot = 0; slot < batch.size(); slot++) {
+      int length = batch.read(slot, message);
+      Query query = queries[lookups];
+      Query.Kind kind = query.parse(message, 0, length, false);
+      if (kind == Query.Kind.IGNORE) {
+        answerer.counters().add(Counters.Event.IGNORED, 1);
+      } else if (batch.isCut(slot)) {
+        askForTcp(batch, slot);
+      } else if (kind != Query.Kind.PLAIN || behind) {
+        answerer.handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)));
+      } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
+        slots[lookups++] = slot;
+      } else {
+        respondent.prohibited(query);
+        reply(batch, slot);
+      }
+    }
+    return lookups;
+  }
+
+  private void answer(Batch batch, @Nullable View view, int lookups) {
+    long now = answerer.clock.now();
+    if (view != null) {
+      respondent.responder.warm(view.zones(), queries, lookups);
+    }
+    for (int i = 0; i < lookups; i++) {
+      if (respondent.respond(queries[i], view, now)) {
+        reply(batch, slots[i]);
+      } else {
+        miss(batch, slots[i], queries[i].copy());
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
+  private void miss(Batch batch, int slot, Query query) {
+    LateReplies replies = new LateReplies(socket, batch.envelope(slot));
+    CompletableFuture<byte[]> reply = answerer.miss(query, replies.client());
+    if (reply == null) {
+      respondent.overloaded(query);
+      reply(batch, slot);
+    } else {
+      reply.thenCompose(replies::send);
+    }
+  }
+
+  private void reply(Batch batch, int slot) {
+    batch.reply(slot, respondent.responder.bytes(), respondent.responder.length());
+  }
+
+  private void askForTcp(Batch batch, int slot) {
+    answerer.counters().add(Counters.Event.ERROR, 1);
+    Header header = new Header(ByteBuffer.wrap(message).getChar());
+    header.setOpcode(message[2] >> 3 & 0xf);
+    header.setFlag(Flags.QR);
+    header.setFlag(Flags.TC);
+    batch.reply(slot, header.toWire(), Header.LENGTH);
+  }
+
+  private static Batch newBatch() {
+    return new Batch(Batch.MAX_SLOTS, MAX_DATAGRAM_BYTES);
+  }
+
+  @Override
+  public void close() {
+    socket.closeAfter(thread);
+    probeSocket.closeAfter(null);
+  }
+
+  private record LateReplies(UdpSocket socket, Envelope envelope) implements Exchange.Replies {
+    @Override
+    public InetAddress client() {
+      return envelope.remote().getAddress();
+    }
+
+    @Override
+    public boolean overTcp() {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<?> send(byte[] message) {
+      socket.send(envelope, message);
+      return CompletableFuture.completedFuture(message);
+    }
+  }
+}
