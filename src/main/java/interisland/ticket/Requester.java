@@ -1,6 +1,10 @@
 package interisland.ticket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.codec.Sha256;
 import java.net.InetAddress;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,4 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param address the client's, which limits count against
  * @param secret what an HTTP client chose to be known by; without it, the address is the requester
  */
-public record Requester(InetAddress address, @Nullable String secret) {}
+public record Requester(InetAddress address, @Nullable String secret) {
+  /** The length of no address, so that no secret can name an address's inbox. */
+  private static final int SECRET_KEY_BYTES = 17;
+
+  /** The name of the inbox. A secret itself is never stored. */
+  byte[] inbox() {
+    return secret == null
+        ? address.getAddress()
+        : Arrays.copyOf(Sha256.of(secret.getBytes(UTF_8)), SECRET_KEY_BYTES);
+  }
+}

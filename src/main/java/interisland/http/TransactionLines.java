@@ -1,0 +1,123 @@
+package interisland.http;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.health.Refusal;
+import interisland.update.Transaction;
+import interisland.zonefile.RecordText;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads transactions from JSON Lines as they arrive, holding one at a time. One thread owns it. */
+final class TransactionLines {
+  static final int MAX_EDITS = 10_000_000;
+
+  /** Room for the largest record, with every byte escaped. */
+  static final int MAX_RECORD_CHARACTERS = 300_000;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(MAX_RECORD_CHARACTERS)
+                  .maxDocumentLength(-1)
+                  .maxTokenCount(-1)
+                  .build())
+          .build();
+
+  private final InputStream in;
+  private @Nullable JsonParser parser;
+  private int line = 1;
+
+  TransactionLines(InputStream in) {
+    this.in = in;
+  }
+
+  /** The line of the transaction last read, or of the fault. */
+  int line() {
+    return line;
+  }
+
+  /** The next transaction, or null at the end. Anything else throws a refusal. */
+  @Nullable Transaction next() {
+    boolean begun = false;
+    try {
+      if (parser == null) {
+        parser = JSON.createParser(ObjectReadContext.empty(), in);
+      }
+      JsonToken first = parser.nextToken();
+      if (first == null) {
+        return null;
+      }
+      begun = true;
+      line = parser.currentTokenLocation().getLineNr();
+      if (first != JsonToken.START_OBJECT) {
+        throw Call.invalid("expected an object with 'zone', and 'delete' or 'add'");
+      }
+      return transaction(parser);
+    } catch (JacksonException e) {
+      if (!begun && parser != null) {
+        line = parser.currentLocation().getLineNr();
+      }
+      throw Call.invalid("not valid JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  private static Transaction transaction(JsonParser parser) {
+    Name zone = null;
+    List<Rr> deletes = List.of();
+    List<Rr> adds = List.of();
+    Set<String> seen = new HashSet<>();
+    for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+      if (!seen.add(field)) {
+        throw Call.invalid("'" + field + "' is given twice");
+      }
+      switch (field) {
+        case "zone" -> {
+          if (parser.nextToken() != JsonToken.VALUE_STRING) {
+            throw Call.invalid("'zone' must be a name in quotes");
+          }
+          zone = Name.of(parser.getString());
+        }
+        case "delete" -> deletes = records(parser, field, MAX_EDITS - adds.size());
+        case "add" -> adds = records(parser, field, MAX_EDITS - deletes.size());
+        default -> throw Call.invalid("unknown field '" + field + "': use zone, delete and add");
+      }
+    }
+    if (zone == null) {
+      throw Call.invalid("'zone' is missing");
+    }
+    return new Transaction(zone, deletes, adds);
+  }
+
+  private static List<Rr> records(JsonParser parser, String field, int limit) {
+    List<Rr> records = new ArrayList<>();
+    JsonToken token = parser.nextToken();
+    if (token == JsonToken.VALUE_NULL) {
+      return records;
+    }
+    if (token == JsonToken.START_ARRAY) {
+      while ((token = parser.nextToken()) == JsonToken.VALUE_STRING) {
+        if (records.size() == limit) {
+          throw new Refusal(
+              Refusal.Reason.TOO_LARGE, "a transaction takes at most " + MAX_EDITS + " records");
+        }
+        records.add(RecordText.parse(parser.getString()));
+      }
+    }
+    if (token != JsonToken.END_ARRAY) {
+      throw Call.invalid("'" + field + "' must be a list of records, each in quotes");
+    }
+    return records;
+  }
+}

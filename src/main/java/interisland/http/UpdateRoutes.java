@@ -1,0 +1,143 @@
+package interisland.http;
+
+import interisland.access.Grant;
+import interisland.access.Right;
+import interisland.health.Refusal;
+import interisland.update.Applied;
+import interisland.update.Transaction;
+import interisland.update.Updater;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Updates as JSON Lines. */
+public final class UpdateRoutes implements RouteGroup {
+  /** About how many records are handed over at once. */
+  private static final int BATCH_EDITS = 10_000;
+
+  /** Long enough for the largest transaction; a lost majority fails much sooner. */
+  private static final Duration PATIENCE = Duration.ofMinutes(30);
+
+  private final Updater updater;
+
+  public UpdateRoutes(Updater updater) {
+    this.updater = updater;
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post("/v1/updates", call -> new Upload(call).run());
+  }
+
+  /**
+   * One call. It parses a batch while the one before is being saved, and hands it over only once
+   * that one has succeeded, so nothing after a bad line is ever applied.
+   */
+  private final class Upload {
+    private final Call call;
+    private final Map<String, Long> serials = new TreeMap<>();
+    private long applied;
+    private int faultLine;
+    private @Nullable CompletableFuture<Applied> saving;
+    private List<Integer> savingLines = List.of();
+    private List<Transaction> batch = new ArrayList<>();
+    private List<Integer> batchLines = new ArrayList<>();
+
+    Upload(Call call) {
+      this.call = call;
+    }
+
+    void run() throws IOException {
+      Map<String, Object> result = new LinkedHashMap<>();
+      try {
+        saveAll(call.grant());
+        call.json(200, summary(result));
+      } catch (Refusal refusal) {
+        if (faultLine == 0) {
+          call.refuse(refusal, summary(result));
+          return;
+        }
+        result.put("line", faultLine);
+        String doubt =
+            refusal.reason() == Refusal.Reason.UNAVAILABLE
+                ? ", and some that follow may have been: check the zone's serial"
+                : "";
+        String cause =
+            "line %d: %s (%d saved before it%s)"
+                .formatted(faultLine, refusal.getMessage(), applied, doubt);
+        call.refuse(new Refusal(refusal.reason(), cause), summary(result));
+      }
+    }
+
+    private Map<String, Object> summary(Map<String, Object> result) {
+      result.put("applied", applied);
+      result.put("serials", serials);
+      return result;
+    }
+
+    private void saveAll(Grant grant) {
+      TransactionLines lines = new TransactionLines(call.body());
+      long edits = 0;
+      for (Transaction next = read(lines, grant); next != null; next = read(lines, grant)) {
+        batch.add(next);
+        batchLines.add(lines.line());
+        edits += 1L + next.deletes().size() + next.adds().size();
+        if (edits >= BATCH_EDITS) {
+          handOver();
+          edits = 0;
+        }
+      }
+      handOver();
+      awaitSaved();
+    }
+
+    private @Nullable Transaction read(TransactionLines lines, Grant grant) {
+      try {
+        Transaction transaction = lines.next();
+        if (transaction != null) {
+          grant.require(Right.UPDATE, transaction.zone());
+        }
+        return transaction;
+      } catch (Refusal refusal) {
+        handOver();
+        awaitSaved();
+        faultLine = lines.line();
+        throw refusal;
+      }
+    }
+
+    private void handOver() {
+      awaitSaved();
+      if (!batch.isEmpty()) {
+        saving = updater.apply(batch);
+        savingLines = batchLines;
+        batch = new ArrayList<>();
+        batchLines = new ArrayList<>();
+      }
+    }
+
+    private void awaitSaved() {
+      if (saving == null) {
+        return;
+      }
+      faultLine = savingLines.getFirst();
+      Applied result = Call.await(saving, PATIENCE);
+      saving = null;
+      applied += result.count();
+      result
+          .serials()
+          .forEach((zone, serial) -> serials.put(zone.toString(), Integer.toUnsignedLong(serial)));
+      Refusal refusal = result.refusal();
+      if (refusal != null) {
+        faultLine = savingLines.get(Math.min(result.count(), savingLines.size() - 1));
+        throw refusal;
+      }
+    }
+  }
+}

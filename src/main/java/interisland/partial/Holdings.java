@@ -1,0 +1,68 @@
+package interisland.partial;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.partial.PartialCommand.HeldName;
+import interisland.store.Page;
+import interisland.store.Store;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** When each held name was last known to be used. The state loop owns it. */
+final class Holdings {
+  static final long DAY_MS = 86_400_000;
+
+  /** Longer than an answered ticket is kept, so that answering a ticket pins its names. */
+  static final long IDLE_MS = 45 * DAY_MS;
+
+  /** A use this soon after the last one is not worth a write. */
+  static final long GRAIN_MS = 7 * DAY_MS;
+
+  static final byte[] PREFIX = Table.HELD.key().toBytes();
+
+  /** One row. */
+  record Holding(HeldName held, long usedAt, String origin) {
+    static Holding of(Page.Row row) {
+      Name apex = Name.fromWire(row.key(), PREFIX.length);
+      Name name = Name.fromWire(row.key(), PREFIX.length + apex.length());
+      ByteReader in = new ByteReader(row.value());
+      return new Holding(new HeldName(apex, name), in.varint(), in.text());
+    }
+  }
+
+  private final Store store;
+
+  Holdings(Store store) {
+    this.store = store;
+  }
+
+  @Nullable Holding get(HeldName held) {
+    byte[] key = key(held);
+    byte[] value = store.get(key);
+    return value == null ? null : Holding.of(new Page.Row(key, value));
+  }
+
+  void put(HeldName held, String origin, long now) {
+    store.put(key(held), new ByteWriter().varint(now).text(origin).toBytes());
+  }
+
+  void remove(HeldName held) {
+    store.delete(key(held));
+  }
+
+  void touch(HeldName held, long now) {
+    Holding holding = get(held);
+    if (holding != null && now - holding.usedAt > GRAIN_MS) {
+      put(held, holding.origin, now);
+    }
+  }
+
+  void forEach(Consumer<Holding> visitor) {
+    Page.walk(store, PREFIX, row -> visitor.accept(Holding.of(row)));
+  }
+
+  private static byte[] key(HeldName held) {
+    return Table.HELD.key().raw(held.apex().wire()).raw(held.name().wire()).toBytes();
+  }
+}

@@ -1,0 +1,30 @@
+package interisland.partial;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.dns.Name;
+import interisland.state.Command;
+import java.util.List;
+
+/**
+ * The upkeep of partial replicas. Each does a bounded part of whatever is due when it is applied.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface PartialCommand extends Command<Boolean> {
+  /** Writes queued requests to an origin. */
+  record Ask(String origin, int maxBytes) implements PartialCommand {}
+
+  /** Takes in replies that had to wait: for an adoption, or for a whole replica to catch up. */
+  record Release(String origin) implements PartialCommand {}
+
+  /** Notes which held names a node saw used, and lets go of idle ones. */
+  record Review(List<HeldName> used, List<HeldName> idle) implements PartialCommand {}
+
+  /** Writes one reply to a subscriber. */
+  record Answer(String island, int maxBytes, boolean heartbeat) implements PartialCommand {}
+
+  /** Marks more of the subscriptions that a far-reaching change touched. */
+  record Mark() implements PartialCommand {}
+
+  /** A name in a partial replica. */
+  record HeldName(Name apex, Name name) {}
+}

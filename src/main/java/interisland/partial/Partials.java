@@ -1,0 +1,404 @@
+package interisland.partial;
+
+import interisland.dns.Name;
+import interisland.feed.Feeds;
+import interisland.ledger.Ledger;
+import interisland.partial.PartialCommand.HeldName;
+import interisland.post.Post;
+import interisland.state.Chore;
+import interisland.state.Command;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.store.Page;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * An island's part in partial replicas, both as the one that asks and as an origin. The state loop
+ * owns it, and the methods that change anything are only for commands.
+ */
+public final class Partials implements Subject<PartialCommand> {
+  /** Why a missing name deserves another look. The order is part of the disk format. */
+  public enum Arrival {
+    /** The origin's reply has taken effect. */
+    REPLY,
+    /** The origin replied that it has no zone for the name. */
+    NO_ZONE,
+    OTHER
+  }
+
+  /** Hears, while a command is applied, of what may end a miss. */
+  public interface Listener {
+    void arrived(Name name, Arrival arrival);
+
+    /** Anything at or below this name may have changed. */
+    void zoneChanged(Name apex);
+  }
+
+  /** Fills an own zone that is itself partial, and then calls {@link #changed}. */
+  @FunctionalInterface
+  public interface Resolver {
+    /** Called in a command, perhaps more than once, for a name that the zone does not hold. */
+    void wanted(Name apex, Name name);
+  }
+
+  /**
+   * A name that is being fetched.
+   *
+   * @param sentAt the mission time of the request, or 0 if it has not left
+   */
+  public record Fetch(String origin, long sentAt) {}
+
+  private final Replica replica;
+  private final Post post;
+  private final ZoneLists lists;
+  private final Holdings holdings;
+  private final Subscriptions subscriptions;
+  private final ReplyReader reader;
+  private final Usage usage = new Usage();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final NavigableMap<String, Origin> origins = new TreeMap<>();
+  private final Map<String, Chore> asking = new HashMap<>();
+  private final Map<String, Chore> answering = new HashMap<>();
+  private final Chore marking;
+  private volatile long requestsSent;
+  private Resolver resolver = (_, _) -> {};
+
+  public Partials(Replica replica, Ledger ledger, Post post, Feeds feeds) {
+    this(replica, ledger, post, ZoneLists.of(feeds));
+    feeds.listen(
+        new Feeds.Listener() {
+          @Override
+          public void zoneChanged(Name apex) {
+            Partials.this.zoneChanged(apex);
+          }
+        });
+  }
+
+  public Partials(Replica replica, Ledger ledger, Post post, ZoneLists lists) {
+    this.replica = replica;
+    this.post = post;
+    this.lists = lists;
+    holdings = new Holdings(replica.store());
+    subscriptions = new Subscriptions(replica);
+    reader = new ReplyReader(replica, lists, holdings, new Broadcast());
+    marking =
+        new Chore(replica, () -> subscriptions.hasUnmarked() ? new PartialCommand.Mark() : null);
+    ledger.listen(subscriptions);
+    post.listen(Post.Channel.REQUEST, new Requests());
+    post.listen(Post.Channel.REPLY, new Replies());
+  }
+
+  /** Starts this node's reviews of unused names. Call it once the log runs. */
+  public void start() {
+    replica.loop().repeat(UsageReview.PAUSE_MS, new UsageReview(replica, usage)::step);
+  }
+
+  /** Where this node's lookups note the held names that they read. Any thread may use it. */
+  public Usage usage() {
+    return usage;
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void resolveWith(Resolver newResolver) {
+    resolver = newResolver;
+  }
+
+  /**
+   * Sees to it that a name which a lookup missed will come. Returns null if it is under no zone or
+   * suffix.
+   *
+   * @param confirm whether to ask the origin even though the name's zone here has an answer
+   */
+  public @Nullable Fetch want(Name name, int type, boolean confirm) {
+    Zones zones = replica.zones().snapshot();
+    Name anchor = anchor(zones, name, type);
+    Zone zone = zones.enclosing(anchor);
+    String island = islandOf(zones, anchor);
+    if (island == null) {
+      return null;
+    }
+    if (!confirm && isWithheld(zone, name)) {
+      return new Fetch(island, 0);
+    }
+    if (zone != null && island.equals(replica.island())) {
+      resolver.wanted(zone.apex(), name);
+      return new Fetch(island, 0);
+    }
+    if (zone == null) {
+      lists.follow(island);
+    }
+    return new Fetch(island, origin(island).ask(name));
+  }
+
+  /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
+  public boolean isComing(Name name, int type) {
+    Zones zones = replica.zones().snapshot();
+    Name anchor = anchor(zones, name, type);
+    String island = islandOf(zones, anchor);
+    Origin origin = island == null ? null : origins.get(island);
+    return replica.island().equals(island)
+        || isWithheld(zones.enclosing(anchor), name)
+        || (origin != null && origin.isOutstanding(name));
+  }
+
+  /** The name is here, and shows as soon as its zone has caught up. */
+  private static boolean isWithheld(@Nullable Zone zone, Name name) {
+    return zone != null && zone.info().withheld() && (zone.whole() || zone.verdict(name) != null);
+  }
+
+  /** The name whose zone is missed: for the DS set of an apex that is held, the zone above. */
+  private static Name anchor(Zones zones, Name name, int type) {
+    Zone zone = type == Type.DS ? zones.get(name) : null;
+    Zone above = zone == null ? null : zones.enclosing(name.parent());
+    return zone != null && shows(zone, name) && above != null && !shows(above, name)
+        ? name.parent()
+        : name;
+  }
+
+  private static boolean shows(Zone zone, Name name) {
+    return !zone.info().withheld() && zone.verdict(name) != null;
+  }
+
+  private static @Nullable String islandOf(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    Claim claim = zones.claim(anchor);
+    return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+  }
+
+  /** Keeps a held name for at least as long as an answered ticket is kept. */
+  public void pin(Name apex, Name name) {
+    holdings.touch(new HeldName(apex, name), replica.time());
+  }
+
+  /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
+  public void changed(Name apex, List<Name> names) {
+    subscriptions.changed(apex, names);
+    names.forEach(name -> listeners.forEach(each -> each.arrived(name, Arrival.REPLY)));
+  }
+
+  private void zoneChanged(Name apex) {
+    listeners.forEach(listener -> listener.zoneChanged(apex));
+  }
+
+  /** When, by the plan, a missing name will come. It changes nothing. */
+  public OptionalLong expectedAt(Name name, int type) {
+    Zones zones = replica.zones().snapshot();
+    String island = islandOf(zones, anchor(zones, name, type));
+    if (island == null) {
+      return OptionalLong.empty();
+    }
+    Origin origin = origins.get(island);
+    return expectedAt(new Fetch(island, origin == null ? 0 : origin.sentAt(name)));
+  }
+
+  /** When, by the plan, a fetch will be answered. */
+  public OptionalLong expectedAt(Fetch fetch) {
+    long now = replica.clock().now();
+    if (fetch.origin.equals(replica.island())) {
+      return OptionalLong.of(now);
+    }
+    if (fetch.sentAt != 0) {
+      OptionalLong planned = post.roundTrip(fetch.origin, fetch.sentAt);
+      if (planned.orElse(0) >= now) {
+        return planned;
+      }
+    }
+    return post.roundTrip(fetch.origin, now);
+  }
+
+  /** How many names this island has ever requested. Any thread may call. */
+  public long requestsSent() {
+    return requestsSent;
+  }
+
+  /**
+   * For an island restored from a backup, before its log runs: its held names may be older than
+   * some that it has shown, so it drops them and asks again. Its subscribers will ask again too.
+   */
+  public void restored() {
+    for (Zone zone : replica.zones().snapshot().all()) {
+      if (!zone.whole() && !zone.info().origin().equals(replica.island())) {
+        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
+      }
+    }
+    subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
+    origins.values().forEach(this::askAgain);
+  }
+
+  private void askAgain(Origin origin) {
+    origin.startOver();
+    holdings.forEach(
+        holding -> {
+          if (holding.origin().equals(origin.island)) {
+            origin.ask(holding.held().name());
+          }
+        });
+  }
+
+  private Origin origin(String island) {
+    return origins.computeIfAbsent(
+        island,
+        _ -> {
+          replica.store().put(Table.ORIGINS.key(island).toBytes(), new byte[0]);
+          return new Origin(replica.store(), island);
+        });
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.PARTIAL;
+  }
+
+  @Override
+  public Class<PartialCommand> commands() {
+    return PartialCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    subscriptions.reload();
+    requestsSent = Origin.requestsSent(replica.store());
+    origins.clear();
+    Page.walk(
+        replica.store(),
+        Table.ORIGINS.key().toBytes(),
+        row -> {
+          String island = Table.read(row.key()).text();
+          origins.put(island, new Origin(replica.store(), island));
+        });
+  }
+
+  @Override
+  public Object apply(PartialCommand command) {
+    switch (command) {
+      case PartialCommand.Ask ask -> ask(origin(ask.origin()), ask.maxBytes());
+      case PartialCommand.Release release -> reader.release(origin(release.origin()));
+      case PartialCommand.Review review -> review(review);
+      case PartialCommand.Answer answer -> answer(answer);
+      case PartialCommand.Mark _ -> subscriptions.markMore();
+    }
+    return true;
+  }
+
+  private void ask(Origin origin, int maxBytes) {
+    if (!origin.unsent.isEmpty()) {
+      post.send(origin.island, Post.Channel.REQUEST, origin.writeLetter(maxBytes, replica.time()));
+      requestsSent = Origin.requestsSent(replica.store());
+    }
+  }
+
+  private void review(PartialCommand.Review review) {
+    long now = replica.time();
+    review.used().forEach(held -> holdings.touch(held, now));
+    for (HeldName held : review.idle()) {
+      Holdings.Holding holding = holdings.get(held);
+      if (holding != null && now - holding.usedAt() > Holdings.IDLE_MS) {
+        // The name stays, and stays current, until the origin's reply drops it.
+        holdings.put(held, holding.origin(), now);
+        origin(holding.origin()).forget(held.apex(), held.name());
+      }
+    }
+  }
+
+  private void answer(PartialCommand.Answer command) {
+    Subscriber subscriber = subscriptions.subscriber(command.island());
+    Reply reply =
+        new ReplyWriter(replica, subscriptions, subscriber, resolver)
+            .write(command.maxBytes(), command.heartbeat());
+    if (reply != null) {
+      post.send(command.island(), Post.Channel.REPLY, reply.toBytes());
+    }
+  }
+
+  @Override
+  public void lead() {
+    marking.lead();
+    for (String island : origins.keySet()) {
+      asking.computeIfAbsent(island, _ -> new Chore(replica, () -> nextAsk(island))).lead();
+    }
+    for (Subscriber subscriber : subscriptions.subscribers()) {
+      answering.computeIfAbsent(subscriber.island, this::answeringChore).lead();
+    }
+  }
+
+  private @Nullable Command<?> nextAsk(String island) {
+    Origin origin = origins.get(island);
+    if (origin == null) {
+      return null;
+    }
+    if (reader.canRelease(origin)) {
+      return new PartialCommand.Release(island);
+    }
+    long room = origin.unsent.isEmpty() ? 0 : post.room(island, Post.Channel.REQUEST);
+    return room <= 0
+        ? null
+        : new PartialCommand.Ask(island, (int) Math.min(room, Post.MAX_LETTER_BYTES / 2));
+  }
+
+  private Chore answeringChore(String island) {
+    ReplyPace pace = new ReplyPace(replica, post);
+    return new Chore(
+        replica,
+        () -> {
+          Subscriber subscriber = subscriptions.find(island);
+          return subscriber == null ? null : pace.next(subscriber);
+        });
+  }
+
+  private final class Requests implements Post.Reader {
+    @Override
+    public void read(String from, byte[] letter) {
+      List<Request> requests = Request.readLetter(letter);
+      Subscriber subscriber = subscriptions.subscriber(from);
+      requests.forEach(request -> subscriber.asked.add(request.toBytes()));
+    }
+
+    @Override
+    public void restarted(String island) {
+      subscriptions.forget(island);
+    }
+  }
+
+  private final class Replies implements Post.Reader {
+    @Override
+    public void read(String from, byte[] letter) {
+      reader.read(origin(from), letter);
+    }
+
+    @Override
+    public void restarted(String island) {
+      Origin origin = origins.get(island);
+      if (origin != null) {
+        reader.orphan(origin);
+        askAgain(origin);
+      }
+    }
+  }
+
+  private final class Broadcast implements Listener {
+    @Override
+    public void arrived(Name name, Arrival arrival) {
+      listeners.forEach(listener -> listener.arrived(name, arrival));
+    }
+
+    @Override
+    public void zoneChanged(Name apex) {
+      Partials.this.zoneChanged(apex);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package interisland.partial;
+
+import interisland.post.Post;
+import interisland.state.Replica;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, on a leader's state loop, when to write to one subscriber. Nothing here is replicated.
+ */
+final class ReplyPace {
+  /** The longest mission time between heartbeats. A tight staleness bound shortens it. */
+  private static final long HEARTBEAT_MS = 60_000;
+
+  private static final long BEATS_PER_BOUND = 4;
+
+  /** The least real time between letters that only move serials or carry a heartbeat. */
+  private static final long QUIET_NANOS = 250_000_000;
+
+  private final Replica replica;
+  private final Post post;
+  private long nextHeartbeat;
+  private long wroteNanos;
+  private int dueAtLastWrite;
+
+  ReplyPace(Replica replica, Post post) {
+    this.replica = replica;
+    this.post = post;
+    wroteNanos = replica.loop().nanos() - QUIET_NANOS;
+  }
+
+  PartialCommand.@Nullable Answer next(Subscriber subscriber) {
+    long now = replica.clock().now();
+    boolean heartbeat = now >= nextHeartbeat && !subscriber.zones().isEmpty();
+    int due = subscriber.due.size();
+    boolean busy =
+        !subscriber.asked.isEmpty()
+            || !subscriber.marked.isEmpty()
+            || (due > 0 && due < dueAtLastWrite);
+    boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
+    if (!busy && !(rested && (heartbeat || due > 0))) {
+      return null;
+    }
+    long room = post.room(subscriber.island, Post.Channel.REPLY);
+    if (room <= 0) {
+      return null;
+    }
+    wroteNanos = replica.loop().nanos();
+    dueAtLastWrite = due;
+    if (heartbeat) {
+      long pause = HEARTBEAT_MS;
+      for (Served served : subscriber.zones().values()) {
+        pause = Math.min(pause, served.staleAfterMs / BEATS_PER_BOUND);
+      }
+      nextHeartbeat = now + pause;
+    }
+    int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
+    return new PartialCommand.Answer(subscriber.island, maxBytes, heartbeat);
+  }
+}

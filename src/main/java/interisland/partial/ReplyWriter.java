@@ -1,0 +1,315 @@
+package interisland.partial;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.Sha256;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.partial.Section.Item;
+import interisland.partial.Watches.State;
+import interisland.partial.Watches.Subscription;
+import interisland.state.Replica;
+import interisland.zone.Head;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * Writes one reply to one island, within one command. A zone is sealed only when none of its
+ * subscriptions is marked, so the verdicts sent so far are then exactly those of its head.
+ */
+final class ReplyWriter {
+  /** How many names, and how many seals, one letter looks at. */
+  private static final int MAX_WORK = 400;
+
+  static final int MAX_BYTES = 128 << 10;
+
+  /** A verdict past this, far more than any DNS message holds, is not served. */
+  private static final int MAX_VERDICT_BYTES = 512 << 10;
+
+  private static final int MAX_ALIAS_DEPTH = 16;
+  private static final int HASH_BYTES = 16;
+  private static final int SEAL_BYTES = 128;
+  private static final byte[] NOTHING = new byte[0];
+
+  private final Replica replica;
+  private final Subscriptions subscriptions;
+  private final Subscriber subscriber;
+  private final Partials.Resolver resolver;
+  private final Zones zones;
+  private final Map<Name, List<Item>> items = new TreeMap<>();
+  private final List<Name> homeless = new ArrayList<>();
+  private int work;
+  private int bytes;
+
+  ReplyWriter(
+      Replica replica,
+      Subscriptions subscriptions,
+      Subscriber subscriber,
+      Partials.Resolver resolver) {
+    this.replica = replica;
+    this.subscriptions = subscriptions;
+    this.subscriber = subscriber;
+    this.resolver = resolver;
+    zones = replica.zones().snapshot();
+  }
+
+  /** The reply, of about this size at most, or null if it would say nothing. */
+  @Nullable Reply write(int maxBytes, boolean heartbeat) {
+    // Changes leave a quarter of the letter to requests, so a busy zone holds up no other.
+    while (!subscriber.marked.isEmpty() && work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4) {
+      byte[] entry = subscriber.marked.take();
+      Name apex = Name.fromWire(entry);
+      revisit(subscription(apex, Name.fromWire(entry, apex.length())));
+    }
+    while (!subscriber.asked.isEmpty() && work < MAX_WORK && bytes <= maxBytes) {
+      serve(Request.read(new ByteReader(subscriber.asked.take())));
+    }
+    if (heartbeat) {
+      noteChangedInfo();
+    }
+    List<Section> sections = sections(maxBytes);
+    boolean current = subscriber.due.isEmpty() && !subscriptions.hasUnmarked();
+    if (sections.isEmpty() && homeless.isEmpty() && !(heartbeat && current)) {
+      return null;
+    }
+    return new Reply(replica.epoch(), replica.time(), current, sections, homeless);
+  }
+
+  private void serve(Request request) {
+    work++;
+    if (request.kind() == Request.Kind.FORGET) {
+      Subscription subscription = subscription(request.apex(), request.name());
+      State state = subscriptions.watches.get(subscription);
+      if (state != null) {
+        end(subscription, state);
+      }
+    } else {
+      subscribe(request.name(), request.kind() == Request.Kind.ASK, 0);
+    }
+  }
+
+  private void subscribe(Name name, boolean asked, int depth) {
+    List<Zone> homes = homes(name);
+    if (asked && homes.isEmpty()) {
+      refuse(name);
+    }
+    for (Zone zone : homes) {
+      Subscription subscription = subscription(zone.apex(), name);
+      State state = subscriptions.watches.get(subscription);
+      if (state == null) {
+        subscriber.change(zone.apex(), served -> served.names++);
+        subscriptions.watch(subscriber, zone.apex());
+      }
+      if (state == null || asked) {
+        tell(subscription, zone, state, asked, state != null && state.marked(), depth);
+      }
+    }
+  }
+
+  private void revisit(Subscription subscription) {
+    work++;
+    State state = subscriptions.watches.get(subscription);
+    if (state == null || !state.marked()) {
+      return;
+    }
+    List<Zone> homes = homes(subscription.name());
+    for (Zone zone : homes) {
+      if (zone.apex().equals(subscription.apex())) {
+        subscriber.change(zone.apex(), served -> served.marked--);
+        tell(subscription, zone, state, false, false, 0);
+        if (homes.size() > 1) {
+          // The name may just have become the apex of a new zone.
+          subscribe(subscription.name(), false, 0);
+        }
+        return;
+      }
+    }
+    end(subscription, state);
+    Request.Kind kind = state.owed() ? Request.Kind.ASK : Request.Kind.FOLLOW;
+    subscriber.asked.add(Request.of(kind, subscription.name()).toBytes());
+  }
+
+  /** Sends the name's verdict if it was asked for, or is not the one last sent. */
+  private void tell(
+      Subscription subscription,
+      Zone zone,
+      @Nullable State before,
+      boolean asked,
+      boolean marked,
+      int depth) {
+    Name name = subscription.name();
+    boolean owed = asked || (before != null && before.owed());
+    byte[] sent = before == null ? NOTHING : before.sent();
+    Verdict verdict = zone.verdict(name);
+    if (verdict == null) {
+      subscriptions.watches.replace(
+          subscription, before, new State(NOTHING, owed, marked, List.of()));
+      if (sent.length > 0) {
+        add(zone.apex(), new Item(name, null, false), name.length());
+      }
+      resolver.wanted(zone.apex(), name);
+      return;
+    }
+    ByteWriter encoded = new ByteWriter();
+    Section.writeItem(encoded, zone.apex(), new Item(name, verdict, false));
+    byte[] hash = Arrays.copyOf(Sha256.of(encoded.toBytes()), HASH_BYTES);
+    State after = new State(hash, false, marked, servers(subscription, verdict));
+    subscriptions.watches.replace(subscription, before, after);
+    if (encoded.size() > MAX_VERDICT_BYTES) {
+      end(subscription, after);
+      refuse(name);
+    } else if (owed || !Arrays.equals(hash, sent)) {
+      add(zone.apex(), new Item(name, verdict, owed), encoded.size());
+      // An alias's target goes along, which saves a round trip for each link of a chain.
+      Name target = target(name, verdict);
+      if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
+        work++;
+        subscribe(target, false, depth + 1);
+      }
+    }
+  }
+
+  private void end(Subscription subscription, State state) {
+    subscriptions.watches.replace(subscription, state, null);
+    subscriber.change(
+        subscription.apex(),
+        served -> {
+          served.names--;
+          served.marked -= state.marked() ? 1 : 0;
+        });
+    Name name = subscription.name();
+    add(subscription.apex(), new Item(name, null, false), name.length());
+  }
+
+  private void add(Name apex, Item item, int size) {
+    items.computeIfAbsent(apex, _ -> new ArrayList<>()).add(item);
+    subscriber.makeDue(apex);
+    bytes += size;
+  }
+
+  private void refuse(Name name) {
+    homeless.add(name);
+    bytes += name.length();
+  }
+
+  /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */
+  private List<Zone> homes(Name name) {
+    List<Zone> homes = new ArrayList<>(2);
+    for (Name start : List.of(name, name.parent())) {
+      Zone zone = own(zones.enclosing(start));
+      if (zone != null && (homes.isEmpty() || !homes.getFirst().apex().equals(zone.apex()))) {
+        homes.add(zone);
+      }
+    }
+    return homes;
+  }
+
+  private @Nullable Zone own(@Nullable Zone zone) {
+    return zone != null && zone.info().origin().equals(replica.island()) ? zone : null;
+  }
+
+  private static List<Name> servers(Subscription subscription, Verdict verdict) {
+    if (verdict.kind() != Verdict.Kind.DELEGATED) {
+      return List.of();
+    }
+    return verdict.records().stream()
+        .filter(record -> record.type() == Type.NS)
+        .map(record -> Name.fromWire(record.data()))
+        .filter(name -> name.isWithin(subscription.apex()) && !name.equals(subscription.name()))
+        .toList();
+  }
+
+  private static @Nullable Name target(Name name, Verdict verdict) {
+    for (Rr record : verdict.records()) {
+      if (verdict.kind() == Verdict.Kind.EXISTS && record.type() == Type.CNAME) {
+        return Name.fromWire(record.data());
+      }
+      if (verdict.kind() == Verdict.Kind.REDIRECTED && record.type() == Type.DNAME) {
+        ByteWriter target = new ByteWriter();
+        target.raw(name.wire(), 0, name.length() - record.owner().length()).raw(record.data());
+        return target.size() > Name.MAX_BYTES ? null : Name.fromWire(target.toBytes());
+      }
+    }
+    return null;
+  }
+
+  /** A zone's bound and confirmation time change without a commit. */
+  private void noteChangedInfo() {
+    subscriber
+        .zones()
+        .forEach(
+            (apex, served) -> {
+              Zone zone = zones.get(apex);
+              if (zone == null
+                  || zone.info().staleAfterMs() != served.staleAfterMs
+                  || zone.info().confirmedAt() != served.confirmedAt) {
+                subscriber.makeDue(apex);
+              }
+            });
+  }
+
+  private List<Section> sections(int maxBytes) {
+    boolean anyUnmarked = subscriptions.hasUnmarked();
+    Predicate<Name> settled =
+        apex ->
+            subscriber.served(apex).marked == 0
+                && !(anyUnmarked && subscriptions.hasUnmarked(apex));
+    subscriber.due.stream()
+        .filter(settled)
+        .limit(Math.clamp((maxBytes - bytes) / SEAL_BYTES, 1, MAX_WORK))
+        .forEach(apex -> items.putIfAbsent(apex, List.of()));
+    List<Section> sections = new ArrayList<>();
+    items.forEach(
+        (apex, news) -> {
+          Served served = subscriber.served(apex);
+          boolean fresh = served.fresh;
+          boolean ends = settled.test(apex);
+          Section.End end = ends ? ending(apex, served) : null;
+          if (end != null || !news.isEmpty()) {
+            sections.add(new Section(apex, fresh, news, end));
+            subscriber.change(apex, changed -> changed.fresh = false);
+          }
+          if (ends) {
+            subscriber.settle(apex);
+            if (served.names == 0) {
+              subscriptions.unwatch(subscriber, apex);
+            }
+          }
+        });
+    return sections;
+  }
+
+  /** Null for a zone that awaits its first verdict from a resolver. */
+  private Section.@Nullable End ending(Name apex, Served served) {
+    Zone zone = own(zones.get(apex));
+    if (zone == null) {
+      return new Section.Gone();
+    }
+    served.staleAfterMs = zone.info().staleAfterMs();
+    served.confirmedAt = zone.info().confirmedAt();
+    Rr soa = zone.soa();
+    Head head = zone.head();
+    return soa == null
+        ? null
+        : new Section.Seal(
+            soa,
+            head.epoch(),
+            head.sequence(),
+            served.staleAfterMs,
+            served.confirmedAt,
+            served.names == 0);
+  }
+
+  private Subscription subscription(Name apex, Name name) {
+    return new Subscription(subscriber.island, apex, name);
+  }
+}

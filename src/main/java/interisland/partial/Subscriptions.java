@@ -1,0 +1,254 @@
+package interisland.partial;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.ledger.Ledger;
+import interisland.partial.Watches.Range;
+import interisland.partial.Watches.State;
+import interisland.partial.Watches.Subscription;
+import interisland.state.Replica;
+import interisland.store.Page;
+import interisland.store.Store;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * The origin's side: who holds which names, and which of those a change may have touched.
+ * Invariant: a subscription whose verdict differs from the one last sent is marked, or lies in a
+ * range that is still to be marked. The state loop owns it.
+ */
+final class Subscriptions implements Ledger.Listener {
+  /** How many watches one commit or one command marks; the rest wait as ranges. */
+  private static final int MARKS_AT_ONCE = 500;
+
+  private static final byte[] UNMARKED = Table.UNMARKED.key().toBytes();
+
+  /** A zone with subscriptions, as it was after its last change, and who has them. */
+  private static final class Watched {
+    final Set<String> islands = new TreeSet<>();
+    @Nullable Zone zone;
+  }
+
+  final Watches watches;
+  private final Replica replica;
+  private final Store store;
+  private final NavigableMap<String, Subscriber> subscribers = new TreeMap<>();
+  private final Map<Name, Watched> watched = new HashMap<>();
+  private int marksLeft;
+
+  Subscriptions(Replica replica) {
+    this.replica = replica;
+    store = replica.store();
+    watches = new Watches(store);
+  }
+
+  void reload() {
+    subscribers.clear();
+    watched.clear();
+    Page.walk(
+        store,
+        Table.SUBSCRIBERS.key().toBytes(),
+        row -> {
+          Subscriber subscriber = new Subscriber(store, Table.read(row.key()).text());
+          subscribers.put(subscriber.island, subscriber);
+          subscriber.zones().keySet().forEach(apex -> watch(subscriber, apex));
+        });
+  }
+
+  Collection<Subscriber> subscribers() {
+    return subscribers.values();
+  }
+
+  @Nullable Subscriber find(String island) {
+    return subscribers.get(island);
+  }
+
+  /** Adds the island if it is new, so this is only for commands. */
+  Subscriber subscriber(String island) {
+    return subscribers.computeIfAbsent(
+        island,
+        _ -> {
+          store.put(Table.SUBSCRIBERS.key(island).toBytes(), new byte[0]);
+          return new Subscriber(store, island);
+        });
+  }
+
+  /** Starts to follow a zone's changes for an island. */
+  void watch(Subscriber subscriber, Name apex) {
+    Watched entry = watched.computeIfAbsent(apex, _ -> new Watched());
+    if (entry.islands.add(subscriber.island)) {
+      entry.zone = replica.zones().snapshot().get(apex);
+    }
+  }
+
+  void unwatch(Subscriber subscriber, Name apex) {
+    Watched entry = requireNonNull(watched.get(apex));
+    entry.islands.remove(subscriber.island);
+    if (entry.islands.isEmpty()) {
+      watched.remove(apex);
+    }
+  }
+
+  /** Ends all of an island's subscriptions, without telling it. */
+  void forget(String island) {
+    Subscriber subscriber = subscribers.get(island);
+    if (subscriber != null) {
+      for (Name apex : subscriber.zones().keySet()) {
+        watches.removeAll(island, apex);
+        unwatch(subscriber, apex);
+      }
+      subscriber.clear();
+    }
+  }
+
+  @Override
+  public void committed(Name apex, Head head, Set<Name> owners) {
+    Watched entry = watched.get(apex);
+    if (entry == null) {
+      return;
+    }
+    Zone before = requireNonNull(entry.zone);
+    Zone after = requireNonNull(moved(apex, entry));
+    // Sorted, since the order of marking reaches the link, and a set's order may differ by node.
+    for (Name owner : new TreeSet<>(owners)) {
+      if (!before.at(owner).equals(after.at(owner))) {
+        mark(reach(before, after, owner));
+      }
+    }
+  }
+
+  /** Notes that these verdicts of an own partial zone changed, and no others. */
+  void changed(Name apex, List<Name> names) {
+    Watched entry = watched.get(apex);
+    if (entry != null) {
+      moved(apex, entry);
+      names.forEach(name -> mark(Watches.at(apex, name)));
+    }
+  }
+
+  @Override
+  public void replaced(Name apex) {
+    if (watched.isEmpty()) {
+      return;
+    }
+    marksLeft = MARKS_AT_ONCE;
+    Watched entry = watched.get(apex);
+    if (entry != null) {
+      moved(apex, entry);
+      mark(Watches.within(apex, apex));
+    }
+    // A new zone takes its names from the zone above it.
+    for (Name above = apex; !above.isRoot(); ) {
+      above = above.parent();
+      if (watched.containsKey(above)) {
+        mark(Watches.within(above, apex));
+      }
+    }
+  }
+
+  private @Nullable Zone moved(Name apex, Watched entry) {
+    marksLeft = MARKS_AT_ONCE;
+    entry.zone = replica.zones().snapshot().get(apex);
+    entry.islands.forEach(island -> subscriber(island).makeDue(apex));
+    return entry.zone;
+  }
+
+  /** The watches whose verdicts may differ because this owner's records do. */
+  private static Range reach(Zone before, Zone after, Name owner) {
+    Name apex = after.apex();
+    Name top = owner;
+    boolean subtree = coversSubtree(before, owner) || coversSubtree(after, owner);
+    // A name that appears or vanishes moves the closest encloser of everything below it.
+    for (Name name = owner;
+        !name.equals(apex) && before.exists(name) != after.exists(name);
+        name = name.parent()) {
+      top = name;
+      subtree = true;
+    }
+    if (top.isWildcard() && !top.equals(apex)) {
+      return Watches.within(apex, top.parent());
+    }
+    return subtree ? Watches.within(apex, top) : Watches.at(apex, top);
+  }
+
+  private static boolean coversSubtree(Zone zone, Name owner) {
+    for (Rr record : zone.at(owner)) {
+      if (record.type() == Type.DNAME || (record.type() == Type.NS && !owner.equals(zone.apex()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void mark(Range range) {
+    Page page = Page.read(store, range.from(), range.to(), marksLeft);
+    marksLeft -= page.rows().size();
+    page.rows().forEach(row -> mark(Watches.subscription(row)));
+    byte[] rest = page.next();
+    if (rest != null) {
+      // Ranges with one end merge, so a change that repeats does not pile up.
+      Name apex = Name.fromWire(rest, Table.read(rest).position());
+      byte[] key = unmarked(apex).raw(range.to()).toBytes();
+      byte[] earlier = store.get(key);
+      if (earlier == null || Arrays.compareUnsigned(rest, earlier) < 0) {
+        store.put(key, rest);
+      }
+    }
+  }
+
+  private void mark(Subscription subscription) {
+    State state = requireNonNull(watches.get(subscription));
+    if (!state.marked()) {
+      watches.replace(
+          subscription, state, new State(state.sent(), state.owed(), true, state.servers()));
+      Subscriber subscriber = subscriber(subscription.island());
+      ByteWriter entry = new ByteWriter().raw(subscription.apex().wire());
+      subscriber.marked.add(entry.raw(subscription.name().wire()).toBytes());
+      subscriber.change(subscription.apex(), served -> served.marked++);
+    }
+  }
+
+  /** Marks some more of the ranges that were too long for their commits. */
+  void markMore() {
+    marksLeft = MARKS_AT_ONCE;
+    for (Page.Row row : Page.read(store, UNMARKED, Store.after(UNMARKED), MARKS_AT_ONCE).rows()) {
+      if (marksLeft == 0) {
+        break;
+      }
+      byte[] key = row.key();
+      int end = UNMARKED.length + Name.lengthAt(key, UNMARKED.length);
+      store.delete(key);
+      mark(new Range(row.value(), Arrays.copyOfRange(key, end, key.length)));
+    }
+  }
+
+  boolean hasUnmarked() {
+    return hasRows(UNMARKED);
+  }
+
+  boolean hasUnmarked(Name apex) {
+    return hasRows(unmarked(apex).toBytes());
+  }
+
+  private boolean hasRows(byte[] prefix) {
+    return Page.read(store, prefix, Store.after(prefix), 0).next() != null;
+  }
+
+  private static ByteWriter unmarked(Name apex) {
+    return Table.UNMARKED.key().raw(apex.wire());
+  }
+}

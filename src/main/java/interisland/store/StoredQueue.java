@@ -1,0 +1,86 @@
+package interisland.store;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+
+/**
+ * A first-in, first-out queue under one prefix of a store. It reads by key and never scans, so the
+ * tombstones of taken items cost it nothing. It caches its two ends: keep one object for a prefix,
+ * and make a new one after the store was replaced. The store's writer owns it.
+ */
+public final class StoredQueue {
+  private final Store store;
+  private final byte[] prefix;
+  private long head;
+  private long tail;
+
+  /** No other table's key may start with the prefix. */
+  public StoredQueue(Store store, byte[] prefix) {
+    this.store = store;
+    this.prefix = prefix;
+    byte[] ends = store.get(prefix);
+    if (ends != null) {
+      ByteReader in = new ByteReader(ends);
+      head = in.varint();
+      tail = in.varint();
+    }
+  }
+
+  public long size() {
+    return tail - head;
+  }
+
+  public boolean isEmpty() {
+    return head == tail;
+  }
+
+  public void add(byte[] item) {
+    store.put(key(tail++), item);
+    saveEnds();
+  }
+
+  /** The oldest item, of a queue that has one. */
+  public byte[] first() {
+    return requireNonNull(store.get(key(head)), "the queue is empty");
+  }
+
+  public void replaceFirst(byte[] item) {
+    store.put(key(head), item);
+  }
+
+  public void dropFirst() {
+    store.delete(key(head++));
+    saveEnds();
+  }
+
+  public byte[] take() {
+    byte[] item = first();
+    dropFirst();
+    return item;
+  }
+
+  public void clear() {
+    if (!isEmpty()) {
+      store.deletePrefix(prefix);
+      head = 0;
+      tail = 0;
+    }
+  }
+
+  private void saveEnds() {
+    if (isEmpty()) {
+      // As after a reload, so that every node uses the same keys.
+      head = 0;
+      tail = 0;
+      store.delete(prefix);
+    } else {
+      store.put(prefix, new ByteWriter().varint(head).varint(tail).toBytes());
+    }
+  }
+
+  private byte[] key(long index) {
+    return new ByteWriter().raw(prefix).u64(index).toBytes();
+  }
+}

@@ -1,0 +1,63 @@
+package interisland.ticket;
+
+import interisland.dns.Name;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
+import interisland.partial.Partials;
+import interisland.state.Replica;
+import interisland.zone.Zones;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A leader's slow walk over the pending tickets, for those that no arrival will wake: their suffix
+ * may have gone to another island, or an alias may have been changed. The state loop owns it.
+ */
+final class Audit {
+  private static final int TICKETS_AT_ONCE = 50;
+
+  private final Replica replica;
+  private final Partials partials;
+
+  /** No ticket below this number is pending. */
+  private long floor;
+
+  private long next;
+
+  Audit(Replica replica, Partials partials) {
+    this.replica = replica;
+    this.partials = partials;
+  }
+
+  /** Looks at some more tickets, and returns the awaited names of those that are stuck. */
+  List<Name> step(TicketBook book) {
+    if (book.open() == 0) {
+      floor = book.issued() + 1;
+      return List.of();
+    }
+    long start = next > book.issued() ? floor : Math.max(next, floor);
+    boolean allAnswered = start == floor;
+    Set<Name> stuck = new LinkedHashSet<>();
+    next = book.issued() + 1;
+    for (Ticket ticket : book.from(start, TICKETS_AT_ONCE)) {
+      next = ticket.number() + 1;
+      allAnswered &= ticket.answered();
+      if (allAnswered) {
+        floor = next;
+      } else if (!ticket.answered() && isStuck(ticket)) {
+        stuck.add(ticket.awaited());
+      }
+    }
+    return List.copyOf(stuck);
+  }
+
+  private boolean isStuck(Ticket ticket) {
+    Question question = ticket.question();
+    Zones zones = replica.zones().snapshot();
+    Answer answer = Lookup.answer(zones, question.name(), question.type(), replica.clock().now());
+    return !question.isMissedBy(answer, replica.island())
+        || !answer.last().equals(ticket.awaited())
+        || !partials.isComing(ticket.awaited(), question.type());
+  }
+}

@@ -1,0 +1,102 @@
+package interisland.ticket;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.health.Refusal;
+import interisland.partial.Partials;
+import interisland.state.Replica;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers this node's misses into commands. The first leaves at once, and those that come while it
+ * commits share the next, so batches grow with the load. Any thread may call.
+ */
+public final class BatchingDesk implements TicketDesk {
+  /** Misses that await a command. Past this, the node turns them away rather than answer late. */
+  static final int MAX_QUEUED = 16_384;
+
+  private static final int MAX_BATCH = 256;
+  private static final int MAX_IN_FLIGHT = 3;
+
+  private record Waiting(Application application, CompletableFuture<Pending> result) {}
+
+  private final Replica replica;
+  private final Partials partials;
+  private final ArrayBlockingQueue<Waiting> queue = new ArrayBlockingQueue<>(MAX_QUEUED);
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private int inFlight;
+
+  public BatchingDesk(Tickets tickets) {
+    replica = tickets.replica;
+    partials = tickets.partials;
+  }
+
+  @Override
+  public CompletableFuture<Pending> issue(
+      Requester requester, Name name, int type, boolean confirm) {
+    Question question = new Question(name, type, confirm);
+    Application application =
+        new Application(requester.inbox(), requester.address().getAddress(), question);
+    CompletableFuture<Pending> result = new CompletableFuture<>();
+    if (!queue.offer(new Waiting(application, result))) {
+      return CompletableFuture.failedFuture(
+          new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
+    }
+    if (scheduled.compareAndSet(false, true)) {
+      replica.loop().execute(this::propose);
+    }
+    return result;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // finish() passes on every outcome
+  private void propose() {
+    // While the log is busy the flag stays set, and the end of a command calls again.
+    while (inFlight < MAX_IN_FLIGHT) {
+      scheduled.set(false);
+      List<Waiting> batch = new ArrayList<>();
+      if (queue.drainTo(batch, MAX_BATCH) == 0) {
+        return;
+      }
+      ByteWriter out = new ByteWriter();
+      batch.forEach(waiting -> waiting.application.write(out));
+      inFlight++;
+      replica
+          .propose(new TicketCommand.Issue(out.toBytes(), replica.log().diskNearlyFull()))
+          .whenCompleteAsync((results, failure) -> finish(batch, results, failure), replica.loop());
+    }
+  }
+
+  private void finish(
+      List<Waiting> batch,
+      @Nullable List<TicketCommand.Issued> results,
+      @Nullable Throwable failure) {
+    inFlight--;
+    propose();
+    Map<Partials.Fetch, OptionalLong> times = new HashMap<>();
+    for (int i = 0; i < batch.size(); i++) {
+      CompletableFuture<Pending> result = batch.get(i).result;
+      switch (results == null ? null : results.get(i)) {
+        case null -> result.completeExceptionally(requireNonNull(failure));
+        case TicketCommand.Denied denied -> result.completeExceptionally(denied.refusal());
+        case TicketCommand.Granted granted -> {
+          Partials.Fetch fetch = granted.fetch();
+          OptionalLong expectedAt =
+              fetch == null
+                  ? OptionalLong.of(replica.clock().now())
+                  : times.computeIfAbsent(fetch, partials::expectedAt);
+          result.complete(new Pending(granted.id(), expectedAt));
+        }
+      }
+    }
+  }
+}

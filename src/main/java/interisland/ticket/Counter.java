@@ -1,0 +1,112 @@
+package interisland.ticket;
+
+import interisland.health.Refusal;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
+import interisland.state.Replica;
+import interisland.state.Views;
+import interisland.zone.Zones;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Where tickets are collected. A read first catches up with the log, so a ticket issued on one node
+ * is known on all, and its records come from a fenced view (P2). Any thread may call.
+ */
+public final class Counter {
+  /** The most answers in one page of an inbox. */
+  public static final int MAX_PAGE = 1000;
+
+  /**
+   * A ticket, as its holder sees it.
+   *
+   * @param seq its place in its inbox; 0 while it is pending
+   * @param homeless its origin has no zone for a name of its chain
+   */
+  public record Slip(String id, Question question, long seq, boolean homeless) {}
+
+  /** Tickets, and zones that hold whatever answered them. */
+  public record Collected(List<Slip> slips, Zones zones) {}
+
+  private final Tickets tickets;
+  private final Replica replica;
+  private final Views views;
+
+  public Counter(Tickets tickets, Views views) {
+    this.tickets = tickets;
+    this.replica = tickets.replica;
+    this.views = views;
+  }
+
+  /** The ticket with this ID. Fails as NOT_FOUND if there is none. */
+  public CompletableFuture<Collected> ticket(String id) {
+    return replica
+        .log()
+        .barrier()
+        .thenComposeAsync(
+            _ -> {
+              Ticket ticket = tickets.book().find(id);
+              if (ticket == null) {
+                throw new Refusal(
+                    Refusal.Reason.NOT_FOUND,
+                    "no such ticket on this island; an answered one is kept for 30 days");
+              }
+              return collect(List.of(ticket));
+            },
+            replica.loop());
+  }
+
+  /** The requester's answered tickets that follow a seq, waiting this long for the first. */
+  public CompletableFuture<Collected> inbox(Requester requester, long after, long waitMs) {
+    long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    return replica
+        .log()
+        .barrier()
+        .thenComposeAsync(_ -> poll(requester.inbox(), after, deadline), replica.loop());
+  }
+
+  private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {
+    List<Ticket> page = tickets.book().inbox(inbox, after, MAX_PAGE);
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
+    return page.isEmpty() && leftMs > 0
+        ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
+        : collect(page);
+  }
+
+  private CompletableFuture<Collected> collect(List<Ticket> page) {
+    TicketIds ids = tickets.book().ids;
+    List<Slip> slips =
+        page.stream()
+            .map(each -> new Slip(ids.id(each), each.question(), each.seq(), each.homeless()))
+            .toList();
+    return views
+        .readAtLeast(views.latest().position())
+        .thenApply(view -> new Collected(slips, view.zones()));
+  }
+
+  /**
+   * When the answer of a ticket that cannot be shown is expected. An answered ticket may need a
+   * name that is no longer held, if its alias was changed or its zone was replaced; that is asked
+   * for.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // the holder's next call asks again
+  public CompletableFuture<OptionalLong> expectedAt(Slip slip) {
+    Question question = slip.question;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long now = replica.clock().now();
+          Zones zones = replica.zones().snapshot();
+          Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
+          if (!question.isMissedBy(answer, replica.island())) {
+            return OptionalLong.of(now);
+          }
+          if (slip.seq != 0 && !tickets.partials.isComing(answer.last(), question.type())) {
+            replica.propose(new TicketCommand.Refetch(question.name(), question.type()));
+          }
+          return tickets.partials.expectedAt(answer.last(), question.type());
+        },
+        replica.loop());
+  }
+}

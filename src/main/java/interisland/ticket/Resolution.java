@@ -1,0 +1,146 @@
+package interisland.ticket;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
+import interisland.partial.Partials;
+import interisland.partial.Partials.Arrival;
+import interisland.state.Replica;
+import interisland.store.Page;
+import interisland.store.Store;
+import interisland.store.StoredQueue;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers waiting tickets. An arrival only queues a wake, and commands work through the wakes in
+ * slices, so neither many waiters nor many replies hold up the state loop. The state loop owns it.
+ */
+final class Resolution {
+  /** How many tickets and wakes one command looks at. */
+  private static final int SLICE = 256;
+
+  /**
+   * Tickets to look at.
+   *
+   * @param from where to go on in the waiting table; empty at the start
+   */
+  private record Wake(Name name, Arrival arrival, byte[] from) {
+    @SuppressWarnings("EnumOrdinal") // the order is the format
+    static Wake read(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Wake(Name.fromWire(in.sized()), Arrival.values()[in.u8()], in.sized());
+    }
+
+    @SuppressWarnings("EnumOrdinal") // the order is the format
+    byte[] toBytes() {
+      return new ByteWriter().sized(name.wire()).u8(arrival.ordinal()).sized(from).toBytes();
+    }
+  }
+
+  /** What becomes of a question's tickets: they wait for a name, or with null are answered. */
+  private record Fate(@Nullable Name awaited, boolean homeless) {}
+
+  private final Replica replica;
+  private final Partials partials;
+  private final TicketBook book;
+  private final Consumer<byte[]> delivered;
+  private final StoredQueue names;
+  private final StoredQueue subtrees;
+
+  /** The consumer hears of each inbox that grows. */
+  Resolution(Replica replica, Partials partials, TicketBook book, Consumer<byte[]> delivered) {
+    this.replica = replica;
+    this.partials = partials;
+    this.book = book;
+    this.delivered = delivered;
+    names = new StoredQueue(replica.store(), Table.NAME_WAKES.key().toBytes());
+    subtrees = new StoredQueue(replica.store(), Table.ZONE_WAKES.key().toBytes());
+  }
+
+  void wake(Name name, Arrival arrival) {
+    if (book.open() > 0) {
+      names.add(new Wake(name, arrival, new byte[0]).toBytes());
+    }
+  }
+
+  void wakeWithin(Name apex) {
+    if (book.open() > 0) {
+      subtrees.add(new Wake(apex, Arrival.OTHER, new byte[0]).toBytes());
+    }
+  }
+
+  boolean isDue() {
+    return !names.isEmpty() || !subtrees.isEmpty();
+  }
+
+  /** Replies go first: a look at a subtree must not ask again for a name whose reply is queued. */
+  void resolveSlice() {
+    for (int left = SLICE; left > 0 && isDue(); ) {
+      boolean exact = !names.isEmpty();
+      StoredQueue queue = exact ? names : subtrees;
+      Wake wake = Wake.read(queue.first());
+      ByteWriter within = TicketBook.waitingWithin(wake.name);
+      byte[] prefix = (exact ? within.u8(0) : within).toBytes();
+      byte[] from = wake.from.length == 0 ? prefix : wake.from;
+      Page page = Page.read(replica.store(), from, Store.after(prefix), left);
+      byte[] next = page.next();
+      if (next == null) {
+        queue.dropFirst();
+      } else {
+        queue.replaceFirst(new Wake(wake.name, wake.arrival, next).toBytes());
+      }
+      Map<Question, Fate> fates = new HashMap<>();
+      for (Page.Row row : page.rows()) {
+        Ticket ticket = book.waiter(row);
+        Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
+        if (fate.awaited == null) {
+          answer(ticket, fate.homeless);
+        } else if (!fate.awaited.equals(ticket.awaited())) {
+          book.move(ticket, fate.awaited);
+        }
+      }
+      left -= Math.max(1, page.rows().size());
+    }
+  }
+
+  void answer(Ticket ticket, boolean homeless) {
+    book.answer(ticket, homeless, replica.time());
+    delivered.accept(ticket.application().inbox());
+  }
+
+  private Fate decide(Question question, Wake wake) {
+    Zones zones = replica.zones().snapshot();
+    Answer answer = Lookup.answer(zones, question.name(), question.type(), replica.time());
+    if (question.isMissedBy(answer, replica.island())) {
+      boolean missing = answer.status() == Answer.Status.MISS;
+      Arrival arrival = answer.last().equals(wake.name) ? wake.arrival : Arrival.OTHER;
+      if (missing && arrival == Arrival.NO_ZONE) {
+        return new Fate(null, true);
+      }
+      if (missing || arrival == Arrival.OTHER) {
+        partials.want(answer.last(), question.type(), !missing);
+        return new Fate(answer.last(), false);
+      }
+    }
+    pin(answer);
+    return new Fate(null, false);
+  }
+
+  void pin(Answer answer) {
+    for (Answer.Source source : answer.zones()) {
+      Zone zone = source.zone();
+      for (Name name : answer.chain()) {
+        if (!zone.whole() && name.isWithin(zone.apex())) {
+          partials.pin(zone.apex(), name);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package interisland.ticket;
+
+import interisland.codec.ByteWriter;
+import interisland.store.Keyspace;
+
+/** The tables of this package's keyspace. Their order is part of the disk format. */
+enum Table {
+  /** The secret and the limit. */
+  SETTINGS,
+  /** How many tickets were issued, and how many are pending. */
+  TOTALS,
+  /** Number, to the {@link Ticket}. */
+  TICKETS,
+  /** The fingerprint of a requester and a question, to the number of their latest ticket. */
+  LATEST,
+  /** The tree key of an awaited name, a zero and a ticket's number, to nothing. */
+  WAITING,
+  /** Address, to how many of its tickets are pending. */
+  OPEN,
+  /** Inbox, to its last seq. */
+  INBOX_SIZES,
+  /** Inbox and seq, to a ticket's number. */
+  INBOXES,
+  /** A queue of answered tickets, with their times. */
+  ANSWERED,
+  /** A queue of names whose waiting tickets need a look. */
+  NAME_WAKES,
+  /** The same for whole subtrees. */
+  ZONE_WAKES;
+
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  ByteWriter key() {
+    return Keyspace.TICKET.key(ordinal());
+  }
+}

@@ -1,0 +1,186 @@
+package interisland.ticket;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.store.Page;
+import interisland.store.Store;
+import interisland.store.StoredQueue;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored tickets and their indexes. Invariant: a ticket is either pending, with one row in the
+ * waiting table, or answered, with one row in its inbox. The state loop owns it.
+ */
+final class TicketBook {
+  private static final byte[] TOTALS = Table.TOTALS.key().toBytes();
+
+  final TicketIds ids;
+  private final Store store;
+  private final StoredQueue answered;
+  private long issued;
+  private long open;
+
+  TicketBook(Store store, byte[] secret) {
+    this.store = store;
+    ids = new TicketIds(secret);
+    answered = new StoredQueue(store, Table.ANSWERED.key().toBytes());
+    byte[] totals = store.get(TOTALS);
+    if (totals != null) {
+      ByteReader in = new ByteReader(totals);
+      issued = in.varint();
+      open = in.varint();
+    }
+  }
+
+  long issued() {
+    return issued;
+  }
+
+  long open() {
+    return open;
+  }
+
+  long openAt(byte[] address) {
+    return number(Table.OPEN.key().raw(address).toBytes());
+  }
+
+  void saveTotals() {
+    store.put(TOTALS, new ByteWriter().varint(issued).varint(open).toBytes());
+  }
+
+  @Nullable Ticket get(long number) {
+    byte[] value = store.get(key(number));
+    return value == null ? null : Ticket.read(number, value);
+  }
+
+  @Nullable Ticket find(String id) {
+    TicketIds.Claimed claimed = ids.open(id);
+    if (claimed == null) {
+      return null;
+    }
+    Ticket ticket = get(claimed.number());
+    return ticket != null && ticket.epoch() == claimed.epoch() ? ticket : null;
+  }
+
+  /** The newest ticket of this requester for this question. */
+  @Nullable Ticket latest(Application application) {
+    long number = number(latestKey(application));
+    return number == 0 ? null : get(number);
+  }
+
+  /** Adds a pending ticket, for an address that has this many. */
+  Ticket add(Application application, long epoch, Name awaited, long openAtAddress) {
+    Ticket ticket = new Ticket(++issued, epoch, application, awaited, 0, false);
+    open++;
+    store.put(key(ticket.number()), ticket.toBytes());
+    setNumber(latestKey(application), ticket.number());
+    store.put(waitingKey(ticket), new byte[0]);
+    setNumber(Table.OPEN.key().raw(application.address()).toBytes(), openAtAddress + 1);
+    return ticket;
+  }
+
+  /** Makes a pending ticket wait for the next name of its chain. */
+  void move(Ticket ticket, Name awaited) {
+    Ticket moved =
+        new Ticket(ticket.number(), ticket.epoch(), ticket.application(), awaited, 0, false);
+    store.delete(waitingKey(ticket));
+    store.put(waitingKey(moved), new byte[0]);
+    store.put(key(ticket.number()), moved.toBytes());
+  }
+
+  void answer(Ticket ticket, boolean homeless, long now) {
+    Application application = ticket.application();
+    byte[] sizeKey = Table.INBOX_SIZES.key().raw(application.inbox()).toBytes();
+    long seq = number(sizeKey) + 1;
+    long number = ticket.number();
+    open--;
+    store.delete(waitingKey(ticket));
+    store.put(
+        key(number),
+        new Ticket(number, ticket.epoch(), application, ticket.awaited(), seq, homeless).toBytes());
+    setNumber(sizeKey, seq);
+    setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
+    byte[] openKey = Table.OPEN.key().raw(application.address()).toBytes();
+    setNumber(openKey, number(openKey) - 1);
+    answered.add(new ByteWriter().varint(now).varint(number).toBytes());
+  }
+
+  /** Whether a ticket that was answered before this time is still kept. */
+  boolean keepsAnswerBefore(long time) {
+    return !answered.isEmpty() && new ByteReader(answered.first()).varint() < time;
+  }
+
+  void discardOldestAnswer() {
+    ByteReader in = new ByteReader(answered.take());
+    in.varint();
+    Ticket ticket = requireNonNull(get(in.varint()));
+    store.delete(key(ticket.number()));
+    store.delete(inbox(ticket.application().inbox()).u64(ticket.seq()).toBytes());
+    byte[] latestKey = latestKey(ticket.application());
+    if (number(latestKey) == ticket.number()) {
+      store.delete(latestKey);
+    }
+  }
+
+  /** The answered tickets of an inbox that follow a seq. */
+  List<Ticket> inbox(byte[] inbox, long after, int limit) {
+    byte[] from = inbox(inbox).u64(after + 1).toBytes();
+    return Page.read(store, from, Store.after(inbox(inbox).toBytes()), limit).rows().stream()
+        .map(row -> requireNonNull(get(new ByteReader(row.value()).varint())))
+        .toList();
+  }
+
+  /** The tickets that are still kept, from a number on. */
+  List<Ticket> from(long number, int limit) {
+    return Page.read(store, key(number), key(issued + 1), limit).rows().stream()
+        .map(row -> Ticket.read(lastNumber(row.key()), row.value()))
+        .toList();
+  }
+
+  /** The start of the waiting rows of a name and all below it. A zero ends the name's own. */
+  static ByteWriter waitingWithin(Name name) {
+    return Table.WAITING.key().raw(name.treeKey());
+  }
+
+  Ticket waiter(Page.Row row) {
+    return requireNonNull(get(lastNumber(row.key())));
+  }
+
+  private static long lastNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+
+  private static byte[] waitingKey(Ticket ticket) {
+    return waitingWithin(ticket.awaited()).u8(0).u64(ticket.number()).toBytes();
+  }
+
+  private static byte[] key(long number) {
+    return Table.TICKETS.key().u64(number).toBytes();
+  }
+
+  private byte[] latestKey(Application application) {
+    return Table.LATEST.key().raw(ids.fingerprint(application)).toBytes();
+  }
+
+  private static ByteWriter inbox(byte[] inbox) {
+    return Table.INBOXES.key().sized(inbox);
+  }
+
+  private long number(byte[] key) {
+    byte[] value = store.get(key);
+    return value == null ? 0 : new ByteReader(value).varint();
+  }
+
+  private void setNumber(byte[] key, long number) {
+    if (number == 0) {
+      store.delete(key);
+    } else {
+      store.put(key, new ByteWriter().varint(number).toBytes());
+    }
+  }
+}

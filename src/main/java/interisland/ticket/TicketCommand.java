@@ -1,0 +1,48 @@
+package interisland.ticket;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.dns.Name;
+import interisland.health.Refusal;
+import interisland.partial.Partials;
+import interisland.state.Command;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the tickets. Only {@link Issue} has results: one for each application, in order. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>> {
+  /**
+   * Gives each of a batch of applications its ticket.
+   *
+   * @param diskNearlyFull if so, only tickets that exist are given
+   */
+  record Issue(byte[] applications, boolean diskNearlyFull) implements TicketCommand {}
+
+  /** Looks at some of the tickets that arrivals have woken. */
+  record Resolve() implements TicketCommand {}
+
+  /** Wakes the tickets that wait for these names. */
+  record Wake(List<Name> names) implements TicketCommand {}
+
+  /** Asks again for a name that an answered ticket needs, and that is no longer held. */
+  record Refetch(Name name, int type) implements TicketCommand {}
+
+  /** Discards some of the tickets that were answered long ago. */
+  record Expire() implements TicketCommand {}
+
+  /** Sets how many tickets one address may have pending. */
+  record SetLimit(long perAddress) implements TicketCommand {}
+
+  /** What became of one application. */
+  sealed interface Issued {}
+
+  /**
+   * It has a ticket.
+   *
+   * @param fetch null if the ticket is answered already
+   */
+  record Granted(String id, Partials.@Nullable Fetch fetch) implements Issued {}
+
+  /** It has none. */
+  record Denied(Refusal refusal) implements Issued {}
+}

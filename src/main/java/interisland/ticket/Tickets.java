@@ -1,0 +1,252 @@
+package interisland.ticket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteReader;
+import interisland.codec.Cbor;
+import interisland.codec.Sha256;
+import interisland.dns.Name;
+import interisland.health.Refusal;
+import interisland.ledger.Ledger;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
+import interisland.partial.Partials;
+import interisland.state.Chore;
+import interisland.state.Command;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.ticket.TicketCommand.Issued;
+import interisland.zone.Head;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An island's tickets (P6). Each is issued by one log entry and answered by one, so it is durable
+ * before it is shown, and enters its inbox exactly once. The state loop owns it; clients reach it
+ * through {@link BatchingDesk} and {@link Counter}.
+ */
+public final class Tickets implements Subject<TicketCommand> {
+  /** High, because a site's forwarding resolver asks for all of its hosts from one address. */
+  public static final long DEFAULT_LIMIT_PER_ADDRESS = 10_000_000;
+
+  public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
+
+  private static final int EXPIRE_AT_ONCE = 256;
+  private static final byte[] SETTINGS = Table.SETTINGS.key().toBytes();
+
+  private record Settings(byte[] secret, long limitPerAddress) {}
+
+  /** What is rebuilt whenever the store is replaced. */
+  private record Loaded(TicketBook book, Resolution resolution) {}
+
+  final Replica replica;
+  final Partials partials;
+  final InboxWatchers watchers;
+  private final Audit audit;
+  private final Chore chore;
+  private @Nullable Loaded loaded;
+  private long limitPerAddress;
+  private volatile long open;
+  private volatile long issued;
+
+  public Tickets(Replica replica, Ledger ledger, Partials partials) {
+    this.replica = replica;
+    this.partials = partials;
+    watchers = new InboxWatchers(replica.loop());
+    audit = new Audit(replica, partials);
+    chore = new Chore(replica, this::due);
+    Arrivals arrivals = new Arrivals();
+    partials.listen(arrivals);
+    ledger.listen(arrivals);
+  }
+
+  /** Sets up a new island, before its log runs. A restored one keeps what it has. */
+  public void found(byte[] islandSecret, long perAddress) {
+    save(new Settings(Sha256.of("tickets".getBytes(UTF_8), islandSecret), perAddress));
+    reload();
+  }
+
+  /** How many tickets are pending. Any thread may call. */
+  public long open() {
+    return open;
+  }
+
+  /** How many tickets were ever issued. Any thread may call. */
+  public long issued() {
+    return issued;
+  }
+
+  public long limitPerAddress() {
+    return limitPerAddress;
+  }
+
+  TicketBook book() {
+    return loaded().book;
+  }
+
+  private Loaded loaded() {
+    return requireNonNull(loaded, "the tickets were neither founded nor loaded");
+  }
+
+  private Settings settings() {
+    byte[] stored = requireNonNull(replica.store().get(SETTINGS), "the tickets' settings");
+    return Cbor.decode(stored, Settings.class);
+  }
+
+  private void save(Settings settings) {
+    replica.store().put(SETTINGS, Cbor.encode(settings));
+    limitPerAddress = settings.limitPerAddress;
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.TICKET;
+  }
+
+  @Override
+  public Class<TicketCommand> commands() {
+    return TicketCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    Settings settings = settings();
+    limitPerAddress = settings.limitPerAddress;
+    TicketBook book = new TicketBook(replica.store(), settings.secret);
+    loaded = new Loaded(book, new Resolution(replica, partials, book, watchers::delivered));
+    open = book.open();
+    issued = book.issued();
+    watchers.wakeAll();
+  }
+
+  @Override
+  public Object apply(TicketCommand command) {
+    List<Issued> results = new ArrayList<>();
+    Resolution resolution = loaded().resolution;
+    switch (command) {
+      case TicketCommand.Issue issue -> {
+        for (ByteReader in = new ByteReader(issue.applications()); in.remaining() > 0; ) {
+          results.add(issue(Application.read(in), issue.diskNearlyFull()));
+        }
+      }
+      case TicketCommand.Resolve _ -> resolution.resolveSlice();
+      case TicketCommand.Wake wake ->
+          wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
+      case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
+      case TicketCommand.Expire _ -> expire();
+      case TicketCommand.SetLimit limit -> setLimit(limit.perAddress());
+    }
+    book().saveTotals();
+    open = book().open();
+    issued = book().issued();
+    return results;
+  }
+
+  private Issued issue(Application application, boolean diskNearlyFull) {
+    TicketBook book = book();
+    Question question = application.question();
+    Answer answer = lookUp(question.name(), question.type());
+    // The miss was seen in an earlier view, and its reply may have come since.
+    boolean missed = question.isMissedBy(answer, replica.island());
+    Ticket ticket = book.latest(application);
+    if (ticket == null || (ticket.answered() && missed)) {
+      long openAtAddress = book.openAt(application.address());
+      if (diskNearlyFull) {
+        return denied(
+            Refusal.Reason.DISK_FULL, "no new tickets: the gateway's disk is nearly full");
+      }
+      if (openAtAddress >= limitPerAddress) {
+        return denied(
+            Refusal.Reason.TOO_MANY,
+            "this address has reached its limit of " + limitPerAddress + " pending tickets");
+      }
+      ticket = book.add(application, replica.epoch(), answer.last(), openAtAddress);
+      if (!missed) {
+        loaded().resolution.pin(answer);
+        loaded().resolution.answer(ticket, false);
+      }
+    }
+    boolean confirming = answer.status() != Answer.Status.MISS;
+    return new TicketCommand.Granted(
+        book.ids.id(ticket),
+        missed ? partials.want(answer.last(), question.type(), confirming) : null);
+  }
+
+  private static Issued denied(Refusal.Reason reason, String message) {
+    return new TicketCommand.Denied(new Refusal(reason, message));
+  }
+
+  private void refetch(Name name, int type) {
+    Answer answer = lookUp(name, type);
+    if (answer.status() == Answer.Status.MISS) {
+      partials.want(answer.last(), type, false);
+    }
+  }
+
+  private Answer lookUp(Name name, int type) {
+    return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
+  }
+
+  private void expire() {
+    long before = replica.time() - KEEP_ANSWERED_MS;
+    for (int i = 0; i < EXPIRE_AT_ONCE && book().keepsAnswerBefore(before); i++) {
+      book().discardOldestAnswer();
+    }
+  }
+
+  private void setLimit(long perAddress) {
+    if (perAddress < 0) {
+      throw new Refusal(Refusal.Reason.INVALID, "the ticket limit cannot be negative");
+    }
+    save(new Settings(settings().secret, perAddress));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // the audit comes round again
+  public void lead() {
+    chore.lead();
+    if (!loaded().resolution.isDue()) {
+      List<Name> stuck = audit.step(book());
+      if (!stuck.isEmpty()) {
+        replica.propose(new TicketCommand.Wake(stuck));
+      }
+    }
+  }
+
+  private @Nullable Command<?> due() {
+    if (loaded().resolution.isDue()) {
+      return new TicketCommand.Resolve();
+    }
+    return book().keepsAnswerBefore(replica.clock().now() - KEEP_ANSWERED_MS)
+        ? new TicketCommand.Expire()
+        : null;
+  }
+
+  /** Zones may be installed at founding before the tickets are, when nothing can be waiting. */
+  private final class Arrivals implements Partials.Listener, Ledger.Listener {
+    @Override
+    public void arrived(Name name, Partials.Arrival arrival) {
+      loaded().resolution.wake(name, arrival);
+    }
+
+    @Override
+    public void zoneChanged(Name apex) {
+      if (loaded != null) {
+        loaded.resolution.wakeWithin(apex);
+      }
+    }
+
+    @Override
+    public void committed(Name apex, Head before, Set<Name> owners) {}
+
+    @Override
+    public void replaced(Name apex) {
+      zoneChanged(apex);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package interisland.ticket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.ledger.Draft;
+import interisland.ledger.StoredLedger;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
+import interisland.partial.Partials;
+import interisland.partial.ZoneLists;
+import interisland.post.MemoryPost;
+import interisland.post.Post;
+import interisland.state.LocalReplica;
+import interisland.time.MissionClock;
+import interisland.time.Scheduler;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneTables;
+import interisland.zone.Zones;
+import interisland.zonefile.RecordText;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.xbill.DNS.Type;
+
+/** A one-node island with partial replicas and tickets, whose zone lists a test keeps by hand. */
+public final class Island implements ZoneLists {
+  public static final long STALE_AFTER_MS = 600_000;
+
+  /** Islands that share a scheduler, a clock and a post. */
+  public static final class World {
+    public final Scheduler scheduler = new Scheduler();
+    public final MemoryPost.Network network = new MemoryPost.Network();
+    public final MissionClock clock =
+        () -> 1_800_000_000_000L + this.skippedMs + scheduler.millis();
+    public long skippedMs;
+
+    public void settle() {
+      scheduler.runFor(2000);
+    }
+
+    public void link(boolean open) {
+      network.open = (from, to) -> open;
+    }
+
+    public long letters(Post.Channel channel) {
+      return network.sent.stream().filter(letter -> letter.channel() == channel).count();
+    }
+  }
+
+  public final LocalReplica replica;
+  public final ZoneTables zones = new ZoneTables();
+  public final StoredLedger ledger;
+  public final MemoryPost post;
+  public final Partials partials;
+  public final Tickets tickets;
+  public final TicketDesk desk;
+  public final Counter counter;
+  public final Set<String> followed = new TreeSet<>();
+  public long adoptedEpoch = LocalReplica.EPOCH;
+  private final String name;
+
+  public Island(World world, String name) {
+    this.name = name;
+    replica = new LocalReplica(name, zones, world.scheduler, world.clock);
+    ledger = new StoredLedger(replica.state.store(), zones);
+    post = world.network.join(replica);
+    partials = replica.state.add(new Partials(replica.state, ledger, post, this));
+    tickets = replica.state.add(new Tickets(replica.state, ledger, partials));
+    tickets.found(name.getBytes(UTF_8), Tickets.DEFAULT_LIMIT_PER_ADDRESS);
+    partials.start();
+    desk = new BatchingDesk(tickets);
+    counter = new Counter(tickets, replica);
+    replica.entry(
+        () -> {
+          zones.setConfirmedAt(name, Zones.ALWAYS);
+          zones.setClaims(
+              Stream.of("earth", "luna", "mars")
+                  .map(island -> new Claim(Name.of(island), island, island.equals(name)))
+                  .toList());
+        });
+  }
+
+  @Override
+  public void follow(String origin) {
+    followed.add(origin);
+  }
+
+  @Override
+  public boolean accepts(String origin, long epoch) {
+    return epoch == adoptedEpoch;
+  }
+
+  @Override
+  public boolean isListed(Name apex) {
+    return false;
+  }
+
+  public static Zone build(String apex, int serial, String... records) {
+    ZoneBuilder builder = new ZoneBuilder(Name.of(apex));
+    builder.add(
+        RecordText.parse(
+            apex
+                + " 60 IN SOA ns.test. a.test. "
+                + Integer.toUnsignedString(serial)
+                + " 1 1 1 60"));
+    builder.add(RecordText.parse(apex + " 60 IN NS ns.test."));
+    Stream.of(records).map(RecordText::parse).forEach(builder::add);
+    return builder.finish();
+  }
+
+  /** Adds or replaces an own zone, at serial 1. */
+  public void create(String apex, String... records) {
+    ZoneInfo info = new ZoneInfo(name, STALE_AFTER_MS, ZoneInfo.WITH_ORIGIN, false);
+    replica.entry(() -> ledger.create(build(apex, 1, records), info, replica.state.epoch()));
+  }
+
+  /** Takes a whole copy of another island's zone as it is now. */
+  public void copy(Island origin, String apex) {
+    Zone zone = origin.zone(apex);
+    ZoneBuilder builder = new ZoneBuilder(zone.apex());
+    builder.add(zone.soa());
+    zone.names().forEach(owner -> zone.at(owner).forEach(builder::add));
+    replica.entry(() -> ledger.install(builder.finish(), zone.info(), zone.head()));
+  }
+
+  /** Commits one transaction, of records that each start with + or -. */
+  public void edit(String apex, String... edits) {
+    Function<String, List<Rr>> signed =
+        sign ->
+            Stream.of(edits)
+                .filter(edit -> edit.startsWith(sign))
+                .map(edit -> RecordText.parse(edit.substring(1)))
+                .toList();
+    edit(apex, signed.apply("-"), signed.apply("+"));
+  }
+
+  public void edit(String apex, List<Rr> deletes, List<Rr> adds) {
+    replica.entry(
+        () -> {
+          Draft draft = ledger.draft(Name.of(apex));
+          Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
+          draft.apply(new Delta(soa, deletes, adds));
+          ledger.commit(draft);
+        });
+  }
+
+  public Zone zone(String apex) {
+    return zones.snapshot().get(Name.of(apex));
+  }
+
+  public Answer lookUp(String question) {
+    return Lookup.answer(zones.snapshot(), Name.of(question), Type.A, replica.state.clock().now());
+  }
+
+  public List<String> records(String question) {
+    return lookUp(question).records().stream().map(Rr::toString).toList();
+  }
+
+  public static Requester host(int number) {
+    return new Requester(InetAddress.ofLiteral("10.0." + number / 256 + "." + number % 256), null);
+  }
+
+  public String ask(String question) {
+    return ask(host(1), question, false);
+  }
+
+  public String ask(Requester requester, String question, boolean confirm) {
+    return replica.await(desk.issue(requester, Name.of(question), Type.A, confirm)).id();
+  }
+
+  public Counter.Slip slip(String id) {
+    return replica.await(counter.ticket(id)).slips().getFirst();
+  }
+
+  public boolean isAnswered(String id) {
+    return slip(id).seq() != 0;
+  }
+
+  public List<Counter.Slip> inbox(Requester requester) {
+    return replica.await(counter.inbox(requester, 0, 0)).slips();
+  }
+}

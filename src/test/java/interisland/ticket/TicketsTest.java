@@ -1,0 +1,217 @@
+package interisland.ticket;
+
+import static interisland.ticket.Island.host;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.post.Post;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.Type;
+
+class TicketsTest {
+  private static final String WWW = "www.earth. 60 IN A 192.0.2.1";
+
+  private final Island.World world = new Island.World();
+  private final Island earth = new Island(world, "earth");
+  private final Island mars = new Island(world, "mars");
+
+  @BeforeEach
+  void createZone() {
+    earth.create("earth.", WWW);
+  }
+
+  @Test
+  void tenThousandAskersMakeOneRequestAndAreEachAnsweredOnce(@TempDir Path folder) {
+    world.link(false);
+    var futures =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> mars.desk.issue(host(i), Name.of("www.earth"), Type.A, false))
+            .toList();
+    List<String> ids = futures.stream().map(future -> mars.replica.await(future).id()).toList();
+    mars.replica.restart(folder);
+    assertThat(Set.copyOf(ids)).hasSize(10_000);
+    assertThat(mars.tickets.open()).isEqualTo(10_000);
+    assertThat(mars.ask(host(7), "WWW.earth", false)).isEqualTo(ids.get(7));
+    assertThat(mars.partials.requestsSent()).isZero();
+
+    world.link(true);
+    world.settle();
+
+    assertThat(mars.partials.requestsSent()).isOne();
+    assertThat(mars.followed).containsExactly("earth");
+    assertThat(mars.tickets.open()).isZero();
+    assertThat(mars.records("www.earth")).containsExactly(WWW);
+    for (int i = 0; i < ids.size(); i++) {
+      assertThat(mars.inbox(host(i))).extracting(Counter.Slip::id).containsExactly(ids.get(i));
+    }
+  }
+
+  @Test
+  void manyNamesShareALetterAndAnInboxHasNoGaps() {
+    world.link(false);
+    IntStream.range(0, 900).forEach(i -> mars.ask("n" + i + ".earth"));
+    world.link(true);
+    world.settle();
+    assertThat(world.letters(Post.Channel.REQUEST)).isOne();
+    assertThat(mars.partials.requestsSent()).isEqualTo(900);
+    assertThat(mars.inbox(host(1)).stream().map(Counter.Slip::seq))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 900).boxed().toList());
+  }
+
+  @Test
+  void aMissThatRacedWithItsReplyMakesNoSecondTicket() {
+    String id = mars.ask("www.earth");
+    world.settle();
+    assertThat(mars.ask("www.earth")).isEqualTo(id);
+    assertThat(mars.inbox(host(1))).hasSize(1);
+    assertThat(mars.isAnswered(mars.ask(host(2), "www.earth", false))).isTrue();
+  }
+
+  @Test
+  void anAliasStaysPendingUntilItsWholeChainIsHeld() {
+    Island luna = new Island(world, "luna");
+    luna.create("luna.", "dome.luna. 60 IN A 192.0.2.9");
+    earth.edit("earth.", "+a.earth. 60 IN CNAME b.earth.", "+b.earth. 60 IN CNAME dome.luna.");
+    world.network.open = (from, to) -> !to.equals("luna");
+    String id = mars.ask("a.earth");
+    world.settle();
+    assertThat(mars.isAnswered(id)).isFalse();
+    assertThat(mars.ask("a.earth")).isEqualTo(id);
+    assertThat(mars.partials.requestsSent()).as("b.earth came unasked").isOne();
+
+    world.link(true);
+    world.settle();
+    assertThat(mars.isAnswered(id)).isTrue();
+    assertThat(mars.records("a.earth")).hasSize(3);
+  }
+
+  @Test
+  void aNameUnderNoZoneOfItsOriginIsAnswered() {
+    new Island(world, "luna");
+    String id = mars.ask("dome.luna");
+    world.settle();
+    assertThat(mars.slip(id).homeless()).isTrue();
+    assertThat(mars.tickets.open()).isZero();
+  }
+
+  @Test
+  void aWholeCopyAnswersTickets() {
+    world.link(false);
+    String id = mars.ask("www.earth");
+    mars.copy(earth, "earth.");
+    world.settle();
+    assertThat(mars.isAnswered(id)).isTrue();
+  }
+
+  @Test
+  void aConfirmationWaitsUntilTheWholeReplicaReachesItsSerial() {
+    mars.copy(earth, "earth.");
+    earth.edit("earth.", "+new.earth. 60 IN A 192.0.2.2");
+    String id = mars.ask(host(1), "new.earth", true);
+    world.settle();
+    assertThat(mars.isAnswered(id)).isFalse();
+
+    mars.edit("earth.", "+new.earth. 60 IN A 192.0.2.2");
+    world.settle();
+    assertThat(mars.isAnswered(id)).isTrue();
+    assertThat(mars.partials.requestsSent()).isOne();
+  }
+
+  @Test
+  void eachConfirmationOfAnAbsentNameAsksTheOrigin() {
+    String first = mars.ask(host(1), "none.earth", true);
+    world.settle();
+    String second = mars.ask(host(1), "none.earth", true);
+    assertThat(mars.isAnswered(second)).isFalse();
+    world.settle();
+    assertThat(mars.inbox(host(1))).extracting(Counter.Slip::id).containsExactly(first, second);
+    assertThat(mars.partials.requestsSent()).isEqualTo(2);
+  }
+
+  @Test
+  void aTicketWhoseSuffixIsWithdrawnIsStillAnswered() {
+    world.link(false);
+    String id = mars.ask("www.earth");
+    mars.replica.entry(() -> mars.zones.setClaims(List.of()));
+    world.settle();
+    assertThat(mars.isAnswered(id)).isTrue();
+  }
+
+  @Test
+  void limitsRefuseNewTicketsAndKeepOldOnes() {
+    world.link(false);
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.SetLimit(1)));
+    String id = mars.ask("a.earth");
+    assertThatThrownBy(() -> mars.ask(new Requester(host(1).address(), "x"), "b.earth", false))
+        .hasMessageContaining("limit of 1");
+    mars.replica.diskNearlyFull = true;
+    assertThatThrownBy(() -> mars.ask(host(2), "b.earth", false)).hasMessageContaining("disk");
+    assertThat(mars.ask("a.earth")).isEqualTo(id);
+
+    mars.replica.diskNearlyFull = false;
+    world.link(true);
+    world.settle();
+    assertThat(mars.ask("b.earth")).isNotEqualTo(id);
+  }
+
+  @Test
+  void aSecretHasAnInboxOfItsOwn() {
+    String id = mars.ask(new Requester(host(1).address(), "10.0.0.2"), "www.earth", false);
+    world.settle();
+    assertThat(mars.inbox(host(1))).isEmpty();
+    assertThat(mars.inbox(host(2))).isEmpty();
+    assertThat(mars.inbox(new Requester(host(3).address(), "10.0.0.2")))
+        .extracting(Counter.Slip::id)
+        .containsExactly(id);
+  }
+
+  @Test
+  void aLongPollEndsWithTheAnswerOrAtItsTime() {
+    var silent = mars.counter.inbox(host(2), 0, 5000);
+    var answered = mars.counter.inbox(host(1), 0, 5000);
+    mars.ask("www.earth");
+    world.settle();
+    assertThat(answered.resultNow().slips()).hasSize(1);
+    assertThat(silent).isNotDone();
+    assertThat(mars.replica.await(silent).slips()).isEmpty();
+  }
+
+  @Test
+  void onlyAnsweredTicketsExpire() {
+    String answered = mars.ask("www.earth");
+    world.settle();
+    world.link(false);
+    String pending = mars.ask("late.earth");
+    world.skippedMs = Tickets.KEEP_ANSWERED_MS - 60_000;
+    world.settle();
+    assertThat(mars.isAnswered(answered)).isTrue();
+
+    world.skippedMs += 120_000;
+    world.link(true);
+    world.settle();
+    assertThatThrownBy(() -> mars.slip(answered)).hasMessageContaining("no such ticket");
+    assertThat(mars.inbox(host(1))).containsExactly(mars.slip(pending));
+    assertThat(mars.slip(pending).seq()).isEqualTo(2);
+  }
+
+  @Test
+  void aRestoredIslandKeepsOldIdsAndRepeatsNone() {
+    Island twin = new Island(new Island.World(), "mars");
+    String kept = mars.ask("a.earth");
+    assertThat(twin.ask("a.earth")).isEqualTo(kept);
+    String lost = mars.ask("b.earth");
+
+    twin.replica.state.found(2, world.clock.now());
+    assertThat(twin.ask("c.earth")).isNotEqualTo(lost);
+    assertThat(twin.slip(kept).question().name()).isEqualTo(Name.of("a.earth"));
+    assertThatThrownBy(() -> twin.slip(lost)).hasMessageContaining("no such ticket");
+  }
+}
