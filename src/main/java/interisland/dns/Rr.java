@@ -12,12 +12,20 @@ import org.xbill.DNS.DClass;
  * have equal bytes. Records sort by owner, type, data and TTL.
  */
 public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparable<Rr> {
+  /** The type, class, TTL and data length in a message. */
+  private static final int FIELD_BYTES = 10;
+
   public static Rr of(org.xbill.DNS.Record record) {
-    return new Rr(
-        Name.of(record.getName()),
-        record.getType(),
-        (int) record.getTTL(),
-        record.rdataToWireCanonical());
+    Name owner = Name.of(record.getName());
+    byte[] data;
+    if (record instanceof org.xbill.DNS.SVCBBase) {
+      // dnsjava would fold the target's case, which these types keep, and so break signatures.
+      byte[] whole = record.toWire(org.xbill.DNS.Section.ANSWER);
+      data = Arrays.copyOfRange(whole, owner.length() + FIELD_BYTES, whole.length);
+    } else {
+      data = record.rdataToWireCanonical();
+    }
+    return new Rr(owner, record.getType(), (int) record.getTTL(), data);
   }
 
   public static Rr read(ByteReader in) {
@@ -68,12 +76,6 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
   /** Presentation form: {@code name ttl IN TYPE data}. */
   @Override
   public String toString() {
-    return owner
-        + " "
-        + ttl
-        + " IN "
-        + org.xbill.DNS.Type.string(type)
-        + " "
-        + toDnsjava().rdataToString();
+    return owner + " " + ttl + " IN " + org.xbill.DNS.Type.string(type) + " " + DataText.of(this);
   }
 }
