@@ -258,11 +258,8 @@ final class ReplyWriter {
   }
 
   private List<Section> sections(int maxBytes) {
-    boolean anyUnmarked = subscriptions.hasUnmarked();
     Predicate<Name> settled =
-        apex ->
-            subscriber.served(apex).marked == 0
-                && !(anyUnmarked && subscriptions.hasUnmarked(apex));
+        apex -> subscriber.served(apex).marked == 0 && !subscriptions.hasUnmarked(apex);
     subscriber.due.stream()
         .filter(settled)
         .limit(Math.clamp((maxBytes - bytes) / SEAL_BYTES, 1, MAX_WORK))

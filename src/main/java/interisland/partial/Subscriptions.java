@@ -50,6 +50,9 @@ final class Subscriptions implements Ledger.Listener {
   private final Map<Name, Watched> watched = new HashMap<>();
   private int marksLeft;
 
+  /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
+  private boolean anyUnmarked;
+
   Subscriptions(Replica replica) {
     this.replica = replica;
     store = replica.store();
@@ -59,6 +62,7 @@ final class Subscriptions implements Ledger.Listener {
   void reload() {
     subscribers.clear();
     watched.clear();
+    anyUnmarked = hasRows(UNMARKED);
     Page.walk(
         store,
         Table.SUBSCRIBERS.key().toBytes(),
@@ -203,6 +207,7 @@ final class Subscriptions implements Ledger.Listener {
       // Ranges with one end merge, so a change that repeats does not pile up.
       Name apex = Name.fromWire(rest, Table.read(rest).position());
       byte[] key = unmarked(apex).raw(range.to()).toBytes();
+      anyUnmarked = true;
       byte[] earlier = store.get(key);
       if (earlier == null || Arrays.compareUnsigned(rest, earlier) < 0) {
         store.put(key, rest);
@@ -234,14 +239,15 @@ final class Subscriptions implements Ledger.Listener {
       store.delete(key);
       mark(new Range(row.value(), Arrays.copyOfRange(key, end, key.length)));
     }
+    anyUnmarked = hasRows(UNMARKED);
   }
 
   boolean hasUnmarked() {
-    return hasRows(UNMARKED);
+    return anyUnmarked;
   }
 
   boolean hasUnmarked(Name apex) {
-    return hasRows(unmarked(apex).toBytes());
+    return anyUnmarked && hasRows(unmarked(apex).toBytes());
   }
 
   private boolean hasRows(byte[] prefix) {

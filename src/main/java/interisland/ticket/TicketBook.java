@@ -22,6 +22,8 @@ final class TicketBook {
   final TicketIds ids;
   private final Store store;
   private final StoredQueue answered;
+  private final Tallies openByAddress;
+  private final Tallies inboxSizes;
   private long issued;
   private long open;
 
@@ -29,6 +31,8 @@ final class TicketBook {
     this.store = store;
     ids = new TicketIds(secret);
     answered = new StoredQueue(store, Table.ANSWERED.key().toBytes());
+    openByAddress = new Tallies(store, Table.OPEN);
+    inboxSizes = new Tallies(store, Table.INBOX_SIZES);
     byte[] totals = store.get(TOTALS);
     if (totals != null) {
       ByteReader in = new ByteReader(totals);
@@ -46,7 +50,7 @@ final class TicketBook {
   }
 
   long openAt(byte[] address) {
-    return number(Table.OPEN.key().raw(address).toBytes());
+    return openByAddress.get(address);
   }
 
   void saveTotals() {
@@ -73,14 +77,13 @@ final class TicketBook {
     return number == 0 ? null : get(number);
   }
 
-  /** Adds a pending ticket, for an address that has this many. */
-  Ticket add(Application application, long epoch, Name awaited, long openAtAddress) {
+  Ticket add(Application application, long epoch, Name awaited) {
     Ticket ticket = new Ticket(++issued, epoch, application, awaited, 0, false);
     open++;
     store.put(key(ticket.number()), ticket.toBytes());
     setNumber(latestKey(application), ticket.number());
     store.put(waitingKey(ticket), new byte[0]);
-    setNumber(Table.OPEN.key().raw(application.address()).toBytes(), openAtAddress + 1);
+    openByAddress.add(application.address(), 1);
     return ticket;
   }
 
@@ -95,18 +98,15 @@ final class TicketBook {
 
   void answer(Ticket ticket, boolean homeless, long now) {
     Application application = ticket.application();
-    byte[] sizeKey = Table.INBOX_SIZES.key().raw(application.inbox()).toBytes();
-    long seq = number(sizeKey) + 1;
+    long seq = inboxSizes.add(application.inbox(), 1);
     long number = ticket.number();
     open--;
     store.delete(waitingKey(ticket));
     store.put(
         key(number),
         new Ticket(number, ticket.epoch(), application, ticket.awaited(), seq, homeless).toBytes());
-    setNumber(sizeKey, seq);
     setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
-    byte[] openKey = Table.OPEN.key().raw(application.address()).toBytes();
-    setNumber(openKey, number(openKey) - 1);
+    openByAddress.add(application.address(), -1);
     answered.add(new ByteWriter().varint(now).varint(number).toBytes());
   }
 
@@ -177,10 +177,6 @@ final class TicketBook {
   }
 
   private void setNumber(byte[] key, long number) {
-    if (number == 0) {
-      store.delete(key);
-    } else {
-      store.put(key, new ByteWriter().varint(number).toBytes());
-    }
+    store.put(key, new ByteWriter().varint(number).toBytes());
   }
 }

@@ -155,17 +155,16 @@ public final class Tickets implements Subject<TicketCommand> {
     boolean missed = question.isMissedBy(answer, replica.island());
     Ticket ticket = book.latest(application);
     if (ticket == null || (ticket.answered() && missed)) {
-      long openAtAddress = book.openAt(application.address());
       if (diskNearlyFull) {
         return denied(
             Refusal.Reason.DISK_FULL, "no new tickets: the gateway's disk is nearly full");
       }
-      if (openAtAddress >= limitPerAddress) {
+      if (book.openAt(application.address()) >= limitPerAddress) {
         return denied(
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
       }
-      ticket = book.add(application, replica.epoch(), answer.last(), openAtAddress);
+      ticket = book.add(application, replica.epoch(), answer.last());
       if (!missed) {
         loaded().resolution.pin(answer);
         loaded().resolution.answer(ticket, false);
