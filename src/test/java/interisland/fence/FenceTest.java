@@ -115,6 +115,44 @@ class FenceTest {
   }
 
   @Test
+  void aRestartedNodeStillVouchesForWhatWasShown() {
+    island.node("a").applyMicros = 100_000_000;
+    island.cutLinks.addAll(List.of("ba", "ca"));
+    island.scheduler.runFor(5);
+    long position = island.commit();
+    within(300, island.node("c").fence.readAtLeast(position)).join();
+    island.node("c").host.kill();
+    island.start("b");
+    island.cutLinks.clear();
+    island.scheduler.runFor(200);
+    assertThat(within(10, island.node("a").lookUp()).join()).isEqualTo(position);
+  }
+
+  @Test
+  void aFloorLearnedFromOldVotersIsCheckedWithTheNewOnes() {
+    List.of("d", "e").forEach(island::start);
+    island.node("a").applyMicros = 100_000_000;
+    island.scheduler.runFor(5);
+    for (List<String> voters :
+        List.of(List.of("a", "b", "c", "d"), List.of("a", "b", "c", "d", "e"))) {
+      within(300, island.node("b").fence.readAtLeast(island.commit(voters))).join();
+    }
+    island.cutLinks.addAll(List.of("ca", "cb", "da", "db", "ea", "eb"));
+    long position = island.commit();
+    within(300, island.node("d").fence.readAtLeast(position)).join();
+
+    Fence stale = island.node("a").fence;
+    CompletableFuture<View> read = stale.read();
+    island.scheduler.runFor(5);
+    island.cutLinks.clear();
+    island.log.subList(1, 3).forEach(stale::publish);
+    island.scheduler.runFor(50);
+    assertThat(read).isNotDone();
+    stale.publish(island.log.getLast());
+    assertThat(within(5, read).join().position()).isEqualTo(position);
+  }
+
+  @Test
   void replayedAndForeignRepliesProveNothing() {
     within(1, island.node("a").lookUp()).join();
     List<Runnable> replays = List.copyOf(island.recording);

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
+import interisland.update.UpdateSubject;
+import interisland.update.Updater;
 import interisland.zone.Zone;
 import java.io.IOException;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
+import org.xbill.DNS.Update;
 
 class TransfersTest {
   private static final Rr NS = record("earth.", Type.NS, "ns.earth.");
@@ -127,6 +130,18 @@ class TransfersTest {
     rig.change(1, List.of(), texts("t", 200));
     List<Message> replies = rig.ask(ixfr(0), KEY, interruptedBy(() -> rig.create(7, List.of())));
     assertThat(replies.getLast().getRcode()).isEqualTo(Rcode.SERVFAIL);
+  }
+
+  @Test
+  void anUpdateNeverGivesSecondariesACnameBesideData() throws IOException {
+    rig.create(1, List.of(A));
+    rig.replica.state.add(new UpdateSubject(rig.replica.state, rig.ledger, _ -> false));
+    rig.updater = new Updater(rig.replica.state, rig.replica)::update;
+    Update update = new Update(EARTH.toDnsjava());
+    update.add(record("a.earth.", Type.CNAME, "b.earth.").toDnsjava());
+    update.add(B.toDnsjava());
+    assertThat(rig.rcode(update, KEY)).isEqualTo(Rcode.NOERROR);
+    assertThat(rig.transfer(ixfr(1))).containsExactly(soa(2), soa(1), soa(2), B, soa(2));
   }
 
   @Test
