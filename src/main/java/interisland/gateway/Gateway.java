@@ -1,0 +1,160 @@
+package interisland.gateway;
+
+import interisland.access.Access;
+import interisland.access.Exchange;
+import interisland.consensus.CheckpointPolicy;
+import interisland.consensus.ClusterNode;
+import interisland.consensus.Member;
+import interisland.consensus.Surroundings;
+import interisland.fence.Fence;
+import interisland.fence.FenceNetwork;
+import interisland.link.Wire;
+import interisland.server.Answerer;
+import interisland.state.IslandState;
+import interisland.ticket.BatchingDesk;
+import interisland.ticket.Counter;
+import interisland.ticket.TicketDesk;
+import interisland.time.Loop;
+import interisland.transfer.KeyedExchange;
+import interisland.transfer.Transfers;
+import interisland.trust.Curves;
+import interisland.update.Updater;
+import interisland.zone.ZoneTables;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One gateway with no socket, thread or clock of its own, so that a process and a simulation run
+ * the same one. The owner delivers what arrives to the peer network, the fence and the post.
+ */
+public final class Gateway {
+  /**
+   * Who this node is.
+   *
+   * @param seeds the members through whom a node with an empty folder finds its island
+   * @param secret shared by the island's nodes; it keys the read fence
+   */
+  public record Identity(
+      String island, Member self, List<Member> seeds, byte[] secret, Access access) {}
+
+  /** What the gateway borrows, beyond what its log does. */
+  public record Ports(
+      Loop fenceLoop,
+      FenceNetwork fenceNetwork,
+      Loop linkLoop,
+      Wire wire,
+      Loop exchangeLoop,
+      Executor background,
+      java.time.Clock wallClock,
+      Curves curves) {}
+
+  private final Identity identity;
+  private final Surroundings around;
+  private final Ports ports;
+  private final ClusterNode cluster;
+  private final Fence fence;
+  private final Island island;
+  private final Updater updater;
+  private final TicketDesk desk;
+  private final Counter counter;
+  private final Answerer answerer;
+
+  public Gateway(
+      Identity identity, Surroundings around, Ports ports, CheckpointPolicy checkpoints) {
+    this.identity = identity;
+    this.around = around;
+    this.ports = ports;
+    cluster = new ClusterNode(identity.self(), identity.seeds(), around, checkpoints);
+    fence = new Fence(identity.self().name(), ports.fenceLoop(), ports.fenceNetwork(), fork());
+    var borrowed =
+        new IslandState.Surroundings(
+            around.state(), ports.background(), around.clock(), around.alarms());
+    IslandState state =
+        new IslandState(
+            identity.island(),
+            cluster.store(),
+            new ZoneTables(),
+            cluster,
+            borrowed,
+            fence::publish);
+    island = Island.assemble(state, ports.curves());
+    updater = new Updater(state, fence);
+    desk = new BatchingDesk(island.tickets());
+    counter = new Counter(island.tickets(), fence);
+    Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
+    Exchange exchange =
+        new KeyedExchange(
+            identity.access(), updater::update, transfers, ports.exchangeLoop(), ports.wallClock());
+    answerer =
+        new Answerer(
+            fence,
+            ports.fenceLoop(),
+            identity.access(),
+            desk,
+            exchange,
+            around.clock(),
+            island.partials().usage());
+  }
+
+  /** Returns at once. The gateway refuses lookups until it has joined its island. */
+  @SuppressWarnings("FutureReturnValueIgnored") // joining never fails; it only takes longer
+  public void start() {
+    IslandState state = island.state();
+    island.post().start(ports.wire(), ports.linkLoop(), fork());
+    cluster.start(state);
+    cluster
+        .joined()
+        .thenRun(
+            () ->
+                around
+                    .state()
+                    .execute(
+                        () -> {
+                          fence.join(identity.secret(), identity.island() + " " + state.epoch());
+                          state.start();
+                          island.partials().start();
+                        }));
+  }
+
+  /** A generator for one loop's use alone. */
+  private RandomGenerator fork() {
+    return around.random() instanceof SecureRandom shared
+        ? shared
+        : new SplittableRandom(around.random().nextLong());
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public ClusterNode cluster() {
+    return cluster;
+  }
+
+  public Fence fence() {
+    return fence;
+  }
+
+  public Island island() {
+    return island;
+  }
+
+  public Updater updater() {
+    return updater;
+  }
+
+  public TicketDesk desk() {
+    return desk;
+  }
+
+  public Counter counter() {
+    return counter;
+  }
+
+  public Answerer answerer() {
+    return answerer;
+  }
+}

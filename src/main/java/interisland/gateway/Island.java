@@ -1,0 +1,37 @@
+package interisland.gateway;
+
+import interisland.directory.Directory;
+import interisland.feed.Feeds;
+import interisland.ledger.Ledger;
+import interisland.ledger.StoredLedger;
+import interisland.partial.Partials;
+import interisland.post.PostOffice;
+import interisland.state.IslandState;
+import interisland.ticket.Tickets;
+import interisland.trust.Curves;
+import interisland.update.UpdateSubject;
+
+/** The subjects of an island's replicated state, joined to each other. The state loop owns them. */
+public record Island(
+    IslandState state,
+    Directory directory,
+    Ledger ledger,
+    PostOffice post,
+    Feeds feeds,
+    Partials partials,
+    Tickets tickets) {
+
+  /** Subjects are added in the order in which they must reload and finish a log entry. */
+  static Island assemble(IslandState state, Curves curves) {
+    Directory directory = state.add(new Directory(state, curves));
+    Ledger ledger = new StoredLedger(state.store(), state.zones());
+    PostOffice post =
+        state.add(
+            new PostOffice(state, directory::federation, directory::routes, directory::keyring));
+    state.add(new UpdateSubject(state, ledger, _ -> false));
+    Feeds feeds = state.add(new Feeds(state, ledger, post, directory));
+    Partials partials = state.add(new Partials(state, ledger, post, feeds));
+    Tickets tickets = state.add(new Tickets(state, ledger, partials));
+    return new Island(state, directory, ledger, post, feeds, partials, tickets);
+  }
+}

@@ -1,0 +1,42 @@
+package interisland.node;
+
+import interisland.config.GatewayConfig;
+import interisland.gateway.Gateway;
+import interisland.gateway.Island;
+import interisland.http.ApiServer;
+import interisland.http.LookupRoutes;
+import interisland.http.ServerTls;
+import interisland.http.StatusRoutes;
+import interisland.http.UpdateRoutes;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Puts a gateway's groups of HTTP routes together. */
+final class Api {
+  private Api() {}
+
+  static ApiServer serve(Gateway gateway, GatewayConfig config) throws IOException {
+    Island island = gateway.island();
+    GatewayConfig.Tls tls = config.httpTls().orElse(null);
+    return new ApiServer(
+        config.http(),
+        tls == null ? Optional.empty() : Optional.of(ServerTls.load(tls.certificate(), tls.key())),
+        config.access(),
+        List.of(
+            new LookupRoutes(
+                island.state(),
+                gateway.fence(),
+                gateway.desk(),
+                gateway.counter(),
+                island.partials().usage()),
+            new UpdateRoutes(gateway.updater()),
+            new StatusRoutes(
+                gateway.identity().self().name(),
+                island.state(),
+                gateway.fence(),
+                island.tickets(),
+                island.partials(),
+                new NodeReport(gateway))));
+  }
+}

@@ -1,0 +1,98 @@
+package interisland.node;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.config.GatewayConfig;
+import interisland.config.NodeConfig;
+import interisland.config.ZoneSource;
+import interisland.consensus.Founding;
+import interisland.gateway.Genesis;
+import interisland.health.Refusal;
+import interisland.store.Folders;
+import interisland.store.RocksDisk;
+import interisland.ticket.Tickets;
+import interisland.trust.Curves;
+import interisland.zonefile.ZoneFiles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+
+/** Gives data folders their first state, from configs and zone files. */
+public final class Founder {
+  private Founder() {}
+
+  /**
+   * Founds one node, and returns the island's epoch.
+   *
+   * @param epoch what the island's first node returned; empty on that first node
+   */
+  public static long form(NodeConfig config, OptionalLong epoch) {
+    Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now));
+    try (RocksDisk disk = disk(config)) {
+      genesis.found(disk, Curves.REAL, List.of());
+    }
+    return genesis.epoch();
+  }
+
+  /** Founds every gateway of a lab, reading each zone file once. */
+  public static void lab(List<NodeConfig> gateways, boolean seeded) {
+    long epoch = gateways.getFirst().clock().now();
+    Map<String, List<NodeConfig>> nodes =
+        gateways.stream()
+            .collect(
+                Collectors.groupingBy(
+                    config -> config.party().name(), LinkedHashMap::new, Collectors.toList()));
+    List<Genesis> islands =
+        List.copyOf(nodes.values()).parallelStream()
+            .map(configs -> genesis(configs.getFirst(), epoch))
+            .toList();
+    islands.parallelStream()
+        .forEach(
+            genesis -> {
+              Path first = null;
+              for (NodeConfig config : requireNonNull(nodes.get(genesis.island()))) {
+                try (RocksDisk disk = disk(config)) {
+                  if (first == null) {
+                    first = genesis.found(disk, Curves.REAL, seeded ? islands : List.of());
+                  } else {
+                    Founding.foundLike(disk, first);
+                  }
+                }
+              }
+            });
+  }
+
+  static RocksDisk disk(NodeConfig config) {
+    return new RocksDisk(Folders.create(config.data()));
+  }
+
+  private static Genesis genesis(NodeConfig config, long epoch) {
+    GatewayConfig gateway =
+        config
+            .gateway()
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        Refusal.Reason.INVALID,
+                        config.node() + " is a relay, which needs no founding"));
+    List<Genesis.OwnZone> zones = new ArrayList<>();
+    for (ZoneSource source : gateway.zones()) {
+      ZoneFiles.readAll(source.files())
+          .forEach(zone -> zones.add(new Genesis.OwnZone(zone, source.staleAfterMs())));
+    }
+    return new Genesis(
+        config.party().name(),
+        epoch,
+        gateway.members(),
+        config.federation(),
+        config.partyKeys(),
+        zones,
+        gateway.replicate(),
+        gateway.islandSecret(),
+        gateway.ticketsPerAddress().map(Long::valueOf).orElse(Tickets.DEFAULT_LIMIT_PER_ADDRESS));
+  }
+}

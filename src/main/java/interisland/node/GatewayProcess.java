@@ -1,0 +1,98 @@
+package interisland.node;
+
+import interisland.config.Addresses;
+import interisland.config.GatewayConfig;
+import interisland.config.NodeConfig;
+import interisland.consensus.CheckpointPolicy;
+import interisland.consensus.Member;
+import interisland.consensus.Surroundings;
+import interisland.fence.FencePort;
+import interisland.gateway.Gateway;
+import interisland.health.Alarms;
+import interisland.link.UdpWire;
+import interisland.peer.TlsNetwork;
+import interisland.server.DnsServer;
+import interisland.time.Loop;
+import interisland.time.ThreadLoop;
+import interisland.trust.Curves;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A gateway with its threads, sockets and disk. */
+public final class GatewayProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
+  private static final int BACKGROUND_THREADS = 2;
+
+  private GatewayProcess() {}
+
+  /** Runs until the process ends. All that it has acknowledged is on disk, so a kill is safe. */
+  public static void run(NodeConfig config) throws IOException {
+    // A thread that fails may have left the state half changed. Only a restart from disk is safe.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, cause) -> {
+          try {
+            LOG.error("stopping, as the thread {} failed", thread.getName(), cause);
+          } finally {
+            Runtime.getRuntime().halt(1);
+          }
+        });
+    GatewayConfig own = config.gateway().orElseThrow();
+    Alarms alarms = new Alarms();
+    TlsNetwork peers = new TlsNetwork(own.peer(), own.peerTls(), alarms);
+    FencePort fencePort = new FencePort(own.peer());
+    UdpWire wire = UdpWire.open(config.link(), config.neighbours(), alarms);
+    Loop linkLoop = new ThreadLoop("link");
+    Member self =
+        own.members().stream()
+            .filter(member -> member.name().equals(config.node()))
+            .findFirst()
+            .orElseThrow();
+    Gateway gateway =
+        new Gateway(
+            new Gateway.Identity(
+                config.party().name(), self, own.members(), own.islandSecret(), own.access()),
+            new Surroundings(
+                new ThreadLoop("raft"),
+                new ThreadLoop("state"),
+                pool("checkpoint"),
+                Founder.disk(config),
+                peers,
+                new SecureRandom(),
+                config.clock(),
+                alarms),
+            new Gateway.Ports(
+                new ThreadLoop("fence"),
+                fencePort,
+                linkLoop,
+                wire,
+                new ThreadLoop("exchange"),
+                pool("background"),
+                java.time.Clock.systemUTC(),
+                Curves.REAL),
+            CheckpointPolicy.DEFAULT);
+    gateway.start();
+    fencePort.start(gateway.fence());
+    wire.start(linkLoop, gateway.island().post()::receive);
+    try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
+        var _ = Api.serve(gateway, own)) {
+      LOG.info(
+          "{} of {} serves DNS on {} and HTTP on {}",
+          config.node(),
+          config.party().name(),
+          Addresses.format(own.dns()),
+          Addresses.format(own.http()));
+      Thread.currentThread().join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static Executor pool(String name) {
+    return Executors.newFixedThreadPool(
+        BACKGROUND_THREADS, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+  }
+}
