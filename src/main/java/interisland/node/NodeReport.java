@@ -6,6 +6,7 @@ import interisland.gateway.Island;
 import interisland.health.Refusal;
 import interisland.http.Call;
 import interisland.http.StatusRoutes;
+import interisland.post.PostOffice;
 import interisland.time.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -36,8 +37,8 @@ final class NodeReport implements StatusRoutes.Extras {
         parts.put(
             "post",
             Call.await(
-                CompletableFuture.supplyAsync(island.post()::status, state)
-                    .thenCompose(status -> status),
+                CompletableFuture.completedFuture(island.post())
+                    .thenComposeAsync(PostOffice::status, state),
                 PATIENCE));
       } catch (Refusal _) {
         parts.put("busy", true);
