@@ -13,7 +13,11 @@ final class Inbound {
   private static final int REPEATED_RUNS = 256;
 
   private static final int MAX_RUNS = 65_536;
-  private static final int REPORTS_AFTER_NEWS = 4;
+  
+/** A lost report makes parcels go twice, so news of many is repeated past a long burst. */
+private static final int MIN_REPEATS = 4;
+
+private static final int MAX_REPEATS = 160;
 
   /** Takes a parcel towards durable storage, or turns it away. */
   interface Intake {
@@ -64,7 +68,7 @@ final class Inbound {
   void settled(long sequence, boolean durable, long now) {
     activeAt = now;
     unsaved.remove(sequence, sequence + 1);
-    reportsOwed = REPORTS_AFTER_NEWS;
+    reportsOwed = Math.clamp(reportsOwed + 2L, MIN_REPEATS, MAX_REPEATS);
     if (durable) {
       kept.add(sequence);
       unreported = Math.min(unreported, sequence);
@@ -78,10 +82,10 @@ final class Inbound {
     return reportsOwed > 0 || !unsaved.isEmpty();
   }
 
-  /** Repeats of a report come at growing distances. */
+  
   boolean reportDue(long now, long intervalMs) {
-    int repeat = reportsOwed == 0 ? 1 : Math.max(1, REPORTS_AFTER_NEWS - reportsOwed);
-    return owesReport() && Math.abs(now - reportedAt) >= intervalMs * repeat;
+    
+    return owesReport() && Math.abs(now - reportedAt) >= intervalMs;
   }
 
   Frame.Report report(long now) {
@@ -92,7 +96,7 @@ final class Inbound {
     Ranges.read(bytes).runs().forEach(run -> part.remove(run.from(), run.to()));
     boolean advanced = part.first() > unreported;
     unreported = advanced ? part.first() : unreported;
-    reportsOwed = advanced && !part.isEmpty() ? REPORTS_AFTER_NEWS : Math.max(0, reportsOwed - 1);
+    reportsOwed = Math.max(advanced && !part.isEmpty() ? MIN_REPEATS : 0, reportsOwed - 1);
     reportedAt = now;
     return new Frame.Report(
         session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);

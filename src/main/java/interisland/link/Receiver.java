@@ -13,11 +13,11 @@ final class Receiver {
   /** A neighbour starts a session each time that it starts or changes leader. */
   private static final int MAX_SESSIONS = 4;
 
-  private static final long REPORT_REAL_MS = 100;
-  private static final long MAX_REPORT_PAUSE_MS = 2000;
+  private static final long REPORT_REAL_MS = 25;
+  private static final long MAX_REPORT_PAUSE_MS = 200;
 
   /** Reports take at most one part in so many of a thin return link. */
-  private static final int REPORT_SHARE = 4;
+  private static final int REPORT_SHARE = 3;
 
   private final String neighbour;
   private final Predicate<Arrival> intake;
@@ -57,7 +57,7 @@ final class Receiver {
     long interval =
         Math.max(
             Math.max(timing.real(REPORT_REAL_MS), REPORT_SHARE * window.sendingMs(reportBytes)),
-            Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 256));
+            Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
     for (Inbound session : sessions.values()) {
       if (session.reportDue(now, interval)) {
         Frame.Report report = session.report(now);

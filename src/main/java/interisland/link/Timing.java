@@ -18,7 +18,11 @@ final class Timing {
 
   private static final long MARGIN_MS = 3000;
   private static final long MARGIN_REAL_MS = 1500;
-  private static final int MARGIN_PACKETS = 12;
+  private static final int PACKETS_THERE = 12;
+
+/** Time for more than a hundred reports on a thin return link. */
+private static final int PACKETS_BACK = 48;
+
   private static final long RECHECK_MS = 60_000;
 
   private final Topology topology;
@@ -63,7 +67,7 @@ final class Timing {
         MARGIN_MS
             + real(MARGIN_REAL_MS)
             + (there.arrivalMs() - there.departureMs()) / 25
-            + MARGIN_PACKETS * Math.max(slowestPacket(there), slowestPacket(back));
+            + PACKETS_THERE * slowestPacket(there) + PACKETS_BACK * slowestPacket(back);
     long late = back(there.arrivalMs() + margin / 2).orElse(back).arrivalMs();
     return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));
   }

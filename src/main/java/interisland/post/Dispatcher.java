@@ -19,12 +19,15 @@ final class Dispatcher {
   private static final long MAX_RECEIPT_PAUSE_MS = 60_000;
   private static final long REMINDER_REAL_MS = 500;
 
-  private final Replica replica;
+  /** Reminders last as long as the streams that they watch, which an epoch replaces. */
+private record Watch(List<Correspondent.Streams> streams, List<Reminder> reminders) {}
+
+private final Replica replica;
   private final Mail mail;
   private final Custody custody;
   private final Link link;
   private final Map<String, Long> nextReceiptAt = new HashMap<>();
-  private final Map<String, List<Reminder>> reminders = new HashMap<>();
+  private final Map<String, Watch> watches = new HashMap<>();
   private final Set<Object> underWay = new HashSet<>();
   private long remindedAt;
 
@@ -83,14 +86,13 @@ final class Dispatcher {
   }
 
   private void remind(Correspondent them, Topology topology) {
-    List<Reminder> its =
-        reminders.computeIfAbsent(
-            them.island,
-            _ ->
-                Mail.CHANNELS.stream()
-                    .map(channel -> new Reminder(topology.self(), them.island, channel))
-                    .toList());
-    for (Reminder reminder : its) {
+    Watch watch = watches.get(them.island);
+if (watch == null || !watch.streams.equals(them.channels)) {
+  watch = new Watch(them.channels, Mail.CHANNELS.stream().map(channel -> new Reminder(topology.self(), them.island, channel)).toList());
+  watches.put(them.island, watch);
+}
+for (Reminder reminder : watch.reminders) {
+
       if (!underWay.contains(reminder)) {
         reminder
             .check(them, custody, topology.routes(), replica.clock())

@@ -1,19 +1,20 @@
 package interisland.post;
 
-import interisland.link.Custody;
 import interisland.link.Lane;
-import interisland.link.Ranges;
-import interisland.plan.Routes;
+import java.util.ArrayDeque;
+import interisland.link.Custody;
+import java.util.Deque;
 import interisland.time.MissionClock;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.OptionalLong;
+import interisland.link.Ranges;
+import interisland.plan.Routes;
 
 /**
  * Decides when one channel's pieces are sent again from their source. Custodians repair their own
- * hops, so this is for what a custodian lost. The wait starts once the pieces have left our
- * custody, lasts a round trip by the plan, and starts afresh whenever receipts move on. Only the
- * leader has one, on the state loop.
+ * hops, so this is for what a custodian lost. The wait starts once the pieces have left our custody
+ * and lasts a round trip by the plan. Only the leader has one, on the state loop.
  */
 final class Reminder {
   private static final long MARGIN_MS = 10_000;
@@ -23,18 +24,39 @@ final class Reminder {
   /** Bounds the work of one command. */
   private static final int MAX_PIECES = 512;
 
-  private static final long NOT_YET = Long.MIN_VALUE;
+  /** Past this many, later pieces wait to be watched together. */
+  private static final int MAX_BATCHES = 256;
+
+  private static final long NONE = -1;
+
+  /** Pieces that are timed together. */
+  private static final class Batch {
+    final long from;
+    final long to;
+    long custodyBelow;
+    long leftAt;
+    long receiptsAtResend = NONE;
+    long backoff;
+
+    Batch(long from, long to) {
+      this.from = from;
+      this.to = to;
+    }
+  }
+
+  private record Trip(Routes routes, long start, OptionalLong end) {}
 
   private final String island;
   private final Post.Channel channel;
   private final Lane lane;
+  private final Deque<Batch> inCustody = new ArrayDeque<>();
+  private final Deque<Batch> away = new ArrayDeque<>();
+  private final Ranges toResend = new Ranges();
+  private @Nullable Batch resending;
+  private @Nullable Trip trip;
   private long watchedBelow;
-  private long inCustodyBelow;
-  private long first = -1;
-  private long since = NOT_YET;
-  private long resendFrom = Ranges.LIMIT;
-  private long receiptsAtResend = -1;
-  private long backoff;
+  private long first;
+  private long progressAt;
 
   Reminder(String self, String island, Post.Channel channel) {
     this.island = island;
@@ -46,56 +68,71 @@ final class Reminder {
   Optional<PostCommand> check(
       Correspondent them, Custody custody, Routes routes, MissionClock clock) {
     Correspondent.Streams streams = them.on(channel);
-    Ranges unacknowledged = streams.unacknowledged;
-    if (resendFrom < watchedBelow) {
-      List<Ranges.Run> left = unacknowledged.within(resendFrom, watchedBelow);
-      if (!left.isEmpty()) {
-        long from = left.getFirst().from();
-        resendFrom = Math.min(watchedBelow, from + MAX_PIECES);
-        watchedBelow = resendFrom == watchedBelow ? 0 : watchedBelow;
-        return Optional.of(new PostCommand.Resend(island, channel, from, resendFrom));
+    if (toResend.isEmpty()) {
+      watch(streams, custody, clock.now());
+      while (toResend.isEmpty() && !away.isEmpty() && isOverdue(away.getFirst(), streams, routes, clock)) {
+        giveUp(away.removeFirst(), them);
       }
-      watchedBelow = 0;
     }
-    if (unacknowledged.first() >= watchedBelow) {
-      watchedBelow = streams.next;
-      inCustodyBelow = custody.next(lane);
-      resendFrom = Ranges.LIMIT;
-      since = NOT_YET;
-    }
-    if (unacknowledged.first() != first) {
-      first = unacknowledged.first();
-      since = NOT_YET;
-      backoff = 0;
-    }
-    if (unacknowledged.isEmpty() || custody.holdsBelow(lane, inCustodyBelow)) {
+    if (toResend.isEmpty()) {
       return Optional.empty();
     }
-    long now = clock.now();
-    since = since == NOT_YET ? now : Math.min(since, now);
-    if (!isOverdue(routes, now, clock.speed())) {
-      return Optional.empty();
-    }
-    backoff = Math.min(MAX_BACKOFF_MS, 2 * backoff + MARGIN_MS);
-    // An island that has not answered since the last time gets one piece, not another copy of all.
-    boolean answered = them.receipts != receiptsAtResend;
-    receiptsAtResend = them.receipts;
-    watchedBelow = answered ? watchedBelow : first + 1;
-    resendFrom = first;
-    return check(them, custody, routes, clock);
+    long from = toResend.first();
+    long to = toResend.remove(from, from + MAX_PIECES).getLast().to();
+    return Optional.of(new PostCommand.Resend(island, channel, from, to));
   }
 
-  private boolean isOverdue(Routes routes, long now, double speed) {
-    long margin = MARGIN_MS + (long) (MARGIN_REAL_MS * speed);
-    if (now < since + 2 * margin + backoff) {
+  private void watch(Correspondent.Streams streams, Custody custody, long now) {
+    if (resending != null) {
+      resending.custodyBelow = custody.next(lane);
+      inCustody.add(resending);
+      resending = null;
+    }
+    if (streams.next > watchedBelow && inCustody.size() + away.size() < MAX_BATCHES) {
+      Batch batch = new Batch(watchedBelow, streams.next);
+      batch.custodyBelow = custody.next(lane);
+      inCustody.add(batch);
+      watchedBelow = streams.next;
+    }
+    while (!inCustody.isEmpty() && !custody.holdsBelow(lane, inCustody.getFirst().custodyBelow)) {
+      inCustody.getFirst().leftAt = now;
+      away.add(inCustody.removeFirst());
+    }
+    away.removeIf(batch -> streams.unacknowledged.within(batch.from, batch.to).isEmpty());
+    if (streams.unacknowledged.first() != first) {
+      first = streams.unacknowledged.first();
+      progressAt = now;
+    }
+  }
+
+  /** An island that has not answered since the last time gets one piece, not another copy of all. */
+  private void giveUp(Batch batch, Correspondent them) {
+    batch.backoff = Math.min(MAX_BACKOFF_MS, 2 * batch.backoff + MARGIN_MS);
+    if (them.receipts != batch.receiptsAtResend) {
+      them.on(channel).unacknowledged.within(batch.from, batch.to).forEach(run -> toResend.add(run.from(), run.to()));
+    } else if (batch.from <= first && first < batch.to) {
+      toResend.add(first);
+    }
+    batch.receiptsAtResend = them.receipts;
+    if (toResend.isEmpty()) {
+      inCustody.add(batch);
+    } else {
+      resending = batch;
+    }
+  }
+
+  private boolean isOverdue(Batch batch, Correspondent.Streams streams, Routes routes, MissionClock clock) {
+    // Unless later pieces have got there, these may just be queued behind those last acknowledged.
+    boolean overtaken = streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
+    long margin = MARGIN_MS + (long) (MARGIN_REAL_MS * clock.speed());
+    long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, progressAt)) + margin;
+    long latest = clock.now() - margin - batch.backoff;
+    if (latest < start) {
       return false;
     }
-    OptionalLong back = routes.roundTrip(lane.previous(), island, since + margin);
-    return back.isPresent()
-        && now
-            > back.getAsLong()
-                + margin
-                + backoff
-                + Dispatcher.receiptPause(back.getAsLong() - since);
+    if (trip == null || trip.start != start || !trip.routes.equals(routes)) {
+      trip = new Trip(routes, start, routes.roundTrip(lane.previous(), island, start));
+    }
+    return trip.end.stream().anyMatch(end -> end + Dispatcher.receiptPause(end - start) < latest);
   }
 }
