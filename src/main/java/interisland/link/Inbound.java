@@ -13,11 +13,11 @@ final class Inbound {
   private static final int REPEATED_RUNS = 256;
 
   private static final int MAX_RUNS = 65_536;
-  
-/** A lost report makes parcels go twice, so news of many is repeated past a long burst. */
-private static final int MIN_REPEATS = 4;
 
-private static final int MAX_REPEATS = 160;
+  /** A lost report makes parcels go twice, so news of many is repeated past a long burst. */
+  private static final int MIN_REPEATS = 4;
+
+  private static final int MAX_REPEATS = 160;
 
   /** Takes a parcel towards durable storage, or turns it away. */
   interface Intake {
@@ -82,9 +82,8 @@ private static final int MAX_REPEATS = 160;
     return reportsOwed > 0 || !unsaved.isEmpty();
   }
 
-  
   boolean reportDue(long now, long intervalMs) {
-    
+
     return owesReport() && Math.abs(now - reportedAt) >= intervalMs;
   }
 

@@ -274,7 +274,9 @@ public final class Link {
       return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
     }
     Frame frame = neighbour.next(window, now);
-    if (frame == null) { return neighbour.receiver.hasWork() ? BUSY_POLL_MS : POLL_MS; }
+    if (frame == null) {
+      return neighbour.receiver.hasWork() ? BUSY_POLL_MS : POLL_MS;
+    }
     byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
     pacer.sent(window, datagram.length);
     neighbour.sent(datagram.length);

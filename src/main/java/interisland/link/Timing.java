@@ -20,8 +20,8 @@ final class Timing {
   private static final long MARGIN_REAL_MS = 1500;
   private static final int PACKETS_THERE = 12;
 
-/** Time for more than a hundred reports on a thin return link. */
-private static final int PACKETS_BACK = 48;
+  /** Time for more than a hundred reports on a thin return link. */
+  private static final int PACKETS_BACK = 48;
 
   private static final long RECHECK_MS = 60_000;
 
@@ -67,7 +67,8 @@ private static final int PACKETS_BACK = 48;
         MARGIN_MS
             + real(MARGIN_REAL_MS)
             + (there.arrivalMs() - there.departureMs()) / 25
-            + PACKETS_THERE * slowestPacket(there) + PACKETS_BACK * slowestPacket(back);
+            + PACKETS_THERE * slowestPacket(there)
+            + PACKETS_BACK * slowestPacket(back);
     long late = back(there.arrivalMs() + margin / 2).orElse(back).arrivalMs();
     return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));
   }

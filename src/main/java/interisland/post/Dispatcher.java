@@ -1,17 +1,18 @@
 package interisland.post;
 
-import interisland.consensus.ReplicatedLog;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Link;
 import interisland.link.Topology;
+import interisland.state.Chore;
 import interisland.state.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's part of the post: it proposes deliveries, receipts and resends. State loop. */
 final class Dispatcher {
@@ -20,23 +21,30 @@ final class Dispatcher {
   private static final long REMINDER_REAL_MS = 500;
 
   /** Reminders last as long as the streams that they watch, which an epoch replaces. */
-private record Watch(List<Correspondent.Streams> streams, List<Reminder> reminders) {}
+  private record Watch(List<Correspondent.Streams> streams, List<Reminder> reminders) {}
 
-private final Replica replica;
+  private final Replica replica;
+  private final Supplier<Topology> topology;
   private final Mail mail;
   private final Custody custody;
   private final Link link;
+  private final Chore deliveries;
+  private final Chore receipts;
+  private final Chore resends;
   private final Map<String, Long> nextReceiptAt = new HashMap<>();
   private final Map<String, Watch> watches = new HashMap<>();
-  private final Set<Object> underWay = new HashSet<>();
   private long remindedAt;
 
-  Dispatcher(Replica replica, Mail mail, Custody custody, Link link) {
+  Dispatcher(Replica replica, Supplier<Topology> topology, Mail mail, Custody custody, Link link) {
     this.replica = replica;
+    this.topology = topology;
     this.mail = mail;
     this.custody = custody;
     this.link = link;
-    this.remindedAt = replica.loop().nanos();
+    deliveries = new Chore(replica, this::delivery);
+    receipts = new Chore(replica, this::receipts);
+    resends = new Chore(replica, this::resend);
+    remindedAt = replica.loop().nanos();
   }
 
   /** Receipts only free the sender's outbox, so on a long way they are few. */
@@ -44,75 +52,63 @@ private final Replica replica;
     return Math.min(MAX_RECEIPT_PAUSE_MS, roundTripMs / 16);
   }
 
-  void lead(Topology topology) {
-    deliver();
-    List<Correspondent> busy = mail.busy();
-    if (!underWay.contains(PostCommand.Acknowledge.class)) {
-      acknowledge(busy, topology);
-    }
+  void lead() {
+    deliveries.lead();
+    receipts.lead();
     if (replica.loop().nanos() - remindedAt >= REMINDER_REAL_MS * 1_000_000) {
       remindedAt = replica.loop().nanos();
-      busy.forEach(them -> remind(them, topology));
+      resends.lead();
     }
   }
 
-  /** One at a time, so that other commands come between large letters. */
   void deliver() {
-    if (!underWay.contains(PostCommand.Deliver.class)
-        && mail.busy().stream().anyMatch(mail::hasLetter)) {
-      propose(PostCommand.Deliver.class, new PostCommand.Deliver(), this::deliver);
-    }
+    deliveries.lead();
+  }
+
+  private @Nullable PostCommand delivery() {
+    return mail.busy().stream().anyMatch(mail::hasLetter) ? new PostCommand.Deliver() : null;
   }
 
   /** A receipt is written only when it can leave, so none queues behind an older one. */
-  private void acknowledge(List<Correspondent> busy, Topology topology) {
+  private @Nullable PostCommand receipts() {
     long now = replica.clock().now();
     long least = (long) (RECEIPT_REAL_MS * replica.clock().speed());
     List<String> due = new ArrayList<>();
-    for (Correspondent them : busy) {
+    for (Correspondent them : mail.busy()) {
       long wait = nextReceiptAt.getOrDefault(them.island, now) - now;
       if (mail.needsReceipt(them)
           && (wait <= 0 || wait > least + MAX_RECEIPT_PAUSE_MS)
-          && link.queued(new Lane(Mail.RECEIPT_PRIORITY, them.island, topology.self())) == 0
+          && link.queued(new Lane(Mail.RECEIPT_PRIORITY, them.island, replica.island())) == 0
           && link.room(them.island, Mail.RECEIPT_PRIORITY) > 0) {
-        long back = topology.routes().roundTrip(topology.self(), them.island, now).orElse(now);
+        long back =
+            topology.get().routes().roundTrip(replica.island(), them.island, now).orElse(now);
         nextReceiptAt.put(them.island, now + Math.max(least, receiptPause(back - now)));
         due.add(them.island);
       }
     }
-    if (!due.isEmpty()) {
-      propose(PostCommand.Acknowledge.class, new PostCommand.Acknowledge(due), () -> {});
-    }
+    return due.isEmpty() ? null : new PostCommand.Acknowledge(due);
   }
 
-  private void remind(Correspondent them, Topology topology) {
-    Watch watch = watches.get(them.island);
-if (watch == null || !watch.streams.equals(them.channels)) {
-  watch = new Watch(them.channels, Mail.CHANNELS.stream().map(channel -> new Reminder(topology.self(), them.island, channel)).toList());
-  watches.put(them.island, watch);
-}
-for (Reminder reminder : watch.reminders) {
-
-      if (!underWay.contains(reminder)) {
-        reminder
-            .check(them, custody, topology.routes(), replica.clock())
-            .ifPresent(resend -> propose(reminder, resend, () -> remind(them, topology)));
+  private @Nullable PostCommand resend() {
+    for (Correspondent them : mail.busy()) {
+      for (Reminder reminder : reminders(them)) {
+        var due = reminder.check(them, custody, topology.get().routes(), replica.clock());
+        if (due.isPresent()) {
+          return due.get();
+        }
       }
     }
+    return null;
   }
 
-  private void propose(Object purpose, PostCommand command, Runnable next) {
-    underWay.add(purpose);
-    var _ =
-        replica
-            .propose(command)
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  underWay.remove(purpose);
-                  if (failure == null && replica.log().role() == ReplicatedLog.Role.LEADER) {
-                    next.run();
-                  }
-                },
-                replica.loop());
+  private List<Reminder> reminders(Correspondent them) {
+    Watch watch = watches.get(them.island);
+    if (watch == null || !watch.streams.equals(them.channels)) {
+      Function<Post.Channel, Reminder> on =
+          channel -> new Reminder(replica.island(), them.island, channel);
+      watch = new Watch(them.channels, Mail.CHANNELS.stream().map(on).toList());
+      watches.put(them.island, watch);
+    }
+    return watch.reminders;
   }
 }

@@ -158,7 +158,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     loaded = true;
     Running now = running;
     if (dispatcher != null) {
-      dispatcher.lead(topology());
+      dispatcher.lead();
     } else if (now != null && !takingOver) {
       // The last leader's account of what it sent must be applied first.
       takingOver = true;
@@ -170,7 +170,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
                   (_, failure) -> {
                     takingOver = false;
                     if (failure == null && replica.log().role() == ReplicatedLog.Role.LEADER) {
-                      dispatcher = new Dispatcher(replica, mail, custody, now.link);
+                      dispatcher = new Dispatcher(replica, this::topology, mail, custody, now.link);
                       now.link.lead(custody.snapshot());
                     }
                   },

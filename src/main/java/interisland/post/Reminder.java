@@ -1,15 +1,15 @@
 package interisland.post;
 
-import interisland.link.Lane;
-import java.util.ArrayDeque;
 import interisland.link.Custody;
-import java.util.Deque;
-import interisland.time.MissionClock;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.OptionalLong;
+import interisland.link.Lane;
 import interisland.link.Ranges;
 import interisland.plan.Routes;
+import interisland.time.MissionClock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one channel's pieces are sent again from their source. Custodians repair their own
@@ -70,7 +70,9 @@ final class Reminder {
     Correspondent.Streams streams = them.on(channel);
     if (toResend.isEmpty()) {
       watch(streams, custody, clock.now());
-      while (toResend.isEmpty() && !away.isEmpty() && isOverdue(away.getFirst(), streams, routes, clock)) {
+      while (toResend.isEmpty()
+          && !away.isEmpty()
+          && isOverdue(away.getFirst(), streams, routes, clock)) {
         giveUp(away.removeFirst(), them);
       }
     }
@@ -105,11 +107,16 @@ final class Reminder {
     }
   }
 
-  /** An island that has not answered since the last time gets one piece, not another copy of all. */
+  /**
+   * An island that has not answered since the last time gets one piece, not another copy of all.
+   */
   private void giveUp(Batch batch, Correspondent them) {
     batch.backoff = Math.min(MAX_BACKOFF_MS, 2 * batch.backoff + MARGIN_MS);
     if (them.receipts != batch.receiptsAtResend) {
-      them.on(channel).unacknowledged.within(batch.from, batch.to).forEach(run -> toResend.add(run.from(), run.to()));
+      them.on(channel)
+          .unacknowledged
+          .within(batch.from, batch.to)
+          .forEach(run -> toResend.add(run.from(), run.to()));
     } else if (batch.from <= first && first < batch.to) {
       toResend.add(first);
     }
@@ -121,9 +128,11 @@ final class Reminder {
     }
   }
 
-  private boolean isOverdue(Batch batch, Correspondent.Streams streams, Routes routes, MissionClock clock) {
+  private boolean isOverdue(
+      Batch batch, Correspondent.Streams streams, Routes routes, MissionClock clock) {
     // Unless later pieces have got there, these may just be queued behind those last acknowledged.
-    boolean overtaken = streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
+    boolean overtaken =
+        streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
     long margin = MARGIN_MS + (long) (MARGIN_REAL_MS * clock.speed());
     long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, progressAt)) + margin;
     long latest = clock.now() - margin - batch.backoff;

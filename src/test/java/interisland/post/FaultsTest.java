@@ -1,22 +1,21 @@
 package interisland.post;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import interisland.store.Keyspace;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static interisland.post.Space.HOUR;
 import static interisland.post.Space.MINUTE;
 import static interisland.post.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.config.Scenario.Noise;
 import interisland.post.Post.Channel;
+import interisland.store.Keyspace;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,7 +46,10 @@ class FaultsTest {
   }
 
   static long run(long seed) {
-    Space space = new Space(seed, seed % 3 == 0 ? 10 : 100).islands("earth", "luna", "mars").relays("one", "two");
+    Space space =
+        new Space(seed, seed % 3 == 0 ? 10 : 100)
+            .islands("earth", "luna", "mars")
+            .relays("one", "two");
     SplittableRandom random = space.random.split();
     for (List<String> link : LINKS) {
       long start = random.nextLong(10 * MINUTE);
@@ -95,7 +97,8 @@ class FaultsTest {
     }
     written.forEach(
         (stream, letters) ->
-            assertThat(((Island) stream.get(1)).read((String) stream.get(0), (Channel) stream.get(2)))
+            assertThat(
+                    ((Island) stream.get(1)).read((String) stream.get(0), (Channel) stream.get(2)))
                 .as("letters from %s on %s", stream.get(0), stream.get(2))
                 .isEqualTo(letters));
     assertThat(isQuiet(islands, relays)).as("every outbox and custody empties").isTrue();
@@ -115,7 +118,8 @@ class FaultsTest {
   private static int rows(Island.Gateway gateway) {
     AtomicInteger rows = new AtomicInteger();
     for (int table : new int[] {0, 2, 4, 5}) {
-      gateway.store.scanPrefix(Keyspace.POST.key(table).toBytes(), (_, _) -> rows.incrementAndGet() > 0);
+      gateway.store.scanPrefix(
+          Keyspace.POST.key(table).toBytes(), (_, _) -> rows.incrementAndGet() > 0);
     }
     return rows.get();
   }

@@ -1,12 +1,5 @@
 package interisland.post;
 
-import interisland.link.Link;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.LongStream;
-import interisland.time.Scheduler;
-
 import static interisland.post.Conjunction.DAILY;
 import static interisland.post.Conjunction.LIGHT_TIME;
 import static interisland.post.Conjunction.OPENS;
@@ -14,6 +7,12 @@ import static interisland.post.Conjunction.RATE;
 import static interisland.post.Conjunction.loss;
 
 import interisland.config.Scenario.Noise;
+import interisland.link.Link;
+import interisland.time.Scheduler;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
 
 /**
  * Measures catch-up against loss in simulated time, and prints CSV. Its arguments are the number of
@@ -55,7 +54,9 @@ final class LossStudy {
 
   private static Result run(String setting, Noise noise, long seed) {
     Space.Hours hours =
-        setting.equals("short") ? new Space.Hours(OPENS, OPENS + 40 * Space.SECOND, Space.HOUR) : DAILY;
+        setting.equals("short")
+            ? new Space.Hours(OPENS, OPENS + 40 * Space.SECOND, Space.HOUR)
+            : DAILY;
     long back = setting.equals("thin") ? 2000 : RATE;
     Space space =
         new Space(seed, 1)
@@ -81,6 +82,7 @@ final class LossStudy {
     double seconds = run.catchUp();
     space.run(3 * LIGHT_TIME); // counts the repair that is still to come, needed or not
     long far = run.farBytes() + space.direction("orbiter", "earth").bytes;
-return new Result(seconds, Math.max(far, run.nearBytes() + space.direction("mars", "orbiter").bytes));
+    return new Result(
+        seconds, Math.max(far, run.nearBytes() + space.direction("mars", "orbiter").bytes));
   }
 }

@@ -145,32 +145,33 @@ class PostTest {
   }
 
   @Test
-void aLongTransferThatARelayLostIsSentAgainInOneRound() {
-  Space space = neverUpTogether();
-  Island a = new Island(space, "a");
-  Island b = new Island(space, "b");
-  Orbiter relay = new Orbiter(space, "r");
-  for (int minute = 0; minute < 30; minute++) {
-    a.write("b", Channel.DELTA, 1, 10_000);
-    space.run(MINUTE);
+  void aLongTransferThatARelayLostIsSentAgainInOneRound() {
+    Space space = neverUpTogether();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter relay = new Orbiter(space, "r");
+    for (int minute = 0; minute < 30; minute++) {
+      a.write("b", Channel.DELTA, 1, 10_000);
+      space.run(MINUTE);
+    }
+    space.run(2 * HOUR);
+    relay.restart(true);
+    arrives(space, b, "a", 30, 10 * HOUR);
   }
-  space.run(2 * HOUR);
-  relay.restart(true);
-  arrives(space, b, "a", 30, 10 * HOUR);
-}
 
-@Test
-void anIslandThatNeverAnswersDoesNotFillTheRelayWithCopies() {
-  Space space = new Space(1, 100).islands("a", "b").relays("r");
-  space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
-  Island a = new Island(space, "a");
-  Orbiter relay = new Orbiter(space, "r");
-  a.write("b", Channel.DELTA, 10, 100 * Mail.PIECE_BYTES);
-  space.run(2 * DAY);
-  assertThat(relay.relay.parcels()).isBetween(1000L, 2200L);
-}
+  @Test
+  void anIslandThatNeverAnswersDoesNotFillTheRelayWithCopies() {
+    Space space = new Space(1, 100).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    Island a = new Island(space, "a");
+    Orbiter relay = new Orbiter(space, "r");
+    a.write("b", Channel.DELTA, 10, 100 * Mail.PIECE_BYTES);
+    space.run(2 * DAY);
+    assertThat(relay.relay.parcels()).isBetween(1000L, 2200L);
+  }
 
-@Test void aRelayWithAFullDiskLeavesParcelsWithTheirSender() {
+  @Test
+  void aRelayWithAFullDiskLeavesParcelsWithTheirSender() {
     Space space = new Space(1, 1).islands("a", "b").relays("r");
     space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
     Island a = new Island(space, "a");
