@@ -12,7 +12,7 @@
 // A lookup is known by its socket and its DNS ID. Many sockets spread the load over a server's
 // workers, and keep an ID from coming round for seconds.
 enum { SOCKETS = 32, IDS = 1 << 16, BATCH = 64, TIMERS = SOCKETS * IDS };
-enum { MAX_FAULTS_SHOWN = 10, RECEIVE_BUFFER_BYTES = 4 << 20 };
+enum { PREFETCHED_FACTS = 4, MAX_FAULTS_SHOWN = 10, RECEIVE_BUFFER_BYTES = 4 << 20 };
 
 #define FIRST_MISS_SOURCE 0x7f400001 // 127.64.0.1
 #define BEHIND_AFTER (5 * MILLISECOND)
@@ -213,11 +213,15 @@ static void note_ticket(const struct run *run, const struct lookup *lookup, cons
     fprintf(run->tickets, "%s %s %s\n", source, lookup->question->text, ticket);
 }
 
+static uint32_t index_of(int socket, const uint8_t *reply) {
+  return socket * IDS + (reply[0] << 8 | reply[1]);
+}
+
 // Every reply is judged, also one to a lookup that another target has already answered.
 static void take(struct client *client, int socket, const struct sockaddr_in *from,
                  const uint8_t *reply, size_t length) {
   struct run *run = client->run;
-  uint32_t index = socket * IDS + (reply[0] << 8 | reply[1]);
+  uint32_t index = index_of(socket, reply);
   struct lookup *lookup = &client->lookups[index];
   if (!lookup->question || !replies_to(lookup->question, reply, length)) {
     count(client, client->now, STRAYS);
@@ -252,6 +256,26 @@ static void take(struct client *client, int socket, const struct sockaddr_in *fr
   }
 }
 
+// Follows the pointers that judging will follow, a step at a time for the whole batch, so that
+// their cache misses overlap.
+static void prefetch(const struct client *client, int socket, int replies) {
+  const struct node *nodes[BATCH];
+  const struct fact *facts[BATCH];
+  __asm__ volatile(""); // or GCC drops the whole function as having no effect
+  for (int at = 0; at < replies; at++) {
+    const struct question *question =
+        client->lookups[index_of(socket, client->in.bytes[at])].question;
+    nodes[at] = question ? question->node : NULL;
+    __builtin_prefetch(nodes[at]);
+  }
+  for (int at = 0; at < replies; at++)
+    __builtin_prefetch(facts[at] = nodes[at] ? nodes[at]->facts : NULL);
+  for (int depth = 0; depth < PREFETCHED_FACTS; depth++)
+    for (int at = 0; at < replies; at++)
+      if (facts[at])
+        __builtin_prefetch(facts[at] = facts[at]->next);
+}
+
 static void receive(struct client *client, int64_t wait) {
   struct epoll_event ready[SOCKETS];
   struct timespec timeout = {0, wait < 0 ? 0 : wait};
@@ -261,6 +285,7 @@ static void receive(struct client *client, int64_t wait) {
     int socket = ready[i].data.u32;
     int replies = recvmmsg(client->sockets[socket], in->messages, BATCH, MSG_DONTWAIT, NULL);
     client->now = monotonic() - client->run->start;
+    prefetch(client, socket, replies);
     for (int at = 0; at < replies; at++)
       take(client, socket, &in->addresses[at], in->bytes[at], in->messages[at].msg_len);
   }
@@ -314,6 +339,8 @@ struct client *client_new(struct run *run, int index, struct second *tally) {
   client->poller = epoll_create1(0);
   for (int i = 0; i < SOCKETS; i++) {
     int fd = client->sockets[i] = socket(AF_INET, SOCK_DGRAM, 0);
+    // Datagrams that may not be fragmented need no IP ID, a counter that all threads would share.
+    setsockopt(fd, IPPROTO_IP, IP_MTU_DISCOVER, &(int){IP_PMTUDISC_DO}, sizeof(int));
     struct epoll_event event = {EPOLLIN, {.u32 = i}};
     if (fd < 0 ||
         setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &(int){RECEIVE_BUFFER_BYTES}, sizeof(int)) ||

@@ -1,0 +1,37 @@
+# The worst-day benchmark
+
+## Checking every answer without slowing the load
+
+The choices were to log replies and check them afterwards, to check a sample, or to check each as it
+arrives. A million replies a second for minutes is too much to log, and a sample would miss the one
+half-applied serial that matters. So the generator holds a model in which every record has the span
+of serials in which it exists, and so has every name, empty non-terminals included.
+
+At full size against NSD, `perf` put 69% of the generator's time in the kernel and 22% in walking the
+model. Prefetching across each batch of replies took the walk to 15%. The first attempt seemed to do
+little, because GCC had removed the function that only prefetched. Huge pages for the model showed no
+gain and were dropped. One thread sent and checked 196,000 lookups a second; twelve reached 998,000
+against an 18-worker NSD on a machine that was busy with other work. Sending with UDP segmentation
+would cut the kernel's share, but a server could receive such trains more cheaply than real traffic.
+
+The model agreed with Knot and NSD on every answer at full size, before and after their transfer.
+
+## The client forgets
+
+A client that remembered a dead node would hide it after one timeout. Ours picks at random every time,
+so a third of all lookups wait 20 ms for as long as a node is dead. That puts a floor of 20 ms under
+p99, and is why the survivors' p99 is reported too. Each lookup also has its own order of retries:
+always trying the next node would give one survivor two thirds of the load.
+
+## Two passes at speed 1
+
+Earth's sending and Tharsis's receiving are 22 minutes apart, and both must run in real time. The
+benchmark runs one, skips the silence, and runs the other. A stall is never skipped over quietly: it
+ends the load and is reported as a round trip.
+
+## Knot pins itself
+
+The first comparison gave three Knots 167,000 lookups a second on six cores, against NSD's 806,000.
+CPU time showed only two cores busy: Knot binds its workers to the machine's first processors,
+whatever `taskset` gave it, so all three shared two. The harness now moves its threads back, and at
+full size the two peers are level (99,000 and 108,000 a core-second).
