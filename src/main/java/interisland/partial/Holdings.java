@@ -62,6 +62,11 @@ final class Holdings {
     Page.walk(store, PREFIX, row -> visitor.accept(Holding.of(row)));
   }
 
+  void forEachIn(Name apex, Consumer<Holding> visitor) {
+    byte[] prefix = Table.HELD.key().raw(apex.wire()).toBytes();
+    Page.walk(store, prefix, row -> visitor.accept(Holding.of(row)));
+  }
+
   private static byte[] key(HeldName held) {
     return Table.HELD.key().raw(held.apex().wire()).raw(held.name().wire()).toBytes();
   }

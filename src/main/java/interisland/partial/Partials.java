@@ -81,6 +81,7 @@ public final class Partials implements Subject<PartialCommand> {
         new Feeds.Listener() {
           @Override
           public void zoneChanged(Name apex) {
+            refill(apex);
             Partials.this.zoneChanged(apex);
           }
         });
@@ -238,6 +239,14 @@ public final class Partials implements Subject<PartialCommand> {
     }
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
     origins.values().forEach(this::askAgain);
+  }
+
+  /** The feeds empty a partial replica when its zone starts a new history. */
+  private void refill(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone != null && !zone.whole() && zone.size() == 0) {
+      holdings.forEachIn(apex, holding -> origin(zone.info().origin()).ask(holding.held().name()));
+    }
   }
 
   private void askAgain(Origin origin) {
