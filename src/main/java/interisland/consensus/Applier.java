@@ -1,7 +1,6 @@
 package interisland.consensus;
 
 import interisland.codec.MalformedException;
-import interisland.store.Folders;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -238,7 +237,7 @@ final class Applier {
                           rest((around.state().nanos() - start) * REST_PER_CHECKPOINT);
                         });
               } catch (UncheckedIOException e) {
-                around.raft().execute(() -> listener.checkpointFailed(e));
+
                 around
                     .state()
                     .execute(
@@ -246,7 +245,8 @@ final class Applier {
                           wanted = 0;
                           rest(RETRY_NANOS);
                         });
-                Folders.delete(folder);
+                around.raft().execute(() -> listener.checkpointFailed(e));
+                data.discard(folder, around.background());
               }
             });
   }

@@ -3,14 +3,13 @@ package interisland.consensus;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.MalformedException;
-import interisland.health.Refusal;
 import interisland.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one checkpoint from a peer into scratch, a chunk at a time. The raft loop owns it. */
@@ -22,13 +21,25 @@ final class CheckpointFetch {
   private final Path folder;
   private final Surroundings around;
   private final Peers peers;
-  private final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
+  private final Consumer<Checkpoint> copied;
+  private final Consumer<String> failed;
   private @Nullable Manifest manifest;
   private Message.@Nullable Read wanted;
   private int silentTicks;
 
+  /**
+   * Ends with a verified, durable copy or with a reason, and never while a file is being written.
+   */
   CheckpointFetch(
-      Member source, Message.Fetch request, Path folder, Surroundings around, Peers peers) {
+      Member source,
+      Message.Fetch request,
+      Path folder,
+      Surroundings around,
+      Peers peers,
+      Consumer<Checkpoint> copied,
+      Consumer<String> failed) {
+    this.copied = copied;
+    this.failed = failed;
     this.source = source;
     this.request = request;
     this.folder = folder;
@@ -37,23 +48,13 @@ final class CheckpointFetch {
     peers.send(source, request);
   }
 
-  /**
-   * The verified, durable copy. It ends on the raft loop, and never while a file is being written.
-   */
-  CompletableFuture<Checkpoint> result() {
-    return result;
-  }
-
   void offered(Message.Offer offer) {
     if (offer.transfer() != request.transfer() || manifest != null) {
       return;
     }
     manifest = offer.manifest();
     if (manifest.bytes() > around.disk().freeBytes()) {
-      result.completeExceptionally(
-          new Refusal(
-              Refusal.Reason.DISK_FULL,
-              "the disk has no room for a checkpoint of " + (manifest.bytes() >> 20) + " MiB"));
+      failed.accept("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
     } else {
       ask(manifest, 0, 0);
     }
@@ -96,8 +97,7 @@ final class CheckpointFetch {
   }
 
   private void giveUp() {
-    result.completeExceptionally(
-        new Refusal(Refusal.Reason.UNAVAILABLE, source.name() + " stopped sending its checkpoint"));
+    failed.accept("it stopped sending");
   }
 
   private void ask(Manifest contents, int file, long offset) {
@@ -107,7 +107,7 @@ final class CheckpointFetch {
       peers.send(source, wanted);
     } else {
       Checkpoint copy = new Checkpoint(folder, contents);
-      inBackground(() -> copy.adopt(around.disk()), () -> result.complete(copy));
+      inBackground(() -> copy.adopt(around.disk()), () -> copied.accept(copy));
     }
   }
 
@@ -127,7 +127,7 @@ final class CheckpointFetch {
                           if (e instanceof MalformedException) {
                             peers.send(source, new Message.Unsound(request.transfer()));
                           }
-                          result.completeExceptionally(e);
+                          failed.accept(String.valueOf(e.getMessage()));
                         });
               }
             });

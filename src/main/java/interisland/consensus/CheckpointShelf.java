@@ -22,6 +22,7 @@ final class CheckpointShelf {
 
   private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
 
+  private static final int SLOW_PEER_FACTOR = 8;
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointShelf.class);
 
   private final DataFolder data;
@@ -82,20 +83,22 @@ final class CheckpointShelf {
     all.forEach(waiter -> waiter.future().completeExceptionally(why));
   }
 
-  /** The position through which the log may go, keeping about this much below the newest. */
-  long droppable(long keptBytes) {
-    while (stretches.size() > 1
-        && stretches.stream().skip(1).mapToLong(Stretch::logBytes).sum() > keptBytes) {
+  /**
+   * The position through which the log may go. About {@code keptBytes} stay below the newest
+   * checkpoint, and some times more while a peer needs the entries after {@code needed}.
+   */
+  long droppable(long keptBytes, long needed) {
+    while (stretches.size() > 1) {
+      List<Stretch> kept = stretches.stream().skip(1).toList();
+      long limit = kept.getFirst().end() > needed ? keptBytes * SLOW_PEER_FACTOR : keptBytes;
+      if (kept.stream().mapToLong(Stretch::logBytes).sum() <= limit) {
+        break;
+      }
       stretches.removeFirst();
     }
     return pins.stream()
         .mapToLong(Checkpoint::position)
         .reduce(stretches.getFirst().end(), Math::min);
-  }
-
-  /** Deletes a scratch folder in the background. */
-  void discard(Path folder) {
-    around.background().execute(() -> quietly(() -> Folders.delete(folder)));
   }
 
   private PinnedCheckpoint pin(Checkpoint checkpoint) {
@@ -113,23 +116,16 @@ final class CheckpointShelf {
   }
 
   private void sweep() {
-    quietly(
-        () -> {
-          for (Path folder : data.checkpoints()) {
-            if (newest != null
-                && folder.compareTo(newest.folder()) < 0
-                && pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
-              Path bin = data.newScratch("old");
-              Folders.move(folder, bin.resolve("checkpoint"));
-              discard(bin);
-            }
-          }
-        });
-  }
-
-  private static void quietly(Runnable removal) {
     try {
-      removal.run();
+      for (Path folder : data.checkpoints()) {
+        if (newest != null
+            && folder.compareTo(newest.folder()) < 0
+            && pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
+          Path bin = data.newScratch("old");
+          Folders.move(folder, bin.resolve("checkpoint"));
+          data.discard(bin, around.background());
+        }
+      }
     } catch (UncheckedIOException e) {
       LOG.warn("an old checkpoint could not be removed: {}", e.getMessage());
     }

@@ -3,15 +3,23 @@ package interisland.consensus;
 import interisland.codec.MalformedException;
 import interisland.store.Disk;
 import interisland.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a gateway's data folder, and each step that changes it, safe against a crash. */
 final class DataFolder {
   /** A log and the checkpoint that it follows. */
   record Contents(LogStore log, Checkpoint checkpoint) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
   private final Disk disk;
   private final Path log;
@@ -34,6 +42,17 @@ final class DataFolder {
     return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
   }
 
+  void checkWritable() {
+    Path probe = Folders.create(scratch).resolve("probe");
+    try {
+      disk.sync(Files.write(probe, new byte[64 << 10]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(disk.root() + ": " + e.getMessage(), e);
+    } finally {
+      Folders.delete(probe);
+    }
+  }
+
   /** Removes what an earlier process left unfinished. */
   void clearScratch() {
     Folders.delete(scratch);
@@ -42,6 +61,18 @@ final class DataFolder {
   /** A new folder, which lasts until the next start at most. Any thread may call. */
   Path newScratch(String purpose) {
     return Folders.create(scratch.resolve(purpose + "-" + scratchNames.incrementAndGet()));
+  }
+
+  /** Deletes a scratch folder in the background, or else leaves it to the next start. */
+  void discard(Path folder, Executor background) {
+    background.execute(
+        () -> {
+          try {
+            Folders.delete(folder);
+          } catch (UncheckedIOException e) {
+            LOG.warn("could not delete {}: {}", folder, e.getMessage());
+          }
+        });
   }
 
   /** Oldest first. */
@@ -93,7 +124,7 @@ final class DataFolder {
     Checkpoint first = publish(sealed);
     try (LogStore fresh = new LogStore(disk.open(log))) {
       fresh.begin(first.manifest().mark(), nonce);
-      Stamp stamp = Stamp.create(disk, 1);
+      Stamp stamp = Stamp.create(disk, nonce);
       disk.sync(disk.root());
       stamp.apply(disk, fresh);
     }

@@ -81,7 +81,7 @@ public final class Founding {
   /** Takes the operator's word that a stopped node's folder, though copied, is its latest. */
   public static void trust(Disk disk) {
     try (LogStore log = open(new DataFolder(disk)).log()) {
-      Stamp.create(disk, log.stamp().number() + 1).apply(disk, log);
+      Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       disk.sync(disk.root());
     }
   }

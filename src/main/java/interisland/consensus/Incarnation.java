@@ -4,13 +4,13 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 
 /**
- * One start of one data folder. Peers remember the latest, and so recognize an older copy.
+ * A moment in the life of a data folder. Peers remember the latest, and so recognize an older copy.
  *
  * @param origin the position of the checkpoint that the folder began with
- * @param starts its starts since then that a peer has heard of
+ * @param count rises at each start and as the log grows, once a peer has heard the last value
  * @param nonce tells apart copies that reached the same count
  */
-record Incarnation(long origin, long starts, long nonce) {
+record Incarnation(long origin, long count, long nonce) {
   /** That of a node which does not trust its folder. */
   static final Incarnation NONE = new Incarnation(0, 0, 0);
 
@@ -19,12 +19,12 @@ record Incarnation(long origin, long starts, long nonce) {
     int order =
         origin != earlier.origin
             ? Long.compare(origin, earlier.origin)
-            : Long.compare(starts, earlier.starts);
+            : Long.compare(count, earlier.count);
     return order < 0 || (order == 0 && nonce != earlier.nonce);
   }
 
   ByteWriter write(ByteWriter out) {
-    return out.varint(origin).varint(starts).u64(nonce);
+    return out.varint(origin).varint(count).u64(nonce);
   }
 
   static Incarnation read(ByteReader in) {

@@ -48,6 +48,8 @@ final class LogStore implements AutoCloseable {
 
   /** Reads the log, and drops it if the newest checkpoint has overtaken it. */
   void load(Mark checkpoint) {
+    // The stamp is the last thing that a new log gets.
+    required(STAMP);
     ByteReader in = required(BASE);
     base = in.u64();
     baseTerm = in.u32();
@@ -144,11 +146,11 @@ final class LogStore implements AutoCloseable {
   }
 
   /** Begins this folder's next incarnation, unless no peer ever heard of the last. */
-  Incarnation start(long nonce) {
+  Incarnation nextIncarnation(long nonce) {
     ByteReader in = required(SELF);
     Incarnation self = Incarnation.read(in);
     if (in.u8() != 0) {
-      self = new Incarnation(self.origin(), self.starts() + 1, nonce);
+      self = new Incarnation(self.origin(), self.count() + 1, nonce);
       setSelf(self, false);
     }
     return self;
@@ -169,11 +171,11 @@ final class LogStore implements AutoCloseable {
 
   Stamp stamp() {
     ByteReader in = required(STAMP);
-    return new Stamp(in.varint(), in.text());
+    return new Stamp(in.u64(), in.text());
   }
 
   void setStamp(Stamp stamp) {
-    promise(STAMP, new ByteWriter().varint(stamp.number()).text(stamp.identity()));
+    promise(STAMP, new ByteWriter().u64(stamp.name()).text(stamp.identity()));
   }
 
   /** Makes every promise so far durable. Returns whether that took the disk. */

@@ -107,8 +107,17 @@ final class MemberChanges {
     }
   }
 
-  /** On the leader: makes a change if it is safe, and returns the reason if it is not. */
-  @Nullable String decide(Message.Change change, RaftDriver raft, long logBase) {
+  /** On the leader: makes a change, or tells the asker why it is not safe. */
+  void asked(Member asker, Message.Change change, RaftDriver raft, long logBase) {
+    String reason = decide(change, raft, logBase);
+    if (reason != null && asker.equals(self)) {
+      refused(new Message.ChangeRefused(change.request(), reason));
+    } else if (reason != null) {
+      peers.send(asker, new Message.ChangeRefused(change.request(), reason));
+    }
+  }
+
+  private @Nullable String decide(Message.Change change, RaftDriver raft, long logBase) {
     List<Member> voters = new ArrayList<>(raft.voters());
     Member member = change.member();
     if (!voters.equals(change.voters())) {
@@ -136,7 +145,13 @@ final class MemberChanges {
     if (voters.stream().filter(this::isRunning).count() <= voters.size() / 2) {
       return "the change would leave no running majority";
     }
-    raft.change(member, change.add());
+    if (member.equals(self)) {
+      // A MicroRaft node whose log holds its own removal still counts its own vote, which can elect
+      // two leaders. Only a leader can get such an entry, so its successor removes it.
+      voters.stream().filter(this::isRunning).findFirst().ifPresent(raft::handOver);
+    } else {
+      raft.change(member, change.add());
+    }
     return null;
   }
 

@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.MalformedException;
 import interisland.consensus.ClusterStatus.Condition;
+import interisland.health.Alarms;
 import interisland.health.Refusal;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Participant implements RaftDriver.Owner, Applier.Listener {
   private static final int TICK_MS = 500;
-  private static final int STAMP_TICKS = 2;
+
   private static final int RETRY_TICKS = 4;
   private static final long MAX_INBOX_BYTES = 32 << 20;
 
@@ -47,11 +46,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** A stopped node starts again above this. */
   private static final long RESUME_BYTES = 64 << 20;
 
-  private static final String DISK_FAILED = "disk-failed";
-  private static final String DISK_NEARLY_FULL = "disk-nearly-full";
-  private static final String UNTRUSTED = "untrusted-folder";
-  private static final String CHECKPOINT_FAILED = "checkpoint-failed";
-  private static final String NOT_A_MEMBER = "not-a-member";
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
   private final Member self;
@@ -66,6 +60,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final CheckpointShelf shelf;
   private final CheckpointSender sender;
   private final MemberChanges changes;
+  private final CatchUp catchUp;
+  private final Alarms alarms;
   private final AtomicLong inboxBytes = new AtomicLong();
 
   private volatile Condition condition = Condition.STOPPED;
@@ -76,11 +72,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private @Nullable LogStore log;
   private @Nullable RaftDriver raft;
-  private @Nullable CheckpointFetch fetch;
+  private @Nullable Restamper restamper;
   private @Nullable Member leader;
   private int term;
   private boolean ownDiskNearlyFull;
-  private long stampedAppends;
+
   private long ticks;
   private long retryTick;
   private boolean closed;
@@ -105,6 +101,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     shelf = new CheckpointShelf(data, around);
     sender = new CheckpointSender(around, peers, this::pin, this::failed);
     changes = new MemberChanges(self, peers, this::toLeader);
+    catchUp =
+        new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+    alarms = around.alarms();
     this.applier = applier.apply(this);
   }
 
@@ -211,7 +210,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void forgot() {
-    distrust("the leader holds its acknowledgement of entries that are not in it");
+    distrust("lacks entries that this node acknowledged to the leader");
   }
 
   @Override
@@ -223,12 +222,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   public void failed(RuntimeException cause) {
 
     LOG.debug("leaving the log", cause);
-    around
-        .alarms()
-        .raise(
-            DISK_FAILED,
-            self.name(),
-            "it takes no part in the log until its disk works and has room: " + cause.getMessage());
+    Trouble.DISK_FAILED.raise(alarms, self, cause.getMessage());
     retryTick = ticks + RETRY_TICKS;
     stop(Condition.STOPPED);
   }
@@ -243,7 +237,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   @Override
   public void checkpointed(Checkpoint sealed, long logBytes) {
     if (log == null || sealed.position() <= shelf.position()) {
-      shelf.discard(sealed.folder());
+      data.discard(sealed.folder(), around.background());
       return;
     }
     guarded(
@@ -251,16 +245,16 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
           Checkpoint published = data.publish(sealed);
           applier.published(published);
           shelf.add(published, logBytes);
-          around.alarms().clear(CHECKPOINT_FAILED, self.name());
+          Trouble.CHECKPOINT_FAILED.clear(alarms, self);
           trimLog();
         });
   }
 
   @Override
   public void checkpointFailed(RuntimeException cause) {
-    String why = "a checkpoint could not be written: " + cause.getMessage();
-    around.alarms().raise(CHECKPOINT_FAILED, self.name(), why);
-    shelf.failWaiters(new Refusal(Refusal.Reason.DISK_FULL, why));
+    Trouble.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
+    shelf.failWaiters(
+        new Refusal(Refusal.Reason.DISK_FULL, "no checkpoint: " + cause.getMessage()));
   }
 
   private void guarded(Runnable work) {
@@ -277,22 +271,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     ticks++;
     long free = around.disk().freeBytes();
     ownDiskNearlyFull = free < RESERVE_BYTES + 2 * shelf.bytesToWrite();
-    alarm(
-        ownDiskNearlyFull,
-        DISK_NEARLY_FULL,
-        "it has " + (free >> 20) + " MiB free, and refuses updates and new tickets");
+    Trouble.DISK_NEARLY_FULL.set(ownDiskNearlyFull, alarms, self, free >> 20);
     if (condition == Condition.STOPPED && ticks >= retryTick && free >= RESUME_BYTES) {
       open();
     }
-    if (fetch != null) {
-      fetch.tick();
-    }
+    catchUp.tick();
     recover();
     if (ownDiskNearlyFull) {
       trimLog();
     }
-    if (ticks % STAMP_TICKS == 0) {
-      restamp();
+    if (restamper != null) {
+      restamper.tick();
     }
     sender.tick();
     changes.tick(voters());
@@ -300,28 +289,27 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void open() {
-    if (data.isEmpty()) {
-      awaitCheckpoint("it is empty");
-      return;
-    }
+    // Otherwise a quota or a read-only disk would pass for damage.
+    data.checkWritable();
     DataFolder.Contents contents;
     try {
+      if (data.isEmpty()) {
+        awaitCheckpoint("is empty");
+        return;
+      }
       peers.setCluster(data.newestCheckpoint().manifest().cluster());
       contents = data.open();
     } catch (MalformedException | UncheckedIOException e) {
-      awaitCheckpoint("it is damaged (" + e.getMessage() + ")");
+      awaitCheckpoint("is damaged (" + e.getMessage() + ")");
       return;
     }
     LogStore opened = contents.log();
     log = opened;
     if (!opened.stamp().isIntact(around.disk())) {
-      awaitCheckpoint("it is not the one that this node last ran on");
+      awaitCheckpoint("is not the one that it last ran on");
       return;
     }
-    Incarnation incarnation = opened.start(random.nextLong());
-    Stamp.create(around.disk(), opened.stamp().number() + 1).apply(around.disk(), opened);
-    stampedAppends = 0;
-    peers.attach(opened, incarnation);
+    restamper = new Restamper(opened, around, peers, random, this::failed);
     shelf.reset(contents.checkpoint());
     if (retryTick > 0) {
       // What failed may have been a read of older entries, which a start does not check.
@@ -329,8 +317,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
     applier.load(opened, contents.checkpoint());
     condition = Condition.RUNNING;
-    around.alarms().clear(DISK_FAILED, self.name());
-    around.alarms().clear(UNTRUSTED, self.name());
+    Trouble.DISK_FAILED.clear(alarms, self);
+    Trouble.UNTRUSTED_FOLDER.clear(alarms, self);
     startRaft();
   }
 
@@ -346,6 +334,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (raft != null) {
       raft.stop();
       raft = null;
+    }
+    if (restamper != null) {
+      restamper.stop();
+      restamper = null;
     }
     applier.unload();
     peers.detach();
@@ -368,53 +360,15 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void awaitCheckpoint(String why) {
     stop(Condition.RECOVERING);
-    around.alarms().clear(DISK_FAILED, self.name());
-    around
-        .alarms()
-        .raise(
-            UNTRUSTED,
-            self.name(),
-            "the node cannot count on "
-                + around.disk().root()
-                + ": "
-                + why
-                + ". It waits for a majority of the other members to send it their state");
+    Trouble.DISK_FAILED.clear(alarms, self);
+    Trouble.UNTRUSTED_FOLDER.raise(alarms, self, why);
   }
 
   private void recover() {
     Member source = condition == Condition.RECOVERING ? peers.claimedLeader() : null;
     if (source != null) {
-      fetchFrom(source, true);
+      catchUp.from(source, new Message.Fetch(random.nextLong(), true));
     }
-  }
-
-  private void fetchFrom(Member source, boolean fresh) {
-    if (fetch != null || ticks < retryTick) {
-      return;
-    }
-    LOG.info("fetching a checkpoint from {}", source.name());
-    Path folder = data.newScratch("incoming");
-    fetch =
-        new CheckpointFetch(
-            source, new Message.Fetch(random.nextLong(), fresh), folder, around, peers);
-    fetch
-        .result()
-        .whenComplete(
-            (copy, failure) -> {
-              fetch = null;
-              if (failure == null) {
-                guarded(() -> install(copy, fresh));
-              } else {
-                LOG.warn("no checkpoint came from {}: {}", source.name(), failure.getMessage());
-                retryTick = ticks + RETRY_TICKS;
-              }
-              shelf.discard(folder);
-            })
-        .exceptionally(
-            failure -> {
-              LOG.debug("a fetch ended", failure);
-              return null;
-            });
   }
 
   private void install(Checkpoint copy, boolean fresh) {
@@ -438,10 +392,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         handle(envelope.sender(), envelope.message());
       }
     } catch (MalformedException e) {
-      around
-          .alarms()
-          .raise(
-              "peer-protocol", self.name(), "a peer's message cannot be read: " + e.getMessage());
+      Trouble.PEER_PROTOCOL.raise(alarms, self, e.getMessage());
     }
   }
 
@@ -449,10 +400,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     RaftDriver driver = raft;
     switch (message) {
       case Message.Hello hello when !peers.confirms(hello.yours()) ->
-          distrust(from.name() + " remembers a later start of this node");
+          distrust("is older than " + from.name() + " remembers");
       case Message.Hello _ -> recover();
-      case Message.Offer offer when fetch != null -> fetch.offered(offer);
-      case Message.Chunk chunk when fetch != null -> fetch.received(chunk);
+      case Message.Offer offer -> catchUp.offered(offer);
+      case Message.Chunk chunk -> catchUp.received(chunk);
       case Message.ChangeRefused refusal -> changes.refused(refusal);
       default -> {
         if (driver != null) {
@@ -466,59 +417,28 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     switch (message) {
       case Message.Raft(byte[] bytes) -> driver.receive(from, bytes);
       case Message.Forward(byte[] operation) -> driver.append(operation);
-      case Message.Behind(long base) when driver.committed() < base -> fetchFrom(from, false);
+      case Message.Behind(long base) when driver.committed() < base ->
+          catchUp.from(from, new Message.Fetch(random.nextLong(), false));
       case Message.Fetch request -> sender.fetch(from, request);
       case Message.Read read -> sender.read(from, read);
       case Message.Unsound(long transfer) -> sender.unsound(from, transfer);
-      case Message.Change change when driver.isLeader() -> {
-        String reason = changes.decide(change, driver, requireNonNull(log).base());
-        if (reason != null && from.equals(self)) {
-          changes.refused(new Message.ChangeRefused(change.request(), reason));
-        } else if (reason != null) {
-          peers.send(from, new Message.ChangeRefused(change.request(), reason));
-        }
-      }
+      case Message.Change change when driver.isLeader() ->
+          changes.asked(from, change, driver, requireNonNull(log).base());
       default -> {}
     }
   }
 
-  /** Keeps what running peers still need, unless the disk is short. */
   private void trimLog() {
-    if (log == null) {
-      return;
+    if (log != null) {
+      long needed = peers.lowestCommitted(voters(), log.base());
+      log.dropThrough(shelf.droppable(ownDiskNearlyFull ? 0 : policy.keptLogBytes(), needed));
     }
-    long through = shelf.droppable(ownDiskNearlyFull ? 0 : policy.keptLogBytes());
-    List<Member> voters = voters();
-    for (Map.Entry<Member, Message.Hello> peer : peers.running().entrySet()) {
-      long committed = peer.getValue().committed();
-      if (!ownDiskNearlyFull && voters.contains(peer.getKey()) && committed >= log.base()) {
-        through = Math.min(through, committed);
-      }
-    }
-    log.dropThrough(through);
   }
 
-  /** Once the log has grown, a copy made before must no longer pass for it. */
-  private void restamp() {
-    LogStore stamped = log;
-    if (stamped == null || stamped.appends() == stampedAppends) {
-      return;
-    }
-    stampedAppends = stamped.appends();
-    Stamp.create(around.disk(), stamped.stamp().number() + 1).apply(around.disk(), stamped);
-  }
-
-  /** The newest committed voters known, which a node outside the log learns from greetings. */
   private List<Member> voters() {
-    List<Member> voters = raft == null ? status.voters() : raft.voters();
-    long committed = raft == null ? 0 : raft.committed();
-    for (Message.Hello hello : peers.running().values()) {
-      if (hello.committed() > committed) {
-        committed = hello.committed();
-        voters = hello.voters();
-      }
-    }
-    return voters;
+    return raft == null
+        ? peers.newestVoters(0, status.voters())
+        : peers.newestVoters(raft.committed(), raft.voters());
   }
 
   /** Tells peers, the operator and the other loops how this node stands. */
@@ -533,10 +453,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
             new Message.Hello(condition, leading, ownDiskNearlyFull, committed, ownVoters, yours));
     Message.Hello leaders = leader == null ? null : peers.current(leader);
     diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
-    alarm(
-        !voters.isEmpty() && !voters.contains(self),
-        NOT_A_MEMBER,
-        "it is not among its island's members at " + self.address() + "; add it, or stop it");
+    Trouble.NOT_A_MEMBER.set(
+        !voters.isEmpty() && !voters.contains(self), alarms, self, self.address());
     status =
         new ClusterStatus(
             peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),
@@ -549,13 +467,5 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
             ownDiskNearlyFull,
             voters,
             peers.status(voters));
-  }
-
-  private void alarm(boolean raised, String kind, String cause) {
-    if (raised) {
-      around.alarms().raise(kind, self.name(), cause);
-    } else {
-      around.alarms().clear(kind, self.name());
-    }
   }
 }

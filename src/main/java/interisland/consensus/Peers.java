@@ -52,11 +52,13 @@ final class Peers {
   }
 
   /** Speaks for a trusted log from now on, and keeps in it what peers have shown of themselves. */
-  void attach(LogStore trusted, Incarnation started) {
+  void speakFor(LogStore trusted, Incarnation durable) {
+    if (log == null) {
+      known.values().forEach(peer -> peer.incarnation = Incarnation.NONE);
+    }
     log = trusted;
-    incarnation = started;
-    heard = false;
-    known.values().forEach(peer -> peer.incarnation = Incarnation.NONE);
+    heard &= durable.equals(incarnation);
+    incarnation = durable;
   }
 
   void detach() {
@@ -95,7 +97,6 @@ final class Peers {
       }
       peer.incarnation = envelope.incarnation();
       log.remember(sender, peer.incarnation);
-      log.sync();
     }
     if (message instanceof Hello hello) {
       peer.hello = hello;
@@ -112,7 +113,6 @@ final class Peers {
     if (!heard && remembered.equals(incarnation)) {
       heard = true;
       log.setSelf(incarnation, true);
-      log.sync();
     }
     return !incarnation.contradicts(remembered);
   }
@@ -155,6 +155,25 @@ final class Peers {
       }
     }
     return running;
+  }
+
+  /** The latest committed voters, which a node outside the log learns only from greetings. */
+  List<Member> newestVoters(long ownCommitted, List<Member> ownVoters) {
+    return running().values().stream()
+        .filter(hello -> hello.committed() > ownCommitted)
+        .max(Comparator.comparingLong(Hello::committed))
+        .map(Hello::voters)
+        .orElse(ownVoters);
+  }
+
+  /** How far the slowest running voter has got, of those at or past a position. */
+  long lowestCommitted(List<Member> voters, long floor) {
+    return running().entrySet().stream()
+        .filter(peer -> voters.contains(peer.getKey()))
+        .mapToLong(peer -> peer.getValue().committed())
+        .filter(committed -> committed >= floor)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The peer that claims to lead, for a node that gets no appends to tell it. */

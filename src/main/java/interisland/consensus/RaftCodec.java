@@ -15,6 +15,7 @@ import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.ArrayList;
@@ -52,7 +53,12 @@ final class RaftCodec {
               out.u8('P').varint(request.getLastLogIndex()).u32(request.getLastLogTerm());
           case PreVoteResponse response -> out.u8('p').u8(bit(response.isGranted()));
           case VoteRequest request ->
-              out.u8('V').varint(request.getLastLogIndex()).u32(request.getLastLogTerm());
+              out.u8('V')
+                  .varint(request.getLastLogIndex())
+                  .u32(request.getLastLogTerm())
+                  .u8(bit(request.isSticky()));
+          case TriggerLeaderElectionRequest request ->
+              out.u8('T').varint(request.getLastLogIndex()).u32(request.getLastLogTerm());
           case VoteResponse response -> out.u8('v').u8(bit(response.isGranted()));
           default -> throw new IllegalArgumentException("unexpected " + message);
         };
@@ -102,7 +108,16 @@ final class RaftCodec {
                   .setTerm(term)
                   .setLastLogIndex(in.varint())
                   .setLastLogTerm(in.u32())
-                  .setSticky(true)
+                  .setSticky(in.u8() != 0)
+                  .build();
+          case 'T' ->
+              FACTORY
+                  .createTriggerLeaderElectionRequestBuilder()
+                  .setGroupId(GROUP)
+                  .setSender(from)
+                  .setTerm(term)
+                  .setLastLogIndex(in.varint())
+                  .setLastLogTerm(in.u32())
                   .build();
           case 'v' ->
               FACTORY

@@ -39,7 +39,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     /** The log lacks entries that this node acknowledged to the present leader. */
     void forgot();
 
-    /** It has applied its own removal, and recorded that in the horizon. */
+    /** Catching up, it has passed an earlier removal of this node, and moved the horizon there. */
     void removed();
 
     void failed(RuntimeException cause);
@@ -149,6 +149,11 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         RaftModels.endpoint(member),
         RaftModels.mode(add),
         state.committedGroupMembers().getLogIndex());
+  }
+
+  /** Asks a voter to take over as leader. */
+  void handOver(Member successor) {
+    node.transferLeadership(RaftModels.endpoint(successor));
   }
 
   void receive(Member sender, byte[] bytes) {

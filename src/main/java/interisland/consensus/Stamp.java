@@ -6,23 +6,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 
 /**
  * Ties a log to the very files that it was written in. The log records the identity of an empty
  * file, which is replaced as the log grows. A copy has a file of another identity, and a log that
  * lost its tail names a file that is gone.
  */
-record Stamp(long number, String identity) {
+record Stamp(long name, String identity) {
   /** Creates a durable stamp file. */
-  static Stamp create(Disk disk, long number) {
-    Path file = Folders.create(folder(disk)).resolve(Long.toString(number));
+  static Stamp create(Disk disk, long name) {
+    Path file = Folders.create(folder(disk)).resolve(HexFormat.of().toHexDigits(name));
     try {
       disk.sync(Files.write(file, new byte[0]));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     disk.sync(folder(disk));
-    return new Stamp(number, disk.identity(file));
+    return new Stamp(name, disk.identity(file));
   }
 
   static Path folder(Disk disk) {
@@ -43,6 +44,6 @@ record Stamp(long number, String identity) {
   }
 
   private Path file(Disk disk) {
-    return folder(disk).resolve(Long.toString(number));
+    return folder(disk).resolve(HexFormat.of().toHexDigits(name));
   }
 }

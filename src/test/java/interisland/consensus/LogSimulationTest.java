@@ -1,10 +1,12 @@
 package interisland.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.consensus.SimulatedIsland.Node;
 import interisland.store.MemoryDisk;
 import interisland.time.Scheduler;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,10 +14,27 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Random faults under load. {@code -Dseeds=N -DfirstSeed=S} runs others than the usual few. */
 class LogSimulationTest {
+  private final java.io.PrintStream console = System.err;
+  private final ByteArrayOutputStream logged = new ByteArrayOutputStream();
+
+  @BeforeEach
+  void captureTheLog() {
+    System.setErr(new java.io.PrintStream(logged, true, UTF_8));
+  }
+
+  /** MicroRaft catches its own failed assertions, and only logs them. */
+  @AfterEach
+  void microRaftReportedNoError() {
+    System.setErr(console);
+    assertThat(logged.toString(UTF_8)).doesNotContain("ERROR io.microraft");
+  }
+
   @Test
   void keepsItsInvariantsAndRecoversFromEveryFault() {
     long first = Long.getLong("firstSeed", 0);

@@ -197,6 +197,11 @@ final class SimulatedIsland {
         .toList();
   }
 
+  /** For a new founding, whose positions mean something else. */
+  void forgetHistory() {
+    history.clear();
+  }
+
   long highestApplied() {
     return history.isEmpty() ? 0 : history.lastKey();
   }

@@ -1,0 +1,81 @@
+package interisland.consensus;
+
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches checkpoints, one at a time and with a pause after a failure. The raft loop owns it. */
+final class CatchUp {
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+  private final DataFolder data;
+  private final Surroundings around;
+  private final Peers peers;
+  private final BiConsumer<Checkpoint, Boolean> installer;
+  private @Nullable CheckpointFetch fetch;
+  private long retryNanos;
+
+  /** The installer is given each copy, and whether it is fresh. It may move the copy's folder. */
+  CatchUp(
+      DataFolder data,
+      Surroundings around,
+      Peers peers,
+      BiConsumer<Checkpoint, Boolean> installer) {
+    this.data = data;
+    this.around = around;
+    this.peers = peers;
+    this.installer = installer;
+    retryNanos = around.raft().nanos();
+  }
+
+  void from(Member source, Message.Fetch request) {
+    if (fetch != null || around.raft().nanos() - retryNanos < 0) {
+      return;
+    }
+    LOG.info("fetching a checkpoint from {}", source.name());
+    Path folder = data.newScratch("incoming");
+    Runnable end =
+        () -> {
+          fetch = null;
+          data.discard(folder, around.background());
+        };
+    fetch =
+        new CheckpointFetch(
+            source,
+            request,
+            folder,
+            around,
+            peers,
+            copy -> {
+              installer.accept(copy, request.fresh());
+              end.run();
+            },
+            why -> {
+              LOG.warn("no checkpoint came from {}: {}", source.name(), why);
+              retryNanos = around.raft().nanos() + RETRY_NANOS;
+              end.run();
+            });
+  }
+
+  void offered(Message.Offer offer) {
+    if (fetch != null) {
+      fetch.offered(offer);
+    }
+  }
+
+  void received(Message.Chunk chunk) {
+    if (fetch != null) {
+      fetch.received(chunk);
+    }
+  }
+
+  void tick() {
+    if (fetch != null) {
+      fetch.tick();
+    }
+  }
+}

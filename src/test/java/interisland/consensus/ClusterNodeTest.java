@@ -1,0 +1,201 @@
+package interisland.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.consensus.ReplicatedLog.Role;
+import interisland.consensus.SimulatedIsland.Node;
+import interisland.health.Refusal;
+import interisland.store.Folders;
+import interisland.time.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterNodeTest {
+  private final SimulatedIsland island = new SimulatedIsland(1, 3);
+
+  static Refusal refusalOf(SimulatedIsland island, CompletableFuture<?> future) {
+    island.await("a refusal", future::isDone, 60_000);
+    return (Refusal) future.exceptionNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commandsResumeWithinASecondOfLosingTheLeader(boolean killed) {
+    for (int seed = 0; seed < 50; seed++) {
+      SimulatedIsland run = new SimulatedIsland(seed, seed % 2 == 0 ? 3 : 5);
+      run.assertConverges();
+      run.run(run.random.nextInt(200));
+      Node follower = run.followers().getFirst();
+      if (killed) {
+        run.leader().kill();
+      } else {
+        run.leader().hosts().forEach(Scheduler.Host::pause);
+      }
+      CompletableFuture<Object> result = follower.propose(100);
+      run.await("seed " + seed, result::isDone, 1000);
+      assertThat(result).isCompleted();
+    }
+  }
+
+  @Test
+  void aSlowCommandCausesNoElectionAndNoFailure() {
+    island.assertConverges();
+    Node leader = island.leader();
+    int term = leader.log.status().term();
+    CompletableFuture<Object> own = leader.propose(100);
+    leader.state.pause();
+    island.write(island.followers().getFirst(), 500);
+    island.run(20_000);
+    leader.state.resume();
+    island.await(own);
+    island.assertConverges();
+    assertThat(leader.log.status().term()).isEqualTo(term);
+  }
+
+  @Test
+  void commandsProposedTogetherShareEntries() {
+    island.assertConverges();
+    Node follower = island.followers().getFirst();
+    long before = follower.machine.position;
+    List<CompletableFuture<Object>> results =
+        Stream.generate(() -> follower.propose(100)).limit(5000).toList();
+    island.await(results.getLast());
+    assertThat(results)
+        .allMatch(result -> result.state() == java.util.concurrent.Future.State.SUCCESS);
+    assertThat(follower.machine.position - before).isEqualTo(10);
+  }
+
+  @Test
+  void aLargeCommandTakesEffectOnceAcrossALeaderChangeAndCheckpoints() {
+    island.assertConverges();
+    Node leader = island.leader();
+    Node follower = island.followers().getFirst();
+    long position = follower.machine.position;
+    long count = follower.machine.count;
+    CompletableFuture<Object> large = follower.propose(6 << 20);
+    island.await("some parts", () -> follower.machine.position > position + 8, 1000);
+    leader.kill();
+    assertThat(follower.machine.count).isEqualTo(count);
+    island.await(large);
+    leader.start();
+    island.assertConverges();
+  }
+
+  @Test
+  void aRefusalGoesToItsProposerAlone() {
+    Node node = island.leader();
+    CompletableFuture<Object> refused = node.log.propose(ChainMachine.command(-1, 8));
+    island.await(node.propose(8));
+    assertThat(refusalOf(island, refused).reason()).isEqualTo(Refusal.Reason.INVALID);
+  }
+
+  @Test
+  void withoutAMajorityCommandsAreBoundedAndFail() {
+    island.assertConverges();
+    Node node = island.followers().getFirst();
+    island.isolate(node);
+    List<CompletableFuture<Object>> results =
+        Stream.generate(() -> node.propose(8)).limit(100_001).toList();
+    assertThat(refusalOf(island, results.getLast()).reason()).isEqualTo(Refusal.Reason.TOO_MANY);
+    assertThat(refusalOf(island, results.getFirst()).reason())
+        .isEqualTo(Refusal.Reason.UNAVAILABLE);
+    island.network.heal();
+    island.assertConverges();
+  }
+
+  @Test
+  void aNodeALittleBehindCatchesUpFromTheLog() {
+    SimulatedIsland roomy =
+        new SimulatedIsland(1, 3, new CheckpointPolicy(16 << 10, 1000, 1 << 20));
+    Node follower = roomy.followers().getFirst();
+    follower.kill();
+    roomy.write(roomy.leader(), 1000);
+    follower.start();
+    roomy.assertConverges();
+    assertThat(follower.machine.restores).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeFarBehindGetsACheckpointEvenWhenNoMajorityExistsWithoutIt() {
+    Node leader = island.leader();
+    List<Node> followers = island.followers();
+    followers.getFirst().kill();
+    island.write(leader, 2000);
+    followers.getLast().kill();
+    followers.getFirst().start();
+    island.assertConverges();
+    assertThat(followers.getFirst().machine.restores).isEqualTo(2);
+  }
+
+  @Test
+  void aPinnedCheckpointIsFreshAndOutlivesLaterOnes() {
+    Node node = island.followers().getFirst();
+    island.write(island.leader(), 5);
+    long committed = island.highestApplied();
+    PinnedCheckpoint pinned = island.await(node.log.pinCheckpoint());
+    island.write(node, 1000);
+    assertThat(Founding.verify(pinned.folder())).isGreaterThan(committed);
+    pinned.close();
+    island.run(100);
+    assertThat(Folders.list(node.disk.root().resolve("checkpoints")))
+        .hasSize(1)
+        .doesNotContain(pinned.folder());
+  }
+
+  @Test
+  void theLeaderCanBeReplacedUnderLoad() {
+    island.assertConverges();
+    Node old = island.leader();
+    Node writer = island.followers().getFirst();
+    Node fresh = island.newNode();
+    fresh.start();
+    CompletableFuture<List<Member>> voters = old.log.replace(old.member.name(), fresh.member);
+    for (int i = 0; i < 1000 && !voters.isDone(); i++) {
+      island.write(writer, 1);
+      island.run(10);
+    }
+    assertThat(voters.resultNow()).hasSize(3).contains(fresh.member).doesNotContain(old.member);
+    island.assertConverges();
+    assertThat(old.log.role()).isEqualTo(Role.CATCHING_UP);
+    assertThat(old.alarmKinds()).contains("not-a-member");
+  }
+
+  @Test
+  void aLoneNodeGrowsToThreeAndShrinksAgain() {
+    SimulatedIsland small = new SimulatedIsland(1, 1);
+    Node first = small.leader();
+    for (int i = 0; i < 2; i++) {
+      Node next = small.newNode();
+      next.start();
+      small.run(2000);
+      small.write(first, 300);
+      small.await(first.log.add(next.member));
+      small.assertConverges();
+    }
+    Node last = small.nodes.getLast();
+    small.await(last.log.remove("node-0"));
+    assertThat(small.await(last.log.remove("node-1"))).containsExactly(last.member);
+    small.assertConverges();
+    assertThat(refusalOf(small, last.log.remove("node-2")))
+        .hasMessageContaining("no running majority");
+  }
+
+  @Test
+  void unsafeChangesOfMembersAreRefused() {
+    Node leader = island.leader();
+    List<Node> followers = island.followers();
+    followers.getFirst().kill();
+    island.run(3000);
+    assertThat(refusalOf(island, leader.log.remove(followers.getLast().member.name())))
+        .hasMessageContaining("no running majority");
+    assertThat(refusalOf(island, leader.log.remove("nobody")).reason())
+        .isEqualTo(Refusal.Reason.NOT_FOUND);
+    assertThat(refusalOf(island, leader.log.add(new Member("absent", "absent:1"))))
+        .hasMessageContaining("is not running");
+    assertThat(island.await(leader.log.remove(followers.getFirst().member.name()))).hasSize(2);
+  }
+}

@@ -1,0 +1,110 @@
+package interisland.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.health.Alarms;
+import interisland.health.Refusal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TlsNetworkTest {
+  private static final PeerCredentials OURS = PeerCredentials.generate("tharsis");
+
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private final BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
+  private final Alarms alarms = new Alarms();
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  @Test
+  void carriesMessagesWholeAndInOrderPastSilentConnections() throws Exception {
+    TlsNetwork receiver = open(OURS);
+    for (int i = 0; i < 40; i++) {
+      opened.add(new Socket(InetAddress.getLoopbackAddress(), receiver.port()));
+    }
+    TlsNetwork sender = open(OURS);
+    List<Integer> sizes = List.of(0, 1, 70_000, 2 << 20, 3);
+    sizes.forEach(size -> sender.send(address(receiver), new byte[size]));
+    for (int size : sizes) {
+      assertThat(received.poll(20, TimeUnit.SECONDS)).hasSize(size);
+    }
+  }
+
+  @Test
+  void reachesAPeerAgainAfterItRestarts() throws Exception {
+    TlsNetwork sender = open(OURS);
+    TlsNetwork receiver = open(OURS);
+    sendUntil(sender, receiver, () -> !received.isEmpty());
+    receiver.close();
+    BlockingQueue<byte[]> later = new LinkedBlockingQueue<>();
+    TlsNetwork restarted =
+        new TlsNetwork(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), receiver.port()), OURS, alarms);
+    opened.add(restarted);
+    restarted.listen(later::add);
+    sendUntil(sender, restarted, () -> !later.isEmpty());
+  }
+
+  @Test
+  void refusesASenderWithAnotherIslandsCertificate() throws Exception {
+    PeerCredentials theirs = PeerCredentials.generate("tharsis");
+    TlsNetwork stranger =
+        open(new PeerCredentials(theirs.certificate(), theirs.privateKey(), OURS.trusted()));
+    sendUntil(stranger, open(OURS), () -> !alarms.active().isEmpty());
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void sendsNothingToAListenerWithAnotherIslandsCertificate() throws Exception {
+    PeerCredentials theirs = PeerCredentials.generate("luna");
+    TlsNetwork stranger =
+        open(new PeerCredentials(theirs.certificate(), theirs.privateKey(), OURS.trusted()));
+    sendUntil(open(OURS), stranger, () -> !alarms.active().isEmpty());
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void namesUnusableCredentials() {
+    assertThatThrownBy(
+            () -> new PeerCredentials(OURS.certificate(), "nonsense", OURS.trusted()).context())
+        .isInstanceOf(Refusal.class);
+  }
+
+  private TlsNetwork open(PeerCredentials credentials) throws IOException {
+    TlsNetwork network =
+        new TlsNetwork(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), credentials, alarms);
+    opened.add(network);
+    network.listen(received::add);
+    return network;
+  }
+
+  private static void sendUntil(TlsNetwork from, TlsNetwork to, BooleanSupplier done)
+      throws InterruptedException {
+    for (int i = 0; i < 1000 && !done.getAsBoolean(); i++) {
+      from.send(address(to), new byte[1]);
+      Thread.sleep(20);
+    }
+    assertThat(done.getAsBoolean()).isTrue();
+  }
+
+  private static String address(TlsNetwork network) {
+    return "127.0.0.1:" + network.port();
+  }
+}

@@ -1,0 +1,110 @@
+package interisland.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.codec.ByteWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDiskTest {
+  private static final byte[] END = {-1, -1, -1};
+
+  @TempDir Path folder;
+  private RocksDisk disk;
+
+  @BeforeEach
+  void open() {
+    disk = new RocksDisk(folder);
+  }
+
+  @AfterEach
+  void close() {
+    disk.close();
+  }
+
+  @Test
+  void behavesAsTheStoreInMemoryDoesAndKeepsWhatWasSynced() {
+    MemoryStore model = new MemoryStore();
+    try (Store store = disk.open(folder.resolve("store"))) {
+      change(1, 5000, 20, store, model);
+      store.sync();
+    }
+    try (Store store = disk.open(folder.resolve("store"))) {
+      assertThat(contents(store)).isEqualTo(contents(model));
+      for (int key = 0; key < 1 << 12; key++) {
+        byte[] bytes = new ByteWriter().u16(key).toBytes();
+        assertThat(store.get(bytes)).isEqualTo(model.get(bytes));
+      }
+    }
+  }
+
+  @Test
+  void aSaveHoldsTheMomentItBeganWhateverIsWrittenWhileItRuns() {
+    MemoryStore model = new MemoryStore();
+    Path saved = null;
+    for (int round = 0; round < 3; round++) {
+      try (Store store = disk.openCopy(saved, folder.resolve("working"))) {
+        assertThat(contents(store)).isEqualTo(contents(model));
+        change(round, 3000, 8000, store, model);
+        saved = folder.resolve("saved-" + round);
+        Runnable save = store.beginSave(saved);
+        change(-round, 3000, 8000, store, new MemoryStore());
+        save.run();
+      }
+    }
+    assertThat(Folders.list(saved)).anyMatch(file -> RocksStore.isTable(file.toString()));
+  }
+
+  @Test
+  void aClosedStoreRefusesReaders() {
+    Store store = disk.openCopy(null, folder.resolve("working"));
+    store.close();
+    assertThatThrownBy(() -> store.get(END)).isInstanceOf(UncheckedIOException.class);
+    assertThat(folder.resolve("native")).doesNotExist();
+  }
+
+  @Test
+  void aFolderServesOneNodeAtATime() {
+    assertThatThrownBy(() -> new RocksDisk(folder)).hasMessageContaining("in use");
+  }
+
+  private static void change(long seed, int count, int valueBytes, Store store, Store model) {
+    RandomGenerator random = new SplittableRandom(seed);
+    for (int i = 0; i < count; i++) {
+      byte[] key = new ByteWriter().u16(random.nextInt(1 << 16) & 0xfe1f).toBytes();
+      byte[] value = new byte[random.nextInt(valueBytes)];
+      random.nextBytes(value);
+      int kind = random.nextInt(100);
+
+      for (Store each : List.of(store, model)) {
+        if (kind == 0) {
+          each.deletePrefix(Arrays.copyOf(key, 1));
+        } else if (kind < 10) {
+          each.delete(key);
+        } else {
+          each.put(key, value);
+        }
+      }
+    }
+  }
+
+  private static List<String> contents(Store store) {
+    List<String> all = new ArrayList<>();
+    store.scan(
+        new byte[0],
+        END,
+        (key, value) -> all.add(HexFormat.of().formatHex(key) + " " + Arrays.hashCode(value)));
+    return all;
+  }
+}
