@@ -121,7 +121,8 @@ final class Reads {
           reads ->
               reads.removeIf(
                   read ->
-                      read.position() == 0 && now - read.since() > CATCH_UP_NANOS && refuse(read)));
+                      now - read.since() > (read.position() == 0 ? CATCH_UP_NANOS : OFFER_NANOS)
+                          && refuse(read)));
       if (begun.stream().allMatch(List::isEmpty)) {
         begun.clear();
         rounds.abandon();
