@@ -20,7 +20,7 @@ import org.tomlj.MutableTomlTable;
 
 /** The file that all sites share: the parties, and the contact plan in absolute times. */
 public final class FederationFile {
-  private static final long MAX_NUMBER = 0xffff_fffeL;
+  public static final long MAX_NUMBER = 0xffff_fffeL;
 
   private FederationFile() {}
 

@@ -66,6 +66,12 @@ public record NodeConfig(
     }
     String node = top.key("node").parsed(Labels::check);
     Secrets secrets = Secrets.read(top.key("secrets").path());
+    if (secrets.partyKeys().stream()
+        .noneMatch(key -> party.keys().contains(key.publicKey().text()))) {
+      throw top.key("secrets")
+          .fault(
+              "none of its party_keys is listed for " + party.name() + " in the federation file");
+    }
     Optional<GatewayConfig> gateway = Optional.empty();
     if (party.kind() == Party.Kind.ISLAND) {
       Secrets.Island island =

@@ -56,6 +56,8 @@ public final class Emulator implements AutoCloseable {
       start(link::receive);
       link.downlinks().forEach(downlink -> start(downlink::deliver));
     }
+    // Without this, a reply on a kept connection waits 40 ms for an acknowledgement.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
     http = HttpServer.create(config.http(), 0);
     http.createContext("/v1/links", this::serve);
     http.start();

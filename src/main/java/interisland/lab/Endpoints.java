@@ -1,8 +1,10 @@
 package interisland.lab;
 
+import interisland.client.ApiClient;
 import interisland.config.Addresses;
 import interisland.health.Refusal;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 
@@ -38,6 +40,12 @@ public record Endpoints(
       throw new Refusal(Refusal.Reason.NOT_FOUND, "the lab has no island " + island);
     }
     return found;
+  }
+
+  /** A client of an island's nodes, with the lab's token. */
+  public ApiClient client(String island) {
+    return new ApiClient(island(island).stream().map(node -> URI.create(node.http())).toList())
+        .withToken(token);
   }
 
   public Node node(String name) {

@@ -117,8 +117,7 @@ public final class Lab {
   }
 
   /** Begins or ends an outage, in both directions, that the plan does not announce. */
-  public void setLinkDown(String one, String other, boolean down)
-      throws IOException, InterruptedException {
+  public void setLinkDown(String one, String other, boolean down) throws IOException {
     String path =
         "/v1/links/%s/%s/%s"
             .formatted(Labels.check(one), Labels.check(other), down ? "down" : "up");
@@ -128,7 +127,7 @@ public final class Lab {
     }
   }
 
-  public List<LinkReport> links() throws IOException, InterruptedException {
+  public List<LinkReport> links() throws IOException {
     return reports(emulator());
   }
 
@@ -146,12 +145,17 @@ public final class Lab {
   }
 
   /** Stops every process of this lab, and leaves its files. */
-  public void down() throws IOException, InterruptedException {
-    exclusively(
-        () -> {
-          stopAll();
-          return this;
-        });
+  public void down() throws IOException {
+    try {
+      exclusively(
+          () -> {
+            stopAll();
+            return this;
+          });
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new java.io.InterruptedIOException("interrupted while stopping the lab in " + folder);
+    }
   }
 
   void stopAll() throws IOException, InterruptedException {

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * starting holds the first port of each of its blocks, and lets go only after its emulator holds
  * the second. A block is taken only if all its ports are free, tried in that order.
  */
-final class Ports implements AutoCloseable {
+public final class Ports implements AutoCloseable {
   private static final int FIRST = 10_240;
   private static final int END = 32_768;
   private static final int BLOCK = 64;
@@ -33,12 +33,12 @@ final class Ports implements AutoCloseable {
   private final List<InetSocketAddress> reserved = new ArrayList<>();
   private final Deque<Integer> free = new ArrayDeque<>();
 
-  Ports() {
+  public Ports() {
     Collections.shuffle(untried);
   }
 
   /** An address that is free for both TCP and UDP. */
-  InetSocketAddress next() throws IOException {
+  public InetSocketAddress next() throws IOException {
     while (free.isEmpty()) {
       if (untried.isEmpty()) {
         throw new IOException("too few free loopback ports from " + FIRST + " to " + END);

@@ -3,6 +3,7 @@ package interisland.site;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * An operator's first credentials, which may do anything to any zone.
@@ -20,6 +21,13 @@ public record Credentials(String holder, String token, String tsig) {
             + holder
             + ".:"
             + Base64.getEncoder().encodeToString(bytes(random, SECRET_BYTES)));
+  }
+
+  /** The TSIG key as {@code dig -k} and {@code nsupdate -k} read it. */
+  String keyFile() {
+    List<String> parts = List.of(tsig.split(":", -1));
+    return "key \"%s\" {\n  algorithm %s;\n  secret \"%s\";\n};\n"
+        .formatted(parts.get(1), parts.get(0), parts.get(2));
   }
 
   static byte[] bytes(SecureRandom random, int count) {

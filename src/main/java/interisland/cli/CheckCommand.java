@@ -1,0 +1,160 @@
+package interisland.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.config.FederationFile;
+import interisland.config.NodeConfig;
+import interisland.config.Scenario;
+import interisland.config.Secrets;
+import interisland.config.Section;
+import interisland.config.ZoneSource;
+import interisland.dns.Serials;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.health.Refusal;
+import interisland.plan.Contact;
+import interisland.plan.Routes;
+import interisland.time.MissionClock;
+import interisland.zone.Zone;
+import interisland.zonefile.ZoneFiles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland check}. */
+@Command(
+    name = "check",
+    description = "Check configs, scenarios, federation files (plans) and zone files.")
+final class CheckCommand implements Callable<Integer> {
+  /** The verdict on one file: what it holds, or its first fault. */
+  record Report(String file, boolean ok, String message, List<String> warnings) {}
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A *.toml file, a zone file, or a folder of *.zone.")
+  private List<Path> files = new ArrayList<>();
+
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() {
+    List<Report> reports = files.stream().map(CheckCommand::check).toList();
+    output.result(
+        reports,
+        () -> reports.stream().map(CheckCommand::describe).collect(Collectors.joining("\n")));
+    return reports.stream().allMatch(Report::ok) ? 0 : Main.FAILED;
+  }
+
+  private static String describe(Report report) {
+    return (report.ok() ? report.file() + ": ok: " : "")
+        + report.message()
+        + report.warnings().stream()
+            .map(text -> "\n" + report.file() + ": warning: " + text)
+            .collect(Collectors.joining());
+  }
+
+  private static Report check(Path file) {
+    List<String> warnings = new ArrayList<>();
+    try {
+      boolean isToml = file.toString().toLowerCase(Locale.ROOT).endsWith(".toml");
+      return new Report(
+          file.toString(), true, isToml ? toml(file, warnings) : zones(file), warnings);
+    } catch (Refusal fault) {
+      return new Report(file.toString(), false, fault.getMessage(), List.of());
+    }
+  }
+
+  private static String toml(Path file, List<String> warnings) {
+    Set<String> keys = Section.topKeys(file);
+    if (keys.contains("party") || keys.contains("node")) {
+      return node(NodeConfig.read(file), warnings);
+    }
+    if (keys.contains("parties")) {
+      Federation federation = FederationFile.read(file);
+      List<String> islands =
+          federation.parties().stream()
+              .filter(p -> p.kind() == Party.Kind.ISLAND)
+              .map(Party::name)
+              .toList();
+      warnOfNoRoute(islands, federation.contacts(), MissionClock.SYSTEM.now(), warnings);
+      return "a federation of %d parties and %d contacts"
+          .formatted(federation.parties().size(), federation.contacts().size());
+    }
+    if (keys.contains("party_keys")) {
+      Secrets.read(file).island().ifPresent(island -> island.peerTls().context());
+      return "a party's secrets";
+    }
+    return scenario(Scenario.read(file), warnings);
+  }
+
+  private static String node(NodeConfig config, List<String> warnings) {
+    config
+        .unaddressedNeighbours()
+        .forEach(
+            name ->
+                warnings.add(
+                    "the plan has contacts to "
+                        + name
+                        + ", but [neighbours] has no address for it"));
+    return config
+        .gateway()
+        .map(
+            gateway -> {
+              gateway.peerTls().context();
+              return "gateway %s of %s, with %d zones"
+                  .formatted(config.node(), config.party().name(), load(gateway.zones()));
+            })
+        .orElse("the relay " + config.party().name());
+  }
+
+  private static String scenario(Scenario scenario, List<String> warnings) {
+    int zones = scenario.islands().stream().mapToInt(island -> load(island.zones())).sum();
+    warnOfNoRoute(
+        scenario.islands().stream().map(Scenario.Island::name).toList(),
+        scenario.plan(0),
+        0,
+        warnings);
+    return "a scenario of %d islands, %d relays, %d zones and %d contacts"
+        .formatted(
+            scenario.islands().size(), scenario.relays().size(), zones, scenario.contacts().size());
+  }
+
+  private static int load(List<ZoneSource> sources) {
+    return ZoneFiles.readAll(sources.stream().map(ZoneSource::path).toList()).size();
+  }
+
+  private static String zones(Path fileOrFolder) {
+    List<Zone> zones = ZoneFiles.readAll(List.of(fileOrFolder));
+    if (zones.size() != 1) {
+      return zones.size() + " zones";
+    }
+    Zone zone = zones.getFirst();
+    return "zone %s at serial %s, with %d names"
+        .formatted(
+            zone.apex(),
+            Integer.toUnsignedString(Serials.of(requireNonNull(zone.soa()))),
+            zone.size());
+  }
+
+  /** If every island reaches the first and is reached from it, all reach each other. */
+  private static void warnOfNoRoute(
+      List<String> islands, List<Contact> contacts, long now, List<String> warnings) {
+    Routes routes = new Routes(contacts);
+    for (String other : islands.stream().skip(1).toList()) {
+      for (List<String> way :
+          List.of(List.of(islands.getFirst(), other), List.of(other, islands.getFirst()))) {
+        if (routes.arrival(way.getFirst(), way.getLast(), now).isEmpty()) {
+          warnings.add("no contact to come leads from " + way.getFirst() + " to " + way.getLast());
+        }
+      }
+    }
+  }
+}

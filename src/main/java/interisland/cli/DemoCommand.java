@@ -1,0 +1,89 @@
+package interisland.cli;
+
+import interisland.config.Scenario;
+import interisland.demo.Walk;
+import interisland.lab.Lab;
+import interisland.lab.LabStarter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code interisland demo}. */
+@Command(
+    name = "demo",
+    description = "Start Earth, Tharsis, Luna and an orbiter, and walk through a blackout.")
+final class DemoCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Keep the lab's files here. Default: a temporary folder.")
+  private @Nullable Path kept;
+
+  @Option(names = "--exit", description = "Stop after the walk, rather than stay up.")
+  private boolean exits;
+
+  private volatile boolean stopping;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Scenario scenario = Scenario.read(Main.home().resolve("examples/demo/scenario.toml"));
+    Path folder = kept == null ? Files.createTempDirectory("interisland-demo-") : kept;
+    CountDownLatch cleaned = new CountDownLatch(1);
+    Thread walker = Thread.currentThread();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptAndWait(walker, cleaned)));
+    boolean failed = true;
+    try {
+      System.out.println(
+          "Starting three islands of three gateways each, an orbiter and the link emulator...");
+      Lab lab = LabStarter.up(scenario, folder, Main.launcher(), _ -> {});
+      try {
+        new Walk(lab, scenario, Main.launcher(), System.out).run();
+        if (!exits) {
+          System.out.println("Press Ctrl-C to stop everything.");
+          Thread.sleep(Long.MAX_VALUE);
+        }
+      } finally {
+        // An interrupt that is still pending would cut the clean-up short.
+        Thread.interrupted();
+        lab.down();
+      }
+      failed = false;
+    } catch (IOException | InterruptedException e) {
+      if (!stopping) {
+        throw e;
+      }
+      failed = false;
+    } finally {
+      finish(folder, failed, cleaned);
+    }
+    return 0;
+  }
+
+  private void finish(Path folder, boolean failed, CountDownLatch cleaned) throws IOException {
+    try {
+      if (kept == null && !failed) {
+        Lab.deleteTree(folder);
+      }
+      System.out.println(
+          kept == null && !failed ? "\nStopped." : "\nStopped. The logs are in " + folder);
+    } finally {
+      cleaned.countDown();
+    }
+  }
+
+  /** Ctrl-C ends the walk wherever it is, and the JVM stays until the lab is down. */
+  private void interruptAndWait(Thread walker, CountDownLatch cleaned) {
+    stopping = true;
+    walker.interrupt();
+    try {
+      cleaned.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

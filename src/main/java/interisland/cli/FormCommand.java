@@ -1,0 +1,61 @@
+package interisland.cli;
+
+import interisland.config.NodeConfig;
+import interisland.node.Founder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland form}. */
+@Command(
+    name = "form",
+    description = "Give a gateway of a new island its first state. Run it once on each node.")
+final class FormCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "CONFIG")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "N",
+      description = "On every node but the first: the number that the first one printed.")
+  private @Nullable Long epoch;
+
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = NodeConfig.read(file);
+    long formed =
+        Founder.form(config, epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch));
+    output.result(
+        new TreeMap<>(
+            Map.of("node", config.node(), "data", config.data().toString(), "epoch", formed)),
+        () ->
+            "Formed %s in %s.%s\nStart it with:\n  interisland node %s"
+                .formatted(config.node(), config.data(), others(config, formed), file));
+    return 0;
+  }
+
+  private String others(NodeConfig config, long formed) {
+    String commands =
+        config.gateway().orElseThrow().members().stream()
+            .filter(member -> epoch == null && !member.name().equals(config.node()))
+            .map(
+                member ->
+                    "\n  interisland form %s --epoch %d"
+                        .formatted(file.resolveSibling(member.name() + ".toml"), formed))
+            .collect(Collectors.joining());
+    return commands.isEmpty()
+        ? ""
+        : "\nForm each of the others on its own machine, from the same zone files:" + commands;
+  }
+}

@@ -1,0 +1,47 @@
+package interisland.cli;
+
+import interisland.config.Scenario;
+import interisland.dns.Name;
+import interisland.lab.Lab;
+import interisland.lab.LabStarter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.SimpleResolver;
+import org.xbill.DNS.Type;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Runs a small lab and the client commands in one process, so that the launcher can record the
+ * classes that they load.
+ */
+@Command(name = "rehearse", hidden = true)
+final class RehearseCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR")
+  private Path folder = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path file = Main.home().resolve("examples/small.toml");
+    Lab lab = LabStarter.upInThreads(Scenario.read(file), folder, RehearseCommand::run);
+    String dir = "--dir=" + folder;
+    run("check", file.toString());
+    run("update", "--zone=earth.", "--add=new.earth. 60 IN A 10.0.0.9", dir, "--island=earth");
+    run("lookup", "films.library.earth.", dir, "--island=tharsis");
+    run("status", dir);
+    run("lab", "status", dir);
+    new SimpleResolver(lab.endpoints().node("tharsis-1").dnsAddress())
+        .send(
+            Message.newQuery(
+                org.xbill.DNS.Record.newRecord(
+                    Name.of("control.earth.").toDnsjava(), Type.A, DClass.IN)));
+    return 0;
+  }
+
+  private static int run(String... arguments) {
+    return Main.commandLine().execute(arguments);
+  }
+}

@@ -1,0 +1,154 @@
+package interisland.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.client.ApiClient;
+import interisland.health.Refusal;
+import interisland.lab.Endpoints;
+import interisland.lab.Lab;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which island a client command talks to, and with what credentials. */
+final class Target {
+  @Option(
+      names = {"-s", "--server"},
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:INTERISLAND_SERVER}",
+      description =
+          "A node's HTTP address; give several to fail over. Default: $INTERISLAND_SERVER.")
+  private @Nullable List<String> servers;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "A lab's folder, in place of --server.")
+  private @Nullable Path lab;
+
+  @Option(
+      names = "--island",
+      paramLabel = "NAME",
+      description = "With --dir: the island, or one node of it.")
+  private @Nullable String island;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Holds the bearer token. Default: the lab's, or $INTERISLAND_TOKEN.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description = "The PEM certificates to trust for https.")
+  private @Nullable Path authorities;
+
+  /** A client that sends no token. */
+  ApiClient anonymous() throws IOException {
+    ApiClient client = new ApiClient(addresses().stream().map(Target::url).toList());
+    return authorities == null ? client : client.withTls(trusting(authorities));
+  }
+
+  ApiClient authorized() throws IOException {
+    ApiClient client = anonymous();
+    String token =
+        tokenFile != null
+            ? Files.readString(tokenFile).replace("\uFEFF", "")
+            : lab != null ? Lab.in(lab).endpoints().token() : System.getenv("INTERISLAND_TOKEN");
+    if (token == null || !token.strip().matches("\\p{Graph}+")) {
+      throw invalid("this needs a token, on one line: give --token-file, or set INTERISLAND_TOKEN");
+    }
+    for (URI server : client.servers()) {
+      if (server.getScheme().equals("http")
+          && !InetAddress.getByName(server.getHost()).isLoopbackAddress()) {
+        throw invalid(
+            "a token is not sent in clear to " + server + "; use https, or a loopback address");
+      }
+    }
+    return client.withToken(token.strip());
+  }
+
+  /** Whether the options name a lab but no island of it. */
+  boolean isWholeLab() {
+    return lab != null && island == null;
+  }
+
+  /** A client for each island of the lab. */
+  List<ApiClient> islands() throws IOException {
+    Endpoints endpoints = Lab.in(requireNonNull(lab)).endpoints();
+    return islandNames(endpoints).stream().map(endpoints::client).toList();
+  }
+
+  private List<String> addresses() throws IOException {
+    if (lab == null) {
+      if (servers == null || servers.isEmpty()) {
+        throw invalid("say which island to ask: --server URL, or --dir LAB --island NAME");
+      }
+      return servers;
+    }
+    Endpoints endpoints = Lab.in(lab).endpoints();
+    List<String> islands = islandNames(endpoints);
+    String wanted = island == null && islands.size() == 1 ? islands.getFirst() : island;
+    List<String> found =
+        endpoints.nodes().stream()
+            .filter(node -> node.island().equals(wanted) || node.name().equals(wanted))
+            .map(Endpoints.Node::http)
+            .toList();
+    if (found.isEmpty()) {
+      throw invalid("give --island, one of " + String.join(", ", islands));
+    }
+    return found;
+  }
+
+  private static List<String> islandNames(Endpoints endpoints) {
+    return endpoints.nodes().stream().map(Endpoints.Node::island).distinct().toList();
+  }
+
+  private static URI url(String text) {
+    try {
+      URI url = new URI(text.contains("://") ? text : "http://" + text);
+      if (url.getHost() != null && url.getScheme().matches("https?") && url.getPort() <= 0xffff) {
+        return url;
+      }
+    } catch (java.net.URISyntaxException e) {
+      throw invalid(String.valueOf(e.getMessage()));
+    }
+    throw invalid(text + " is not a URL such as http://127.0.0.1:8053");
+  }
+
+  private static SSLSocketFactory trusting(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate one : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry("trusted" + store.size(), one);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw invalid(file + ": not PEM certificates: " + e.getMessage());
+    }
+  }
+
+  private static Refusal invalid(String message) {
+    return new Refusal(Refusal.Reason.INVALID, message);
+  }
+}
