@@ -32,7 +32,7 @@ public final class Custody {
   private static final int SHELVES = 1;
   private static final int FLIGHTS = 2;
 
-  private static final int MAX_SINGLE_DELETES = 512;
+  private static final int MAX_SINGLE_DELETES = 256;
 
   private final Store store;
   private final long limit;
@@ -83,15 +83,20 @@ public final class Custody {
 
   public void apply(Progress progress) {
     progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
+    Map<Lane, Ranges> released = new TreeMap<>();
     for (Progress.Release release : progress.released()) {
-      Lane lane = release.lane();
-      for (Ranges.Run run : shelf(lane).held().remove(release.from(), release.to())) {
-        deleteRun(store, index -> key(PARCELS, lane).u64(index).toBytes(), run);
-        parcels -= run.to() - run.from();
-        changed.add(lane);
-      }
+      released.computeIfAbsent(release.lane(), _ -> new Ranges()).add(release.from(), release.to());
     }
+    released.forEach((lane, indexes) -> indexes.runs().forEach(run -> release(lane, run)));
     progress.ended().forEach(flight -> store.delete(key(flight)));
+  }
+
+  private void release(Lane lane, Ranges.Run indexes) {
+    for (Ranges.Run run : shelf(lane).held().remove(indexes.from(), indexes.to())) {
+      deleteRun(store, index -> key(PARCELS, lane).u64(index).toBytes(), run);
+      parcels -= run.to() - run.from();
+      changed.add(lane);
+    }
   }
 
   /** Deletes numbered keys. A range costs the store more than a few keys, and less than many. */

@@ -35,9 +35,6 @@ public final class Link {
     void progressed(Progress progress);
   }
 
-  /** False leaves selective repair alone, for comparison. */
-  static boolean coded = true;
-
   /** Bounds what a new leader sends again. */
   private static final long PROGRESS_MS = 500;
 

@@ -115,7 +115,7 @@ final class Sender implements Outbound.Outcomes {
       return null;
     }
     int covered = current.encoder.size(now);
-    if (Link.coded && redundancy.takeRepair() && covered > 0) {
+    if (redundancy.takeRepair() && covered > 0) {
       return current.encoder.repair();
     }
     boolean ending = !shortHop && isEnding(window, now);
@@ -126,14 +126,14 @@ final class Sender implements Outbound.Outcomes {
     }
     if (inherited != null && inheritedRepairs > 0) {
       inheritedRepairs--;
-      if (Link.coded && inherited.encoder.size(now) > 0) {
+      if (inherited.encoder.size(now) > 0) {
         return inherited.encoder.repair();
       }
       inheritedRepairs = 0;
       return next(window, timing, now);
     }
     inherited = null;
-    return covered > 0 && Link.coded ? spare(covered, ending, now) : null;
+    return covered > 0 ? spare(covered, ending, now) : null;
   }
 
   void report(Frame.Report report, long now) {
@@ -223,8 +223,7 @@ final class Sender implements Outbound.Outcomes {
   /** A long hop's contact ends with repair, or its last losses would wait for the next but one. */
   private boolean isEnding(Window window, long now) {
     long tail = (long) Redundancy.MAX_TAIL * Envelopes.MAX_PACKET_BYTES;
-    return Link.coded
-        && window.bytesLeft(now) < Math.min(tail, window.bytesLeft(window.startMs()) / 20);
+    return window.bytesLeft(now) < Math.min(tail, window.bytesLeft(window.startMs()) / 20);
   }
 
   private static long probePause(Window window, Timing timing) {

@@ -1,9 +1,11 @@
 package interisland.post;
 
+import interisland.codec.Cbor;
 import interisland.consensus.ReplicatedLog;
 import interisland.federation.Federation;
 import interisland.link.Arrival;
 import interisland.link.Custody;
+import interisland.link.Flight;
 import interisland.link.Lane;
 import interisland.link.Link;
 import interisland.link.Parcel;
@@ -23,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,6 +188,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     if (loaded && surroundings != null) {
       Topology known = topology();
       if (running == null) {
+        replica.background().execute(() -> warmUp(known));
         Intake intake = new Intake(replica, surroundings.loop(), surroundings.random().nextLong());
         running =
             new Running(
@@ -193,6 +197,23 @@ public final class PostOffice implements Post, Subject<PostCommand> {
       if (replica.log().role() != ReplicatedLog.Role.LEADER) {
         stopLeading();
       }
+    }
+  }
+
+  /** First use loads codecs and ciphers, which would hold the state loop as a contact opens. */
+  private static void warmUp(Topology known) {
+    Lane lane = new Lane(0, "", "");
+    List<Flight> flights = List.of(new Flight("", 0, 0, lane, 0, 0, 0));
+
+    Stream.of(
+            new PostCommand.Receive(0, List.of(new Arrival("", 0, 0, new byte[0]))),
+            new PostCommand.Deliver(),
+            new PostCommand.Acknowledge(List.of()),
+            new PostCommand.Sent(
+                new Progress(flights, flights, List.of(new Progress.Release(lane, 0, 0)))))
+        .forEach(command -> Cbor.decode(Cbor.encode(command), PostCommand.class));
+    if (known.knows(known.self())) {
+      var _ = known.keyring().seal(known.self(), Sheet.context(), new byte[0]);
     }
   }
 

@@ -7,7 +7,6 @@ import static interisland.post.Conjunction.RATE;
 import static interisland.post.Conjunction.loss;
 
 import interisland.config.Scenario.Noise;
-import interisland.link.Link;
 import interisland.time.Scheduler;
 import java.util.Comparator;
 import java.util.List;
@@ -24,10 +23,7 @@ final class LossStudy {
 
   private LossStudy() {}
 
-  public static void main(String[] arguments) throws ReflectiveOperationException {
-    var coded = Link.class.getDeclaredField("coded");
-    coded.setAccessible(true);
-    coded.set(null, !Boolean.getBoolean("selective"));
+  public static void main(String[] arguments) {
     int seeds = Integer.parseInt(arguments[0]);
     System.out.println("setting,loss_percent,burst,runs,median_s,p99_s,max_s,within_75_s,max_mb");
     for (String each : List.of(arguments).subList(1, arguments.length)) {
