@@ -105,11 +105,6 @@ public final class Query {
     return type;
   }
 
-  /** Leaves room in the reply for what the caller will append, such as a TSIG record. */
-  public void reserve(int bytes) {
-    maxReplyBytes -= bytes;
-  }
-
   /** An equal query, for a reply that comes after this one has been used again. */
   public Query copy() {
     Query copy = new Query();

@@ -12,10 +12,11 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The process's memory for zone tables: best-fit blocks in regions of huge pages. Any thread may
- * call. Nothing that a table returns depends on where its blocks lie or on when they are freed.
+ * The process's memory for zone tables: blocks in regions of huge pages. Any thread may call.
+ * Nothing that a table returns depends on where its blocks lie or on when they are freed.
  */
 final class OffHeap {
   /** Every address. As a constant, it lets the compiler drop the checks on each access. */
@@ -23,6 +24,7 @@ final class OffHeap {
 
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final long REGION_BYTES = 64 << 20;
+  private static final long LARGE_BYTES = 32 << 10;
   private static final long BLOCK_ALIGNMENT = 64;
   private static final long MIN_RETIRED_ALLOWANCE_BYTES = 32 << 20;
   private static final int MADV_DONTNEED = 4;
@@ -49,7 +51,7 @@ final class OffHeap {
 
   static synchronized long allocate(long wanted) {
     long bytes = roundUp(wanted, BLOCK_ALIGNMENT);
-    Hole hole = BY_SIZE.ceiling(new Hole(0, bytes));
+    Hole hole = bytes < LARGE_BYTES ? BY_SIZE.ceiling(new Hole(0, bytes)) : lowestHole(bytes);
     if (hole == null) {
       hole = newRegion(roundUp(bytes, REGION_BYTES));
     }
@@ -115,6 +117,13 @@ final class OffHeap {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Large blocks gather at low addresses, so that whole pages above them fall empty. */
+  private static @Nullable Hole lowestHole(long bytes) {
+    return BY_SIZE.tailSet(new Hole(0, bytes)).stream()
+        .min(Comparator.comparingLong(Hole::address))
+        .orElse(null);
   }
 
   private static void add(Hole hole) {

@@ -39,12 +39,13 @@ final class Shard {
   /** A slot starts with the last bits of the name's tag, so a search by tag reads few entries. */
   private static final int TAG_BITS_IN_SLOT = 6;
 
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int VERSION_BACK = 12;
   private static final int REPLACED_BACK = 4;
 
   final int depth;
   final int prefix;
-  private final long address;
+  final long address;
   private final int slots;
   private final int capacity;
   private final int offsetMask;
@@ -76,9 +77,13 @@ final class Shard {
     return (int) (hash << (Name.TAG_BITS - TAG_BITS_IN_SLOT) >>> Integer.SIZE) & ~offsetMask;
   }
 
-  /** Rises with the hash, so the names of one tag lie together. */
-  static int home(long hash, int depth, int slots) {
-    return (int) (((hash << depth >>> Integer.SIZE) * slots) >>> Integer.SIZE);
+  /**
+   * Depends on the tag alone, so the names of one tag lie together. It is scrambled, or names that
+   * arrive in hash order, as in a copy of a zone, would pile up in one part of the index.
+   */
+  static int home(long hash, int slots) {
+    long scrambled = (hash >>> (Long.SIZE - Name.TAG_BITS)) * GOLDEN_RATIO;
+    return (int) (((scrambled >>> Integer.SIZE) * slots) >>> Integer.SIZE);
   }
 
   /**
@@ -87,7 +92,7 @@ final class Shard {
    */
   int find(long hash, byte[] name, int from, int keyLength, long version, Node into) {
     int fingerprint = fingerprint(hash, offsetMask);
-    for (int slot = home(hash, depth, slots); ; slot = next(slot)) {
+    for (int slot = home(hash, slots); ; slot = next(slot)) {
       int word = word(slot);
       if (word == 0) {
         return ~slot;
@@ -101,7 +106,7 @@ final class Shard {
   }
 
   int touch(long hash, boolean deep) {
-    int slot = home(hash, depth, slots);
+    int slot = home(hash, slots);
     int word = word(slot);
     if (!deep) {
       return word;
@@ -120,16 +125,10 @@ final class Shard {
   /** Visits the live entries that may have the tag. */
   void forEachNear(int tag, long version, Consumer<Node> visitor) {
     long lowest = (long) tag << (Long.SIZE - Name.TAG_BITS);
-    int slot = home(lowest, depth, slots);
-    int span = home(lowest | -1L >>> Name.TAG_BITS, depth, slots) - slot;
     int tagMask = ~(-1 >>> TAG_BITS_IN_SLOT) & ~offsetMask;
-    int tagBits = fingerprint(lowest, offsetMask);
+    int tagBits = fingerprint(lowest, offsetMask) & tagMask;
     Node node = new Node();
-    for (int step = 0; step < slots; step++, slot = next(slot)) {
-      int word = word(slot);
-      if (word == 0 && step >= span) {
-        return;
-      }
+    for (int slot = home(lowest, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
       if ((word & tagMask) == tagBits && isLive(word, version, node)) {
         visitor.accept(node);
       }

@@ -12,7 +12,7 @@ final class ShardImage {
   /** Fewer entries are left together, however large, since hashes would part them too slowly. */
   private static final int MIN_SPLIT_ENTRIES = 16;
 
-  /** A full table of this depth holds about 800 million names. */
+  /** Below the bits of a tag, so that its names share a shard. */
   private static final int MAX_DEPTH = 18;
 
   private static final int MIN_SPARE_BYTES = 128;
@@ -88,7 +88,7 @@ final class ShardImage {
         .putInt(capacity);
     int offsetMask = Shard.offsetMask(capacity);
     for (int i = 0; i < count; i++) {
-      int slot = Shard.home(hashes[i], depth, slots);
+      int slot = Shard.home(hashes[i], slots);
       while (Wire.u32(block, Shard.HEADER_BYTES + slot * Integer.BYTES) != 0) {
         slot = slot + 1 == slots ? 0 : slot + 1;
       }

@@ -3,6 +3,7 @@ package interisland.zone;
 import interisland.dns.Name;
 import interisland.zone.ShardImage.Room;
 import java.lang.ref.Reference;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +65,13 @@ final class TableWriter {
     }
   }
 
-  /** Gives up the room that building needed. */
+  /** Gives up the room that building needed. In address order, the blocks slide together. */
   void tighten() {
     room = Room.SERVING;
-    next.layout().shards().forEach(shard -> repack(shard, 0));
+    next.layout().shards().stream()
+        .sorted(Comparator.comparingLong(shard -> shard.address))
+        .toList()
+        .forEach(shard -> repack(shard, 0));
   }
 
   /** Notes that the table will not be written again. */
