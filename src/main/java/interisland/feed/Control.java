@@ -13,8 +13,7 @@ import java.util.TreeMap;
 
 /** A letter that steers a session between a subscriber and its upstream. */
 record Control(String origin, long session, Body body) {
-  /** An opening names at most this many zones, so that it fits a letter. The rest are copied. */
-  static final int MAX_POSITIONS = 65_536;
+  static final int MAX_POSITIONS = 4000;
 
   static final int MAX_CONFIRMATIONS = 20_000;
   private static final int OPEN = 0;
@@ -27,9 +26,18 @@ record Control(String origin, long session, Body body) {
   /** What is said. */
   sealed interface Body {}
 
-  /** Starts a session, in place of any other, from the list and the zones that are held. */
+  /**
+   * Starts a session, in place of any other, from the list and the zones that are held.
+   *
+   * @param more whether another opening follows, with more positions
+   */
   record Open(
-      List<ZonePattern> patterns, long epoch, long beat, byte[] root, List<Position> positions)
+      List<ZonePattern> patterns,
+      long epoch,
+      long beat,
+      byte[] root,
+      List<Position> positions,
+      boolean more)
       implements Body {}
 
   /** Gives the session's patterns again, with more among them. */
@@ -37,7 +45,12 @@ record Control(String origin, long session, Body body) {
 
   record Acknowledge(List<Progress> zones) implements Body {}
 
-  record Close() implements Body {}
+  /**
+   * Stops the letters.
+   *
+   * @param keepHistory until a second close, as the next upstream may lack it
+   */
+  record Close(boolean keepHistory) implements Body {}
 
   /** From the upstream: these zones' positions are not in its history. */
   record Forked(List<Long> ids) implements Body {}
@@ -76,6 +89,7 @@ record Control(String origin, long session, Body body) {
           ids.write(table, position.id());
           table.varint(position.sequence()).u32(position.check()).u8(position.refill() ? 1 : 0);
         }
+        table.u8(open.more() ? 1 : 0);
       }
       case Widen widen -> write(table.u8(WIDEN), widen.patterns());
       case Acknowledge acknowledge -> {
@@ -91,7 +105,7 @@ record Control(String origin, long session, Body body) {
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
-      case Close _ -> table.u8(CLOSE);
+      case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
     }
     ByteWriter out = new ByteWriter().u8(Envelope.FORMAT).text(origin).varint(session);
@@ -116,7 +130,8 @@ record Control(String origin, long session, Body body) {
               Packing.list(
                   in,
                   MAX_POSITIONS,
-                  () -> new Position(ids.read(in), number(in), in.u32(), in.u8() == 1)));
+                  () -> new Position(ids.read(in), number(in), in.u32(), in.u8() == 1)),
+              in.u8() == 1);
       case WIDEN -> new Widen(patterns(in));
       case ACKNOWLEDGE ->
           new Acknowledge(
@@ -125,7 +140,7 @@ record Control(String origin, long session, Body body) {
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
-      case CLOSE -> new Close();
+      case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       default -> throw new MalformedException("a feed control letter of an unknown kind");
     };

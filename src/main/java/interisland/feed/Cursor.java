@@ -2,6 +2,7 @@ package interisland.feed;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Where one subscriber stands in one zone.
@@ -44,6 +45,15 @@ record Cursor(
     Spot withSent(long sequence) {
       return new Spot(sequence, copyFrom, folder, part);
     }
+  }
+
+  static Cursor stoppedAtFork(Cursor old) {
+    return new Cursor(Spot.at(NONE), 0, old.needsAfter, new TreeMap<>(), true);
+  }
+
+  /** An acknowledgement of more than was sent releases no more than was sent. */
+  long keptFrom() {
+    return spot.sent() == NONE ? needsAfter : Math.min(needsAfter, spot.sent());
   }
 
   Cursor with(Spot next) {

@@ -43,6 +43,16 @@ final class Feed {
     long session;
     boolean open;
     boolean widened;
+
+    /** Whether a heartbeat has come in this session. */
+    boolean beating;
+
+    /** Whether to go round the plan's upstream, which could not serve us, to the origin itself. */
+    boolean direct;
+
+    /** Sessions that only keep our history, until we are current by way of another. */
+    SortedMap<String, Long> formerSessions = new TreeMap<>();
+
     long openedAt;
     long heardAt;
     long reportedAt;
@@ -58,7 +68,7 @@ final class Feed {
     long offeredEpoch = Beat.NO_EPOCH;
     long adoptedEpoch = Beat.NO_EPOCH;
 
-    /** Why the last session was given up, until transactions apply again. */
+    /** Why the last session was given up, until a message applies again. */
     @Nullable String rejection;
 
     /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
@@ -129,9 +139,9 @@ final class Feed {
   /** The zone, if it is listed and held whole on the listed history. */
   @Nullable Zone held(long id) {
     Listing listing = catalog.get(id);
-    return listing == null || (!own && holdings.get(id) == null)
-        ? null
-        : context.zone(listing.apex());
+    Zone zone =
+        listing == null || (!own && holdings.get(id) == null) ? null : context.zone(listing.apex());
+    return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
   }
 
   /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */
@@ -152,6 +162,14 @@ final class Feed {
     state.lettersComplete = new long[2];
     state.lettersApplied = new long[2];
     copies.dropAllStaged();
+  }
+
+  /**
+   * Gives up a session whose upstream cannot be followed. A forwarder is gone round for a while.
+   */
+  void abandonSession() {
+    state.direct |= !origin.equals(state.upstream);
+    endSession();
   }
 
   void dropSubscriber(String island) {

@@ -43,7 +43,7 @@ final class Founding {
         behind.values().forEach(wanted::addAll);
         feed.want(new Choice(wanted));
         fill(feed, byOrigin.getOrDefault(feed.origin, List.of()));
-        reporter.open(feed, topology.upstream(feed.origin));
+        reporter.begin(feed, topology.upstream(feed.origin));
       }
       behind.forEach(
           (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
@@ -121,7 +121,8 @@ final class Founding {
       }
     }
     Beat beat = feed.state.beat;
-    return new Control.Open(choice.patterns(), beat.epoch(), beat.number(), beat.root(), positions);
+    return new Control.Open(
+        choice.patterns(), beat.epoch(), beat.number(), beat.root(), positions, false);
   }
 
   /** Ends every session, and withholds every whole replica until it is known to be current. */

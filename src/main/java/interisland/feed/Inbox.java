@@ -84,8 +84,9 @@ final class Inbox {
 
   /** Later letters build on the one that failed, so only a new session can go on. */
   private static void reject(Feed feed, String reason) {
-    feed.state.rejection = reason;
-    feed.endSession();
+    feed.state.rejection =
+        "a letter from " + feed.state.upstream + " was rejected, because " + reason;
+    feed.abandonSession();
   }
 
   private static boolean isDue(Feed feed, Lane lane, Envelope envelope) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ final class Inspector {
     Feed.State state = feed.state;
     return new FeedStatus.Origin(
         feed.origin,
-        topology.upstream(feed.origin),
+        Objects.requireNonNullElse(state.upstream, topology.upstream(feed.origin)),
         feed.epoch(),
         state.beat.time(),
         feed.catalog.size(),
@@ -192,10 +193,7 @@ final class Inspector {
       } else if (state.rejection != null) {
         now.put(
             new Key("feed-rejected", feed.origin),
-            "a letter from "
-                + state.upstream
-                + " was rejected, because "
-                + state.rejection
+            state.rejection
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
       }

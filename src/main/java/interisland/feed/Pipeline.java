@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * this is replicated: a letter planned on one that failed is refused. The state loop owns it.
  */
 final class Pipeline {
-  private static final int MAX_LETTERS = 4;
+  private static final int MAX_LETTERS = 8;
 
   /**
    * A message to write.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.MalformedException;
 import interisland.delta.CopyCodec;
 import interisland.delta.DeltaCodec;
+import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
 import interisland.zone.Zone;
@@ -12,8 +13,10 @@ import interisland.zone.ZoneEditor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -41,12 +44,29 @@ final class Receiver {
     if (lane == Lane.BULK && isForDelistedZone(feed, message)) {
       return;
     }
+    if (!feed.own && !feed.origin.equals(feed.state.upstream) && wouldSkipSerials(feed, message)) {
+      feed.abandonSession();
+      return;
+    }
     switch (message) {
       case Message.Bulletin bulletin -> bulletin(feed, bulletin);
       case Message.Segment segment -> segment(feed, segment);
       case Message.Part part -> part(feed, part);
       case Message.CopyEnds ends -> copyEnds(feed, ends);
     }
+  }
+
+  /** A forwarder that lacks our history sends a copy that we did not ask for. The origin has it. */
+  private static boolean wouldSkipSerials(Feed feed, Message message) {
+    Stream<Long> copied =
+        switch (message) {
+          case Message.Part part ->
+              Stream.of(part.id()).filter(id -> !feed.state.copiesAsked.contains(id));
+          case Message.CopyEnds ends ->
+              items(ends.groups()).filter(Message.CopyEnd::install).map(end -> end.last().id());
+          case Message.Bulletin _, Message.Segment _ -> Stream.empty();
+        };
+    return copied.anyMatch(id -> feed.held(id) != null && !feed.state.refills.contains(id));
   }
 
   /** A bulk message is about one zone, whose removal may overtake it. */
@@ -90,6 +110,8 @@ final class Receiver {
       }
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       replicas.take(feed, beat, change);
+      state.beating = true;
+      state.rejection = null;
       if (state.offeredEpoch <= told.epoch()) {
         state.offeredEpoch = Beat.NO_EPOCH;
       }
@@ -120,6 +142,15 @@ final class Receiver {
     long added = changed.stream().filter(each -> feed.catalog.get(each.id()) == null).count();
     if (feed.catalog.size() + added - delisted.size() > Catalog.MAX_ZONES) {
       throw new MalformedException("the list has more than " + Catalog.MAX_ZONES + " zones");
+    }
+    Set<Long> leaving = new HashSet<>(delisted);
+    changed.forEach(listing -> leaving.add(listing.id()));
+    Set<Name> apexes = new HashSet<>();
+    for (Listing listing : changed) {
+      Listing other = feed.catalog.get(listing.apex());
+      if (!apexes.add(listing.apex()) || (other != null && !leaving.contains(other.id()))) {
+        throw new MalformedException("the list has " + listing.apex() + " twice");
+      }
     }
     return new Catalog.Change(changed, delisted);
   }
@@ -170,8 +201,8 @@ final class Receiver {
     Listing listing = listing(feed, part.id());
     Copies.Parts before = feed.copies.before(part.id(), part.index(), feed::nextNumber);
     Copies.Parts parts = feed.copies.stage(part.id(), before, part.bytes());
-    ZoneEditor.Builder builder = builderAt(feed, listing, before);
-    if (builder != null && !feed.own) {
+    ZoneEditor.Builder builder = feed.own ? null : builderAt(feed, listing, before);
+    if (builder != null) {
       try {
         CopyCodec.decode(part.bytes(), builder::add);
         building.put(feed.origin, new Building(feed, parts, builder));

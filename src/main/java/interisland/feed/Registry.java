@@ -192,7 +192,8 @@ final class Registry {
     boolean entitled = feed.origin.equals(topology().owner(listing.apex()));
     Zone zone = context.zone(listing.apex());
     boolean present = zone != null && zone.info().origin().equals(feed.origin);
-    return entitled != present && entitled == gaining;
+    return entitled == gaining
+        && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
   }
 
   private boolean isListed(String origin) {

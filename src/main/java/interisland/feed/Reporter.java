@@ -3,7 +3,6 @@ package interisland.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.post.Post;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,9 @@ final class Reporter {
   private static final long SILENCE_REAL_MS = 5000;
   private static final int ZONES_A_REPORT = 2000;
 
+  /** How long the origin serves us itself before a forwarder that failed is tried again. */
+  private static final long DETOUR_MS = 3_600_000;
+
   private final Context context;
   private final Serving serving;
   private final Supplier<Topology> topology;
@@ -39,13 +41,16 @@ final class Reporter {
   /** For the leader: whether to propose a report now. */
   boolean isDue(Feed feed) {
     Feed.State state = feed.state;
-    String upstream = topology.get().upstream(feed.origin);
-    if (!upstream.equals(state.upstream) || state.widened) {
+    String upstream = upstream(feed);
+    if (!upstream.equals(state.upstream)) {
       return true;
     }
     if (!state.open) {
       return state.rejection == null
           || context.since(state.openedAt) >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
+    }
+    if (state.widened || isSettled(feed, context.replica().clock().now())) {
+      return true;
     }
     boolean due =
         state.unreported.isEmpty()
@@ -59,52 +64,103 @@ final class Reporter {
 
   void report(Feed feed) {
     Feed.State state = feed.state;
-    String upstream = topology.get().upstream(feed.origin);
-    if (!upstream.equals(state.upstream)) {
-      if (state.upstream != null && topology.get().isIsland(state.upstream)) {
-        send(feed, new Control.Close());
-      }
+    if (!topology.get().isIsland(feed.origin)) {
+      return;
+    }
+    if (isSettled(feed, context.replica().time())) {
+      state.formerSessions.forEach(
+          (island, session) -> send(feed, island, session, new Control.Close(false)));
+      state.formerSessions.clear();
+      state.direct &= !isDetourOver(feed, context.replica().time());
+    }
+    String upstream = upstream(feed);
+    if (state.upstream != null && !upstream.equals(state.upstream)) {
+      send(feed, state.upstream, state.session, new Control.Close(true));
+      state.formerSessions.put(state.upstream, state.session);
       feed.endSession();
     }
     if (!state.open) {
-      send(feed, open(feed, upstream));
+      begin(feed, upstream);
+      openings(feed).forEach(open -> send(feed, upstream, state.session, open));
     } else if (state.widened) {
       state.widened = false;
-      send(feed, new Control.Widen(state.wanted));
+      send(feed, upstream, state.session, new Control.Widen(state.wanted));
     } else {
       state.reportedAt = context.replica().time();
-      send(feed, acknowledge(feed));
+      send(feed, upstream, state.session, acknowledge(feed));
     }
   }
 
-  /** Starts a new session on our side, and returns what the upstream must hear. */
-  Control.Open open(Feed feed, String upstream) {
+  private String upstream(Feed feed) {
+    return feed.state.direct ? feed.origin : topology.get().upstream(feed.origin);
+  }
+
+  /** Whether a change of upstream can be completed, as every zone is current in this session. */
+  private static boolean isSettled(Feed feed, long now) {
+    Feed.State state = feed.state;
+    return state.open
+        && state.beating
+        && (!state.formerSessions.isEmpty() || isDetourOver(feed, now))
+        && feed.holdings.rows().keySet().stream().allMatch(id -> isCurrent(feed, id));
+  }
+
+  private static boolean isCurrent(Feed feed, long id) {
+    Zone zone = feed.held(id);
+    return zone == null
+        || zone.head().sequence() >= requireNonNull(feed.catalog.get(id)).sequence();
+  }
+
+  private static boolean isDetourOver(Feed feed, long now) {
+    return feed.state.direct && now - feed.state.openedAt >= DETOUR_MS;
+  }
+
+  /** Starts a new session on our side. */
+  void begin(Feed feed, String upstream) {
     Feed.State state = feed.state;
     state.upstream = upstream;
+    state.formerSessions.remove(upstream);
     state.session++;
     state.open = true;
+    state.beating = false;
     state.widened = false;
     state.openedAt = context.replica().time();
     state.heardAt = state.openedAt;
     state.copiesAsked.clear();
     state.unreported.clear();
+    if (!feed.subscribers.isEmpty()) {
+      state.unreported.addAll(feed.holdings.keys());
+    }
+  }
+
+  private static List<Control.Open> openings(Feed feed) {
+    Feed.State state = feed.state;
     if (state.adoptedEpoch > feed.epoch()) {
-      return new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of());
+      return List.of(
+          new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of(), false));
     }
     List<Control.Position> positions = new ArrayList<>();
     for (long id : feed.holdings.keys()) {
-      Head head = requireNonNull(feed.held(id)).head();
+      Zone zone = feed.held(id);
       boolean refill = state.refills.contains(id);
-      if (positions.size() < Control.MAX_POSITIONS && !(refill && state.forked.contains(id))) {
+      if (zone != null && !(refill && state.forked.contains(id))) {
         positions.add(
-            new Control.Position(id, head.sequence(), Control.Position.check(id, head), refill));
-      }
-      if (!feed.subscribers.isEmpty()) {
-        state.unreported.add(id);
+            new Control.Position(
+                id, zone.head().sequence(), Control.Position.check(id, zone.head()), refill));
       }
     }
-    return new Control.Open(
-        state.wanted, feed.epoch(), state.beat.number(), state.beat.root(), positions);
+    List<Control.Open> openings = new ArrayList<>();
+    for (int start = 0; start == 0 || start < positions.size(); start += Control.MAX_POSITIONS) {
+      int end = Math.min(positions.size(), start + Control.MAX_POSITIONS);
+      openings.add(
+          new Control.Open(
+              state.wanted,
+              feed.epoch(),
+              state.beat.number(),
+              state.beat.root(),
+              positions.subList(start, end),
+              end < positions.size()));
+    }
+    return openings;
   }
 
   private Control.Acknowledge acknowledge(Feed feed) {
@@ -141,12 +197,11 @@ final class Reporter {
     return least != Cursor.NONE && feed.state.copiesAsked.add(id) ? least : Cursor.NONE;
   }
 
-  private void send(Feed feed, Control.Body body) {
-    context
-        .post()
-        .send(
-            requireNonNull(feed.state.upstream),
-            Post.Channel.CONTROL,
-            new Control(feed.origin, feed.state.session, body).encode());
+  private void send(Feed feed, String island, long session, Control.Body body) {
+    if (topology.get().isIsland(island)) {
+      context
+          .post()
+          .send(island, Post.Channel.CONTROL, new Control(feed.origin, session, body).encode());
+    }
   }
 }

@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  * the zone list, then transactions, then full copies. The state loop owns it.
  */
 final class Sender {
-  /** History bytes a segment: some 8,000 edits, which a receiver applies in about 15 ms. */
-  static final int SEGMENT_BYTES = 640_000;
+  /** History bytes a segment: some 4,000 edits, which a receiver applies within about 15 ms. */
+  static final int SEGMENT_BYTES = 320_000;
 
   /** What a zone adds to the receiver's work, in history bytes. */
-  private static final int ZONE_BYTES = 1000;
+  private static final int ZONE_BYTES = 500;
 
   private static final int USUAL_COMPRESSION = 16;
   private static final int SMALL_COPY_BYTES = 32_000;
@@ -44,7 +44,8 @@ final class Sender {
   void pump(Feed feed, Subscriber subscriber) {
     Pipeline pipeline = subscriber.pipeline;
     while (!pipeline.isFull()
-        && !subscriber.state.forgotten
+        && !subscriber.state.suspended
+        && !subscriber.state.opening
         && context.replica().log().role() == ReplicatedLog.Role.LEADER
         && subscriber.equals(feed.subscribers.get(subscriber.island))
         && (!subscriber.due.isEmpty() || pipeline.listSent(subscriber) != feed.state.version)
@@ -152,6 +153,9 @@ final class Sender {
       // Behind queued bulk, this zone's transactions would hold up the whole quick lane.
       if (pipeline.hasBulk(id) || (cursor.bulkLetters() > 0 && !bulkDrained)) {
         continue;
+      }
+      if (spot.sent() < context.ledger().oldestSequence(zone.apex())) {
+        continue; // only a planned spot can be, and its letter is set right when it commits
       }
       Stretch stretch = stretch(feed, zone, id, spot, (int) room);
       long bytes = bytes(stretch);

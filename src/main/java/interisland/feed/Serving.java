@@ -34,45 +34,66 @@ final class Serving {
   }
 
   void open(Feed feed, String island, long session, Control.Open open) {
-    feed.dropSubscriber(island);
-    Subscriber.State state = new Subscriber.State();
-    state.session = session;
-    state.epoch = open.epoch() == Beat.NO_EPOCH ? feed.epoch() : open.epoch();
-    state.beat = open.beat();
-    state.heardAt = context.replica().time();
-    Subscriber subscriber = new Subscriber(context.store(), feed.origin, island, state);
-    feed.subscribers.put(island, subscriber);
-    boolean served = feed.listed() && state.epoch == feed.epoch();
-    Beat beat = feed.state.beat;
-    if (served && Arrays.equals(open.root(), beat.root())) {
-      state.listSent = feed.state.version;
+    Subscriber subscriber = feed.subscribers.get(island);
+    if (subscriber == null || !subscriber.state.opening || subscriber.state.session != session) {
+      subscriber = admit(feed, island, session, open);
     }
-    if (served && feed.own && open.beat() > beat.number()) {
-      // Our disks went back in time. Only a later heartbeat can tell the subscriber anything.
-      long number = Math.min(open.beat(), beat.number() + MAX_BEAT_JUMP);
-      feed.state.beat = new Beat(beat.epoch(), number, 0, beat.root(), beat.signature());
-    }
+    boolean served = feed.listed() && subscriber.state.epoch == feed.epoch();
     List<Long> forked = new ArrayList<>();
     for (Control.Position position : open.positions()) {
-      boolean fork = served && !position.refill() && isFork(feed, position);
       long sequence = position.sequence();
       Cursor.Spot spot =
           position.refill() ? Cursor.Spot.awaitingCopy(sequence) : Cursor.Spot.at(sequence);
-      SortedMap<String, Long> confirmed = new TreeMap<>(fork ? Map.of() : Map.of(island, sequence));
-      subscriber.cursors.put(position.id(), new Cursor(spot, 0, sequence, confirmed, fork));
+      subscriber.cursors.put(
+          position.id(),
+          new Cursor(spot, 0, sequence, new TreeMap<>(Map.of(island, sequence)), false));
       feed.touched.add(position.id());
-      if (fork) {
+      if (served && isFork(feed, position)) {
         forked.add(position.id());
       }
     }
-    choose(feed, subscriber, open.patterns());
-    if (!forked.isEmpty()) {
-      context
-          .post()
-          .send(
-              island,
-              Post.Channel.CONTROL,
-              new Control(feed.origin, session, new Control.Forked(forked)).encode());
+    fork(feed, subscriber, forked);
+    subscriber.state.opening = open.more() && subscriber.cursors.rows().size() < Catalog.MAX_ZONES;
+    if (!subscriber.state.opening) {
+      choose(feed, subscriber, open.patterns());
+      feed.touched.addAll(subscriber.cursors.keys());
+    }
+  }
+
+  private Subscriber admit(Feed feed, String island, long session, Control.Open open) {
+    feed.dropSubscriber(island);
+    Subscriber.State state = new Subscriber.State();
+    state.session = session;
+    state.patterns = open.patterns();
+    state.epoch = open.epoch() == Beat.NO_EPOCH ? feed.epoch() : open.epoch();
+    state.beat = open.beat();
+    state.heardAt = context.replica().time();
+    Beat beat = feed.state.beat;
+    if (feed.listed() && state.epoch == feed.epoch()) {
+      if (Arrays.equals(open.root(), beat.root())) {
+        state.listSent = feed.state.version - (open.beat() < beat.number() ? 1 : 0);
+      }
+      if (feed.own && open.beat() > beat.number()) {
+        // Our disks went back in time. Only a later heartbeat can tell the subscriber anything.
+        long number = Math.min(open.beat(), beat.number() + MAX_BEAT_JUMP);
+        feed.state.beat =
+            new Beat(beat.epoch(), number, beat.time(), beat.root(), beat.signature());
+      }
+    }
+    Subscriber subscriber = new Subscriber(context.store(), feed.origin, island, state);
+    feed.subscribers.put(island, subscriber);
+    return subscriber;
+  }
+
+  /** Stops sending these zones, and tells the subscriber that its history is not the origin's. */
+  void fork(Feed feed, Subscriber subscriber, List<Long> ids) {
+    if (!ids.isEmpty()) {
+      ids.forEach(
+          id ->
+              subscriber.cursors.put(
+                  id, Cursor.stoppedAtFork(requireNonNull(subscriber.cursors.get(id)))));
+      Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
+      context.post().send(subscriber.island, Post.Channel.CONTROL, control.encode());
     }
   }
 
@@ -80,6 +101,9 @@ final class Serving {
     Zone zone = feed.held(position.id());
     if (zone == null || position.sequence() < context.ledger().oldestSequence(zone.apex())) {
       return false;
+    }
+    if (feed.state.forked.contains(position.id())) {
+      return true;
     }
     if (position.sequence() > zone.head().sequence()) {
       return feed.own;
@@ -157,8 +181,7 @@ final class Serving {
     for (FeedCommand.Move move : send.moves()) {
       Cursor cursor = requireNonNull(subscriber.cursors.get(move.id()));
       Cursor.Spot to = move.to();
-      long needsAfter =
-          to.sent() == Cursor.NONE ? cursor.needsAfter() : Math.min(cursor.needsAfter(), to.sent());
+      long needsAfter = cursor.with(to).keptFrom();
       subscriber.cursors.put(
           move.id(), new Cursor(to, bulkLetters, needsAfter, cursor.confirmed(), false));
       subscriber.due.add(move.id());
@@ -182,7 +205,7 @@ final class Serving {
   /** Draws the consequences of whatever happened to a zone or its cursors in this log entry. */
   void settle(Feed feed, List<Subscriber> served, long id) {
     Zone zone = feed.held(id);
-    if (zone == null) {
+    if (zone == null || served.stream().anyMatch(subscriber -> subscriber.state.opening)) {
       return;
     }
     Name apex = zone.apex();
@@ -201,7 +224,7 @@ final class Serving {
       }
       subscriber.due.add(id);
       copyOwed |= cursor.spot().owesCopy();
-      floor = Math.min(floor, cursor.needsAfter());
+      floor = Math.min(floor, cursor.keptFrom());
     }
     Copies.Kept kept = feed.copies.kept(id);
     if (kept != null) {

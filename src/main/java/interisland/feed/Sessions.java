@@ -2,6 +2,7 @@ package interisland.feed;
 
 import interisland.post.Post;
 import interisland.zone.Zone;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -64,24 +65,11 @@ final class Sessions implements Post.Reader {
               from,
               control,
               (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
-      case Control.Close _ ->
-          withSubscriber(
-              from,
-              control,
-              (feed, subscriber) -> {
-                feed.dropSubscriber(from);
-                registry.get().changed(origin);
-              });
+      case Control.Close close -> close(from, control, close.keepHistory());
       case Control.Forked forked -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
-          for (long id : forked.ids()) {
-            Zone zone = feed.held(id);
-            if (zone != null) {
-              feed.state.forked.add(id);
-              replicas.stopClock(feed, zone.apex());
-            }
-          }
+          forked(feed, forked.ids());
         }
       }
       case Control.Unknown _ -> {
@@ -102,8 +90,38 @@ final class Sessions implements Post.Reader {
       // Its place and history stay until it subscribes again, which replaces this session.
       Subscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
-        subscriber.state.forgotten = true;
+        subscriber.state.suspended = true;
       }
+    }
+  }
+
+  private void close(String from, Control control, boolean keepHistory) {
+    Feed feed = registry.get().feeds.get(control.origin());
+    Subscriber subscriber = feed == null ? null : feed.subscribers.get(from);
+    if (feed != null && subscriber != null && subscriber.state.session == control.session()) {
+      subscriber.state.suspended = true;
+      if (!keepHistory) {
+        feed.dropSubscriber(from);
+        registry.get().changed(feed.origin);
+      }
+    }
+  }
+
+  /** Those behind us are on our side of the fork, and no heartbeat may vouch for them either. */
+  private void forked(Feed feed, List<Long> ids) {
+    List<Long> found = new ArrayList<>();
+    for (long id : ids) {
+      Zone zone = feed.held(id);
+      if (zone != null && feed.state.forked.add(id)) {
+        replicas.stopClock(feed, zone.apex());
+        found.add(id);
+      }
+    }
+    for (Subscriber subscriber : feed.served()) {
+      serving.fork(
+          feed,
+          subscriber,
+          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList());
     }
   }
 
@@ -133,7 +151,7 @@ final class Sessions implements Post.Reader {
     if (feed != null
         && subscriber != null
         && subscriber.state.session == control.session()
-        && !subscriber.state.forgotten) {
+        && !subscriber.state.suspended) {
       subscriber.state.heardAt = context.replica().time();
       action.accept(feed, subscriber);
     } else {

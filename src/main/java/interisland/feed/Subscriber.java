@@ -31,8 +31,11 @@ final class Subscriber {
     long[] lettersSent = new long[2];
     long heardAt;
 
-    /** Whether it has been restored or rebuilt since, so that letters would be wasted. */
-    boolean forgotten;
+    /** Whether more of its positions are on their way. */
+    boolean opening;
+
+    /** Whether it has left this session, which only keeps its history now. */
+    boolean suspended;
   }
 
   final String island;

@@ -97,7 +97,7 @@ class DeliveryTest {
 
   @Test
   void manySmallZonesCostAFewBytesEachAndIdleOnesNothing() {
-    int zones = 3000;
+    int zones = 4500;
     earth.replica.entry(
         () -> IntStream.range(0, zones).forEach(i -> earth.create("z" + i + ".earth", 1, 1)));
     sea.run(20_000);
@@ -108,6 +108,10 @@ class DeliveryTest {
     assertThat(mars.zones().all())
         .allMatch(zone -> zone.apex().labels() == 1 || zone.head().sequence() == 1);
     assertThat(sea.bytes("earth", "mars")).isLessThan(zones);
+    mars.order(new FeedCommand.Refill(Name.of("z1.earth")));
+    sea.run(20_000);
+    assertThat(mars.ledger.oldestSequence(Name.of("z1.earth"))).isEqualTo(1);
+    assertThat(mars.ledger.oldestSequence(Name.of("z999.earth"))).as("the others go on").isZero();
     sea.network.sent.clear();
     sea.run(600_000);
     assertThat(sea.bytes("earth", "mars") + sea.bytes("mars", "earth")).isLessThan(1200);

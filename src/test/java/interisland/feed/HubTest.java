@@ -69,9 +69,39 @@ class HubTest {
     sea.network.open = (from, to) -> true;
     sea.awaitEqual("earth", earth, hub, ceres, vesta);
     assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
-    sea.run(15_000);
+    sea.run(75_000);
     assertThat(hub.feeds.status().subscribers()).isEmpty();
     assertThat(earth.feeds.trace(Name.of("earth"), 61).confirmed()).hasSize(4);
+  }
+
+  @Test
+  void goesToTheOriginForHistoryThatANewUpstreamLacksAndThenReturns() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    Island vesta = sea.found("vesta");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    sea.network.open = (from, to) -> !to.equals("ceres");
+    for (int i = 0; i < 8; i++) {
+      earth.edit("earth", 50, 100, 250);
+    }
+    sea.run(20_000);
+    sea.replan(Archipelago.federation("earth-hub", "earth-vesta", "vesta-ceres"));
+    sea.run(20_000);
+    List<Long> sequences = new ArrayList<>();
+    ceres.watch(zones -> sequences.add(zones.get(Name.of("earth")).head().sequence()));
+    sea.network.open = (from, to) -> true;
+    sea.awaitEqual("earth", earth, vesta, ceres);
+    assertThat(sequences).as("it came in segments, not as a copy").hasSizeGreaterThan(20);
+    assertThat(ceres.feeds.status().origins().getFirst().upstream()).isEqualTo("earth");
+    sea.skippedMs += 3_600_000;
+    sea.run(130_000);
+    assertThat(ceres.feeds.status().origins().getFirst().upstream()).isEqualTo("vesta");
+    assertThat(earth.feeds.status().subscribers())
+        .extracting(FeedStatus.Downstream::island)
+        .doesNotContain("ceres");
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, ceres);
   }
 
   @Test

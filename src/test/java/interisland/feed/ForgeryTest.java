@@ -1,0 +1,217 @@
+package interisland.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import interisland.codec.MalformedException;
+import interisland.delta.CopyCodec;
+import interisland.delta.DeltaCodec;
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.feed.Archipelago.Island;
+import interisland.post.MemoryPost;
+import interisland.post.Post;
+import interisland.zone.Head;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The hub's letters to Ceres are held back, and the test hands over changed or old ones. */
+class ForgeryTest {
+  private final Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+  private final Island earth = sea.found("earth");
+  private final Island hub = sea.found("hub", "*.");
+  private final Island ceres = sea.found("ceres", "*.");
+
+  @BeforeEach
+  void fill() {
+    sea.awaitEqual("earth", earth, hub, ceres);
+    sea.awaitEqual("hub", hub, ceres);
+    sea.network.delayMs = 0;
+  }
+
+  /** What the hub sends Ceres about Earth's zones after a change, which Ceres has not yet had. */
+  private List<Envelope> intercept(Runnable change, long millis) {
+    sea.network.sent.clear();
+    change.run();
+    sea.scheduler.runUntil(() -> !lettersToCeres().isEmpty(), millis);
+    return lettersToCeres();
+  }
+
+  private List<Envelope> lettersToCeres() {
+    return sea.network.sent.stream()
+        .filter(
+            letter ->
+                letter.from().equals("hub")
+                    && letter.to().equals("ceres")
+                    && letter.channel() == Post.Channel.DELTA)
+        .map(letter -> Envelope.decode(letter.bytes()))
+        .filter(envelope -> envelope.origin().equals("earth"))
+        .toList();
+  }
+
+  private void hand(Envelope like, byte[] body) {
+    Envelope envelope = new Envelope(like.origin(), like.session(), 0, false, body);
+    ceres.post.receive(
+        new MemoryPost.Letter("hub", "ceres", Post.Channel.DELTA, envelope.encode()));
+  }
+
+  private void assertRejectedAndRecovers(Zones before, String reason) {
+    assertThat(ceres.zones()).isSameAs(before);
+    sea.network.open = (from, to) -> !to.equals("ceres");
+    sea.run(1100);
+    assertThat(ceres.alarms())
+        .singleElement()
+        .asString()
+        .startsWith("feed-rejected earth: a letter from hub")
+        .contains(reason);
+    sea.network.open = (from, to) -> true;
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, ceres);
+    sea.run(1100);
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @Test
+  void otherTransactionsUnderTheOriginsSealAreRejected() {
+    Envelope real = intercept(() -> earth.edit("earth"), 1000).getFirst();
+    Island accomplice = new Archipelago("earth-hub").found("earth");
+    accomplice.edit("earth", 1, 2, 9);
+    byte[] other = DeltaCodec.encode(accomplice.ledger.history(Name.of("earth"), 0, 1 << 20));
+    Zones before = ceres.zones();
+    hand(
+        real,
+        new Message.Segment(((Message.Segment) Message.decode(real.body())).groups(), other)
+            .encode());
+    assertRejectedAndRecovers(before, "not what earth signed");
+  }
+
+  @Test
+  void aReplayedSegmentIsRejected() {
+    Envelope real = intercept(() -> earth.edit("earth"), 1000).getFirst();
+    sea.awaitEqual("earth", earth, ceres);
+    Zones before = ceres.zones();
+    hand(real, real.body());
+    assertRejectedAndRecovers(before, "because");
+  }
+
+  @Test
+  void aReplayedHeartbeatIsRejected() {
+    Envelope real = intercept(() -> {}, 70_000).getFirst();
+    sea.run(70_000);
+    Zones before = ceres.zones();
+    hand(real, real.body());
+    assertRejectedAndRecovers(before, "older than one");
+  }
+
+  @Test
+  void aHeartbeatWithoutTheChangeThatItListsIsRejected() {
+    earth.edit("earth");
+    sea.run(1000);
+    Envelope real = intercept(() -> {}, 70_000).getFirst();
+    Message.Bulletin bulletin = (Message.Bulletin) Message.decode(real.body());
+    assertThat(bulletin.entries()).hasSize(1);
+    Zones before = ceres.zones();
+    hand(real, new Message.Bulletin(bulletin.beat(), false, List.of(), List.of()).encode());
+    assertRejectedAndRecovers(before, "not what earth signed");
+  }
+
+  @Test
+  void aCopyWithOtherRecordsIsRejected() {
+    sea.run(6000);
+    Envelope real =
+        intercept(() -> ceres.order(new FeedCommand.Refill(Name.of("earth"))), 20_000).getFirst();
+    Message.Sealed<Message.CopyEnd> group =
+        ((Message.CopyEnds) Message.decode(real.body())).groups().getFirst();
+    Message.CopyEnd end = group.items().get(0);
+    byte[] other = CopyCodec.encode(Archipelago.zone("earth", 6, 1)).next();
+    group
+        .items()
+        .put(
+            0,
+            new Message.CopyEnd(
+                new Message.Part(end.last().id(), 0, other), end.head(), end.confirmedAt(), true));
+    Zones before = ceres.zones();
+    hand(real, new Message.CopyEnds(List.of(group)).encode());
+    assertRejectedAndRecovers(before, "not what earth signed");
+  }
+
+  @Test
+  void anIslandCannotSpeakForAZoneUnderAnothersSuffix() {
+    hub.add("bank.earth", 3);
+    hub.add("bank.hub", 3);
+    sea.awaitEqual("bank.hub", hub, ceres);
+    assertThat(ceres.zone("bank.earth")).isNull();
+  }
+
+  @Test
+  void aLongerSuffixTakesAZoneFromItsFormerOrigin() {
+    earth.add("bank.earth", 3);
+    sea.awaitEqual("bank.earth", earth, ceres);
+    List<Party> parties = new ArrayList<>(sea.federation.parties());
+    parties.replaceAll(
+        party ->
+            party.name().equals("hub")
+                ? new Party(
+                    "hub",
+                    party.number(),
+                    party.kind(),
+                    List.of(Name.of("hub"), Name.of("bank.earth")),
+                    party.keys())
+                : party);
+    sea.replan(new Federation(parties, sea.federation.contacts()));
+    assertThat(ceres.zone("bank.earth")).isNull();
+    hub.add("bank.earth", 9);
+    sea.awaitEqual("bank.earth", hub, ceres);
+  }
+
+  @Test
+  void damagedLettersOfEveryKindChangeNothingButWhatTheOriginSigned() {
+    Random random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      int zone = round;
+      Runnable change =
+          round % 3 == 0
+              ? () -> earth.add("z" + zone % 2 + ".earth", 2)
+              : () -> earth.edit("earth");
+      sea.network.sent.clear();
+      change.run();
+      // Ceres goes round a hub that fails it, so take whichever letter is for Ceres.
+      int wanted = random.nextInt(2) + 1;
+      Supplier<List<MemoryPost.Letter>> letters =
+          () ->
+              sea.network.sent.stream()
+                  .filter(letter -> letter.to().equals("ceres") || letter.from().equals("ceres"))
+                  .toList();
+      sea.scheduler.runUntil(() -> letters.get().size() >= wanted, 6000);
+      for (MemoryPost.Letter letter : letters.get()) {
+        byte[] damaged = Arrays.copyOf(letter.bytes(), letter.bytes().length - random.nextInt(2));
+        damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
+        if (letter.channel() == Post.Channel.CONTROL) {
+          assertThat(catchThrowable(() -> Control.decode(damaged)))
+              .satisfiesAnyOf(
+                  thrown -> assertThat(thrown).isNull(),
+                  thrown -> assertThat(thrown).isInstanceOf(MalformedException.class));
+        } else if (catchThrowable(() -> assertThat(Envelope.decode(damaged).more()).isFalse())
+            == null) {
+          sea.islands
+              .get(letter.to())
+              .post
+              .receive(
+                  new MemoryPost.Letter(letter.from(), letter.to(), letter.channel(), damaged));
+        }
+      }
+      Head shown = ceres.zone("earth").head();
+      assertThat(shown).isEqualTo(earth.ledger.headAt(Name.of("earth"), shown.sequence()));
+      sea.skippedMs += 30_000;
+      sea.run(500);
+    }
+    sea.awaitEqual("earth", earth, ceres);
+  }
+}
