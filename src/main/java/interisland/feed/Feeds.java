@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whole zones between islands. This island publishes its own zones, follows other origins, and
@@ -58,21 +59,20 @@ public final class Feeds implements Subject<FeedCommand> {
   private final Orders orders;
   private final Leader leader;
   private final Inspector inspector;
-  private Registry registry;
+  private @Nullable Registry loaded;
   private long alarmChecks;
 
   public Feeds(Replica replica, Ledger ledger, Post post, Directory directory) {
     context = new Context(replica, ledger, post, directory);
-    registry = new Registry(context);
     serving = new Serving(context);
-    replicas = new Replicas(context, serving, () -> registry.topology(), new Broadcast());
+    replicas = new Replicas(context, serving, () -> registry().topology(), new Broadcast());
     publisher = new Publisher(context, replicas);
     receiver = new Receiver(context, replicas);
     inbox = new Inbox(context, receiver);
-    reporter = new Reporter(context, serving, () -> registry.topology());
-    sessions = new Sessions(context, () -> registry, serving, replicas, inbox);
-    orders = new Orders(context, () -> registry);
-    leader = new Leader(context, () -> registry, reporter, inbox);
+    reporter = new Reporter(context, serving, () -> registry().topology());
+    sessions = new Sessions(context, this::registry, serving, replicas, inbox);
+    orders = new Orders(context, () -> registry());
+    leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
     post.listen(Post.Channel.CONTROL, sessions);
     for (Lane lane : Lane.values()) {
@@ -87,14 +87,26 @@ public final class Feeds implements Subject<FeedCommand> {
 
           @Override
           public void replaced(Name apex) {
-            publisher.replaced(registry.own(), apex);
+            publisher.replaced(registry().own(), apex);
           }
         });
     replica
         .loop()
         .repeat(
             ALARM_PAUSE_MS,
-            () -> inspector.checkAlarms(registry, ++alarmChecks % CHECKS_A_MEASURE == 0));
+            () -> {
+              if (loaded != null) {
+                inspector.checkAlarms(loaded, ++alarmChecks % CHECKS_A_MEASURE == 0);
+              }
+            });
+  }
+
+  /** Read on first use, as a node has no store until its first checkpoint is loaded. */
+  private Registry registry() {
+    if (loaded == null) {
+      loaded = new Registry(context);
+    }
+    return loaded;
   }
 
   private final class Broadcast implements Listener {
@@ -105,7 +117,7 @@ public final class Feeds implements Subject<FeedCommand> {
 
     @Override
     public void listed(String origin) {
-      registry.updateClaims(replicas);
+      registry().updateClaims(replicas);
       listeners.forEach(listener -> listener.listed(origin));
     }
   }
@@ -116,8 +128,8 @@ public final class Feeds implements Subject<FeedCommand> {
 
   /** Starts following an island's zone list, if we do not yet. Only while a command is applied. */
   public void follow(String origin) {
-    if (registry.topology().isIsland(origin)) {
-      registry.follow(origin);
+    if (registry().topology().isIsland(origin)) {
+      registry().follow(origin);
     }
   }
 
@@ -126,26 +138,26 @@ public final class Feeds implements Subject<FeedCommand> {
    * or no list is held. Another waits for that epoch's list, and so for an operator's adoption.
    */
   public boolean accepts(String origin, long epoch) {
-    Feed feed = registry.feeds.get(origin);
+    Feed feed = registry().feeds.get(origin);
     return feed == null || !feed.listed() || feed.epoch() == epoch;
   }
 
   /** Whether the zone is in the list of the island that it belongs to. */
   public boolean isListed(Name apex) {
-    String origin = registry.topology().owner(apex);
-    Feed feed = origin == null ? null : registry.feeds.get(origin);
+    String origin = registry().topology().owner(apex);
+    Feed feed = origin == null ? null : registry().feeds.get(origin);
     return feed != null && feed.catalog.get(apex) != null;
   }
 
   /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
   public void infoChanged(Name apex) {
-    publisher.changed(registry.own(), apex);
+    publisher.changed(registry().own(), apex);
   }
 
   /** At founding, once our zones and the directory are there: sets our subscriptions. */
   public void found(List<ZonePattern> patterns) {
     context.editor().setConfirmedAt(context.island(), Zones.ALWAYS);
-    registry.choose(patterns);
+    registry().choose(patterns);
     finishEntry();
   }
 
@@ -169,11 +181,11 @@ public final class Feeds implements Subject<FeedCommand> {
   }
 
   private Founding founding() {
-    return new Founding(context, registry, serving, replicas, reporter);
+    return new Founding(context, registry(), serving, replicas, reporter);
   }
 
   public FeedStatus status() {
-    return inspector.status(registry);
+    return inspector.status(registry());
   }
 
   /** Who has confirmed a serial. Only the zone's origin knows of every island. */
@@ -195,7 +207,7 @@ public final class Feeds implements Subject<FeedCommand> {
   @Override
   public Object apply(FeedCommand command) {
     // An earlier command of this entry may have replaced a zone that this one has by number.
-    publisher.finishEntry(registry.own());
+    publisher.finishEntry(registry().own());
     switch (command) {
       case FeedCommand.Subscribe subscribe -> {
         return orders.subscribe(subscribe.patterns());
@@ -204,19 +216,19 @@ public final class Feeds implements Subject<FeedCommand> {
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt adopt -> orders.adopt(adopt.origin());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
-      case FeedCommand.Heartbeat _ -> publisher.beat(registry.own());
-      case FeedCommand.Report report -> reporter.report(registry.follow(report.origin()));
-      case FeedCommand.Resume resume -> inbox.resume(registry.follow(resume.origin()));
+      case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
+      case FeedCommand.Report report -> reporter.report(registry().follow(report.origin()));
+      case FeedCommand.Resume resume -> inbox.resume(registry().follow(resume.origin()));
       case FeedCommand.Disown _ -> sessions.disown();
       case FeedCommand.Spool spool -> spool(spool.message());
-      case FeedCommand.Send send -> serving.send(registry.follow(send.origin()), send);
+      case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send);
     }
     return true;
   }
 
   private void spool(byte[] message) {
     try {
-      receiver.apply(registry.own(), Lane.QUICK, Message.decode(message));
+      receiver.apply(registry().own(), Lane.QUICK, Message.decode(message));
     } catch (MalformedException e) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the copy was overtaken: " + e.getMessage());
     }
@@ -224,9 +236,9 @@ public final class Feeds implements Subject<FeedCommand> {
 
   @Override
   public void finishEntry() {
-    publisher.finishEntry(registry.own());
-    registry.reconcile(replicas);
-    for (Feed feed : registry.feeds.values()) {
+    publisher.finishEntry(registry().own());
+    registry().reconcile(replicas);
+    for (Feed feed : registry().feeds.values()) {
       if (!feed.touched.isEmpty()) {
         List<Subscriber> served = feed.served();
         feed.touched.forEach(id -> serving.settle(feed, served, id));
@@ -237,12 +249,12 @@ public final class Feeds implements Subject<FeedCommand> {
 
   @Override
   public void reload() {
-    registry = new Registry(context);
+    loaded = new Registry(context);
   }
 
   @Override
   public void flush() {
-    registry.flush();
+    registry().flush();
   }
 
   @Override
