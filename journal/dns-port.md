@@ -1,0 +1,45 @@
+# The DNS port
+
+## The problem
+
+Nearly all of a UDP lookup is kernel time, so the rest must be small and the system calls few. In a
+profile at saturation, 87% of a node's samples were in the kernel and 12% in compiled Java.
+
+## Choices
+
+**The reply is written over the request.** The header that `recvmmsg` filled in already holds the
+client's address and the local one that was asked, so `sendmmsg` takes it as it is. A miss leaves a
+gap, which costs one more call.
+
+**A batch is the unit of the fence.** It waits in its own buffers, with no copy into a queue. Spare
+batches are a stack, so a lightly loaded worker keeps to two or three.
+
+**The worker sends the next round before it answers the last batch,** so the peer replies while it
+works. It reads one batch a turn and answers all that are ready. Past saturation the queue therefore
+stays in the socket, where the kernel bounds it.
+
+A worker allocates about 770 bytes a round, for the fence's messages, and that is about 13 bytes a
+lookup at saturation. No other socket design was built.
+
+**Transfers pack records themselves.** They are already in wire form, so a message is a few copies,
+and dnsjava only signs it. Names in record data are not compressed, which makes the transfer
+larger: 122 MB for 3.1 million records.
+
+**A transfer is a chain of futures,** and makes a message only when the last has left. It holds no
+thread, and the same code runs in a simulation.
+
+## Measured
+
+Three processes with the fence but no log, not pinned, on a busy shared machine. UDP figures are in
+[read-fence.md](read-fence.md).
+
+| What | Result |
+|---|---|
+| TCP lookups, 8 connections, `dnsperf` | 113,000 and 134,000 a second |
+| signed AXFR of 3.1 million records to `kdig` | 5.0 s, and 1.5 s of the nodes' CPU |
+| signed UPDATE over UDP, with a fence read in place of the commit | 46,000 and 59,000 a second |
+
+## A surprise
+
+When dnsjava signs a reply, it writes the request's original ID into the caller's array. Behind a
+forwarder that changes IDs, the reply would have left with the wrong one. It is now given a copy.
