@@ -8,6 +8,7 @@ import interisland.health.Refusal;
 import interisland.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,14 @@ public final class ClusterNode implements ReplicatedLog {
 
   /** Returns at once. The machine is restored as soon as there is a checkpoint to trust. */
   public void start(Machine machine) {
+    start(machine, () -> CompletableFuture.completedFuture(status().voters()));
+  }
+
+  /**
+   * Starts a node whose readers count quorums of their own. As leader it changes the voters only
+   * after {@code shownVoters} has given the present ones, so readers are never two changes behind.
+   */
+  public void start(Machine machine, Supplier<CompletableFuture<List<Member>>> shownVoters) {
     DataFolder data = new DataFolder(around.disk());
     ReplicatedState state = new ReplicatedState(data, store, machine);
     Participant created =
@@ -80,6 +89,7 @@ public final class ClusterNode implements ReplicatedLog {
             data,
             proposer,
             listener -> new Applier(data, around, policy, state, proposer, listener),
+            shownVoters,
             seed);
     participant = created;
     around.raft().execute(created::start);

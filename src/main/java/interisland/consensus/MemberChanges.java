@@ -3,12 +3,15 @@ package interisland.consensus;
 import static java.util.Objects.requireNonNull;
 
 import interisland.health.Refusal;
+import interisland.time.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +41,21 @@ final class MemberChanges {
   private final Member self;
   private final Peers peers;
   private final Consumer<Message> toLeader;
+  private final Loop loop;
   private @Nullable Order order;
+  private final Supplier<CompletableFuture<List<Member>>> shownVoters;
 
-  MemberChanges(Member self, Peers peers, Consumer<Message> toLeader) {
+  /** On the leader: the request for which readers were seen to have reached its voters. */
+  private Message.@Nullable Change cleared;
+
+  MemberChanges(
+      Member self,
+      Peers peers,
+      Loop loop,
+      Consumer<Message> toLeader,
+      Supplier<CompletableFuture<List<Member>>> shownVoters) {
+    this.loop = loop;
+    this.shownVoters = shownVoters;
     this.self = self;
     this.peers = peers;
     this.toLeader = toLeader;
@@ -149,8 +164,19 @@ final class MemberChanges {
       // A MicroRaft node whose log holds its own removal still counts its own vote, which can elect
       // two leaders. Only a leader can get such an entry, so its successor removes it.
       voters.stream().filter(this::isRunning).findFirst().ifPresent(raft::handOver);
-    } else {
+    } else if (change.equals(cleared)) {
       raft.change(member, change.add());
+    } else {
+      var _ =
+          shownVoters
+              .get()
+              .thenAcceptAsync(
+                  shown -> {
+                    if (Set.copyOf(shown).equals(Set.copyOf(change.voters()))) {
+                      cleared = change;
+                    }
+                  },
+                  loop);
     }
     return null;
   }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +90,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       DataFolder data,
       Proposer proposer,
       Function<Applier.Listener, Applier> applier,
+      Supplier<CompletableFuture<List<Member>>> shownVoters,
       long seed) {
     this.self = self;
     this.around = around;
@@ -100,7 +102,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     peers = new Peers(self, seeds, around);
     shelf = new CheckpointShelf(data, around);
     sender = new CheckpointSender(around, peers, this::pin, this::failed);
-    changes = new MemberChanges(self, peers, this::toLeader);
+    changes = new MemberChanges(self, peers, around.raft(), this::toLeader, shownVoters);
     catchUp =
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
     alarms = around.alarms();

@@ -11,6 +11,7 @@ import interisland.fence.FenceNetwork;
 import interisland.link.Wire;
 import interisland.server.Answerer;
 import interisland.state.IslandState;
+import interisland.state.View;
 import interisland.ticket.BatchingDesk;
 import interisland.ticket.Counter;
 import interisland.ticket.TicketDesk;
@@ -104,7 +105,7 @@ public final class Gateway {
   public void start() {
     IslandState state = island.state();
     island.post().start(ports.wire(), ports.linkLoop(), fork());
-    cluster.start(state);
+    cluster.start(state, () -> fence.read().thenApply(View::voters));
     cluster
         .joined()
         .thenRun(

@@ -165,6 +165,20 @@ class ClusterNodeTest {
   }
 
   @Test
+  void aChangeOfVotersWaitsUntilReadersHaveReachedTheLast() {
+    Node leader = island.leader();
+    island.shown = island.members();
+    Node fresh = island.newNode();
+    fresh.start();
+    CompletableFuture<List<Member>> voters =
+        leader.log.replace(island.followers().getFirst().member.name(), fresh.member);
+    island.run(10_000);
+    assertThat(island.voters()).hasSize(2);
+    island.shown = null;
+    assertThat(island.await(voters)).hasSize(3);
+  }
+
+  @Test
   void aLoneNodeGrowsToThreeAndShrinksAgain() {
     SimulatedIsland small = new SimulatedIsland(1, 1);
     Node first = small.leader();

@@ -60,7 +60,10 @@ final class SimulatedIsland {
       log =
           new ClusterNode(member, nodes.stream().map(node -> node.member).toList(), around, policy);
       machine = new ChainMachine(log.store(), witness);
-      log.start(machine);
+      ClusterNode own = log;
+      log.start(
+          machine,
+          () -> CompletableFuture.completedFuture(shown == null ? own.status().voters() : shown));
       up = true;
       long floor = highestApplied();
       watch(
@@ -133,6 +136,9 @@ final class SimulatedIsland {
   final MemoryNetwork network;
   final List<Node> nodes = new ArrayList<>();
   final List<Long> acknowledged = new ArrayList<>();
+
+  /** If set, the voters that readers are stuck at. */
+  List<Member> shown;
 
   private final CheckpointPolicy policy;
   private final NavigableMap<Long, State> history = new TreeMap<>();
