@@ -1,0 +1,87 @@
+package interisland;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checks the dependencies that docs/architecture.md describes. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("interisland");
+
+  /** What a simulation runs. */
+  private static final String[] CORES =
+      packages(
+          "bundle codec consensus delta directory dns federation feed fence gateway health ledger link lookup partial plan post state ticket transfer update zone");
+
+  /** The classes inside core packages that own a socket or a thread. Cores never name them. */
+  private static final String ADAPTERS = ".*\\.(FencePort|PeerAddresses|UdpWire|OffHeap)(\\$.*)?";
+
+  private static final DescribedPredicate<JavaClass> IN_A_CORE =
+      resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("interisland.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void coresKnowNothingOfProcesses() {
+    noClasses()
+        .that(IN_A_CORE)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages("cli client config emulator http lab node site udp"))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void coresOwnNoSocketThreadOrClock() {
+    noClasses()
+        .that(IN_A_CORE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java.lang.Thread|java.util.concurrent.(Executors|ForkJoinPool|ThreadLocalRandom)|java.net.\\w*Socket|java.nio.channels.\\w*(Socket|Datagram)Channel|.*\\.(ThreadLoop|RocksDisk|TlsNetwork|FencePort|UdpWire)")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callConstructor(java.security.SecureRandom.class)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void aLibraryThatMightBeReplacedStaysBehindOnePackage() {
+    Map.of("io.microraft..", "consensus", "org.rocksdb..", "store", "picocli..", "cli")
+        .forEach(
+            (library, home) ->
+                noClasses()
+                    .that()
+                    .resideOutsideOfPackages(packages(home))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(library)
+                    .check(PRODUCT));
+  }
+
+  private static String[] packages(String names) {
+    return Arrays.stream(names.split(" "))
+        .map(name -> "interisland." + name + "..")
+        .toArray(String[]::new);
+  }
+}
