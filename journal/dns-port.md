@@ -39,6 +39,10 @@ Three processes with the fence but no log, not pinned, on a busy shared machine.
 | signed AXFR of 3.1 million records to `kdig` | 5.0 s, and 1.5 s of the nodes' CPU |
 | signed UPDATE over UDP, with a fence read in place of the commit | 46,000 and 59,000 a second |
 
+On a whole three-node lab island, with the log and a small zone, `dnsperf -u` with 1,000 outstanding
+gave 23,000, 30,000 and 25,000 durable updates a second, one serial each. Killing one node at 5,000
+lookups a second on another lost none, and the slowest took 5.5 ms (one run).
+
 ## A surprise
 
 When dnsjava signs a reply, it writes the request's original ID into the caller's array. Behind a
