@@ -26,7 +26,7 @@ public final class BatchingDesk implements TicketDesk {
   static final int MAX_QUEUED = 16_384;
 
   private static final int MAX_BATCH = 256;
-  private static final int MAX_IN_FLIGHT = 3;
+  private static final int MAX_IN_FLIGHT = 8;
 
   private record Waiting(Application application, CompletableFuture<Pending> result) {}
 

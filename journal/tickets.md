@@ -1,0 +1,48 @@
+# How tickets are stored
+
+## The problem
+
+Ten million open tickets should cost about 100 bytes of disk each and no memory, and 20,000 new ones a second should be
+durable within 50 ms at p99. IDs must be unguessable, and the same on every node.
+
+## IDs
+
+| Option | Verdict |
+|---|---|
+| Random, with the ticket keyed by it | Not built. Every table that refers to a ticket carries 16 random bytes. |
+| A keyed hash of requester and question | Not built. It needs no index for repeats, but a second `confirm` of one name needs a second ticket. |
+| One AES block of epoch and number | Chosen. Tickets are appended in order and referred to by a small number. A restore changes the epoch, and so every new ID. |
+
+One index with random keys remains, from requester and question to the latest ticket. It outlives the answer, because a miss
+seen just before a reply lands would otherwise get a second ticket and a second inbox entry.
+
+An arriving reply only queues its name. The leader then proposes slices of 256 tickets, one at a time. Queues are read by
+key and never scanned, since a scan from the front of a RocksDB table crosses the tombstones of all that was taken.
+
+## Measured
+
+A shared 32-core machine at a load of 20 to 30, so the tails are noisy. Every miss is a new name. One run each unless stated.
+
+One process on RocksDB, with a log that is neither replicated nor synced, and 30,000 addresses:
+
+| Case | Result |
+|---|---|
+| 10 million tickets, as fast as possible | 366 s; 37,000/s for the first fifth, 23,000/s for the last |
+| Disk for those, with their outstanding requests | 98 bytes each |
+| Answering them, over the first 20 s | 23,000/s |
+| State loop CPU a ticket, 600,000 tickets, two runs | 28.6 and 28.3 µs; 25.3 and 26.7 µs with the counts of addresses cached |
+
+Three gateways in a lab, with `dnsperf` offering 20,000 misses a second from one address to one node, in two runs of 15 s:
+
+| Commands in flight | p50 | p99 | Tickets for 600,000 misses |
+|---|---|---|---|
+| 3 | 29 and 73 ms | 110 and 269 ms | 545,332 |
+| 8 | 30 and 36 ms | 126 and 105 ms | 591,524 |
+
+The rest were refused, most likely by the DNS server's limit of 2,048 waiting misses an address. With 3 in flight, the
+545,332 drained over a 20 Mbit/s link at 7,000 to 14,000 a second.
+
+**The latency target is not met.** The state loop was 85 to 90% busy at that rate, nearly all of it in single RocksDB calls: a
+ticket for a new name takes two reads and seven writes. In the profile, reads were about half of the native time, and the two
+that remain are for keys that are almost never there. Things to try: one write batch for a command, one multi-get for its
+reads, a filter on the write buffer, and saving a queue's ends once for each command.
