@@ -23,8 +23,8 @@ import java.util.function.Function;
  *
  * @param data the folder of its state, which may not exist yet
  * @param link where it listens for bundles
- * @param neighbours for each party that it has contacts with, the addresses that each datagram for
- *     that party is sent to
+ * @param neighbours for each party that it has contacts with, its addresses, of which one at a time
+ *     is sent to
  * @param http where it serves HTTP, which a relay need not do
  * @param partyKeys the party's private keys, oldest first
  * @param gateway absent for a relay

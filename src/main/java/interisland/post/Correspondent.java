@@ -51,6 +51,10 @@ final class Correspondent {
     return channels.get(channel.code());
   }
 
+  boolean hasLetter() {
+    return channels.stream().anyMatch(Streams::hasWholeLetter);
+  }
+
   long unacknowledged() {
     return channels.stream().mapToLong(streams -> streams.unacknowledged.size()).sum();
   }

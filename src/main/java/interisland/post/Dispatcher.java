@@ -25,7 +25,7 @@ final class Dispatcher {
 
   private final Replica replica;
   private final Supplier<Topology> topology;
-  private final Mail mail;
+  private final Correspondents correspondents;
   private final Custody custody;
   private final Link link;
   private final Chore deliveries;
@@ -35,10 +35,15 @@ final class Dispatcher {
   private final Map<String, Watch> watches = new HashMap<>();
   private long remindedAt;
 
-  Dispatcher(Replica replica, Supplier<Topology> topology, Mail mail, Custody custody, Link link) {
+  Dispatcher(
+      Replica replica,
+      Supplier<Topology> topology,
+      Correspondents correspondents,
+      Custody custody,
+      Link link) {
     this.replica = replica;
     this.topology = topology;
-    this.mail = mail;
+    this.correspondents = correspondents;
     this.custody = custody;
     this.link = link;
     deliveries = new Chore(replica, this::delivery);
@@ -66,7 +71,9 @@ final class Dispatcher {
   }
 
   private @Nullable PostCommand delivery() {
-    return mail.busy().stream().anyMatch(mail::hasLetter) ? new PostCommand.Deliver() : null;
+    return correspondents.busy().stream().anyMatch(Correspondent::hasLetter)
+        ? new PostCommand.Deliver()
+        : null;
   }
 
   /** A receipt is written only when it can leave, so none queues behind an older one. */
@@ -74,9 +81,9 @@ final class Dispatcher {
     long now = replica.clock().now();
     long least = (long) (RECEIPT_REAL_MS * replica.clock().speed());
     List<String> due = new ArrayList<>();
-    for (Correspondent them : mail.busy()) {
+    for (Correspondent them : correspondents.busy()) {
       long wait = nextReceiptAt.getOrDefault(them.island, now) - now;
-      if (mail.needsReceipt(them)
+      if (correspondents.needsReceipt(them)
           && (wait <= 0 || wait > least + MAX_RECEIPT_PAUSE_MS)
           && link.queued(new Lane(Mail.RECEIPT_PRIORITY, them.island, replica.island())) == 0
           && link.room(them.island, Mail.RECEIPT_PRIORITY) > 0) {
@@ -90,7 +97,7 @@ final class Dispatcher {
   }
 
   private @Nullable PostCommand resend() {
-    for (Correspondent them : mail.busy()) {
+    for (Correspondent them : correspondents.busy()) {
       for (Reminder reminder : reminders(them)) {
         var due = reminder.check(them, custody, topology.get().routes(), replica.clock());
         if (due.isPresent()) {

@@ -1,9 +1,10 @@
 package interisland.post;
 
+import static interisland.post.Correspondents.inboxKey;
+import static interisland.post.Correspondents.outboxKey;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
-import interisland.codec.Cbor;
 import interisland.codec.MalformedException;
 import interisland.link.Custody;
 import interisland.link.Lane;
@@ -11,15 +12,12 @@ import interisland.link.Parcel;
 import interisland.link.Ranges;
 import interisland.link.Topology;
 import interisland.state.Replica;
-import interisland.store.Keyspace;
 import interisland.trust.Keyring;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -50,21 +48,21 @@ final class Mail {
   /** One command delivers letters until they pass this size, counting each as at least 256. */
   private static final int DELIVERY_BYTES = 32 << 10;
 
-  private static final int CORRESPONDENTS = 3;
-  private static final int OUTBOX = 4;
-  private static final int INBOX = 5;
   private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
 
   private final Replica replica;
+  private final Correspondents correspondents;
   private final Supplier<Topology> topology;
   private final BiConsumer<Lane, Parcel> dispatch;
   private final Map<Post.Channel, Post.Reader> readers = new EnumMap<>(Post.Channel.class);
-  private final Map<String, Correspondent> all = new TreeMap<>();
-  private final Map<String, Correspondent> changed = new TreeMap<>();
-  private final Map<String, Correspondent> busy = new TreeMap<>();
 
-  Mail(Replica replica, Supplier<Topology> topology, BiConsumer<Lane, Parcel> dispatch) {
+  Mail(
+      Replica replica,
+      Correspondents correspondents,
+      Supplier<Topology> topology,
+      BiConsumer<Lane, Parcel> dispatch) {
     this.replica = replica;
+    this.correspondents = correspondents;
     this.topology = topology;
     this.dispatch = dispatch;
   }
@@ -77,62 +75,15 @@ final class Mail {
     readers.put(channel, reader);
   }
 
-  void reload() {
-    all.clear();
-    changed.clear();
-    replica
-        .store()
-        .scanPrefix(
-            Keyspace.POST.key(CORRESPONDENTS).toBytes(),
-            (key, value) -> {
-              Correspondent them = Cbor.decode(value, Correspondent.class);
-              all.put(them.island, them);
-              return true;
-            });
-    busy.clear();
-    busy.putAll(all);
-  }
-
-  void flush() {
-    changed.forEach(
-        (island, them) ->
-            replica.store().put(key(CORRESPONDENTS, them).toBytes(), Cbor.encode(them)));
-    changed.clear();
-  }
-
-  Collection<Correspondent> all() {
-    return all.values();
-  }
-
-  /** Those with anything to acknowledge, deliver or wait for. */
-  List<Correspondent> busy() {
-    busy.values()
-        .removeIf(them -> !needsReceipt(them) && them.unacknowledged() == 0 && !hasLetter(them));
-    return List.copyOf(busy.values());
-  }
-
-  boolean needsReceipt(Correspondent them) {
-    return them.owesReceipt || them.ourEpoch != replica.epoch();
-  }
-
-  boolean hasLetter(Correspondent them) {
-    return them.channels.stream().anyMatch(Correspondent.Streams::hasWholeLetter);
-  }
-
-  long unacknowledged(String island, Post.Channel channel) {
-    Correspondent them = all.get(island);
-    return them == null ? 0 : them.on(channel).unacknowledged.size();
-  }
-
   void send(String to, Post.Channel channel, byte[] letter) {
-    Correspondent them = change(to);
+    Correspondent them = correspondents.change(to);
     Correspondent.Streams streams = them.on(channel);
     int at = 0;
     do {
       int length = Math.min(PIECE_BYTES, letter.length - at);
       boolean last = at + length == letter.length;
       byte[] stored = new ByteWriter().u8(last ? 1 : 0).raw(letter, at, length).toBytes();
-      replica.store().put(key(OUTBOX, them, channel, streams.next), stored);
+      replica.store().put(outboxKey(them, channel, streams.next), stored);
       streams.unacknowledged.add(streams.next);
       post(them, channel, streams.next++, stored);
       at += length;
@@ -140,17 +91,17 @@ final class Mail {
   }
 
   void resend(String to, Post.Channel channel, long from, long end) {
-    Correspondent them = change(to);
+    Correspondent them = correspondents.change(to);
     for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
       for (long number = run.from(); number < run.to(); number++) {
-        byte[] stored = replica.store().get(key(OUTBOX, them, channel, number));
+        byte[] stored = replica.store().get(outboxKey(them, channel, number));
         post(them, channel, number, requireNonNull(stored));
       }
     }
   }
 
   void acknowledge(String island) {
-    Correspondent them = change(island);
+    Correspondent them = correspondents.change(island);
     if (them.owesRestart) {
       announceRestart(them);
     }
@@ -184,7 +135,7 @@ final class Mail {
     }
     replica.alarms().clear("unknown-key", from);
     try {
-      receive(change(from), Sheet.read(plain));
+      receive(correspondents.change(from), Sheet.read(plain));
     } catch (MalformedException e) {
       replica.alarms().raise("bad-letter", from, String.valueOf(e.getMessage()));
     }
@@ -193,10 +144,11 @@ final class Mail {
   /** Delivers a bounded number of letters, down to this channel. */
   void deliver(Post.Channel lowest) {
     int budget = DELIVERY_BYTES;
-    List<Correspondent> ready = busy().stream().filter(this::hasLetter).toList();
+    List<Correspondent> ready =
+        correspondents.busy().stream().filter(Correspondent::hasLetter).toList();
     for (Post.Channel channel : CHANNELS.subList(0, lowest.code() + 1)) {
       for (Correspondent each : ready) {
-        Correspondent them = change(each.island);
+        Correspondent them = correspondents.change(each.island);
         while (budget > 0 && them.on(channel).hasWholeLetter()) {
           budget -= Math.max(256, deliverOne(them, channel));
         }
@@ -209,9 +161,7 @@ final class Mail {
       return;
     }
     if (sheet.epoch() > them.theirEpoch && them.theirEpoch != 0) {
-      reset(them);
-      them.outgoingRenewed = true;
-      them.owesRestart = true;
+      correspondents.restart(them, true);
     }
     them.theirEpoch = sheet.epoch();
     them.heardAt = replica.time();
@@ -235,15 +185,13 @@ final class Mail {
   private void keep(Correspondent them, Sheet.Piece piece) {
     them.owesReceipt = true;
     if (piece.renewed() && !them.incomingRenewed) {
-      replica.store().deletePrefix(key(INBOX, them).toBytes());
-      them.channels.forEach(Correspondent.Streams::forgetIncoming);
-      them.incomingRenewed = true;
+      correspondents.restartIncoming(them, true);
     }
     Correspondent.Streams streams = them.on(piece.channel());
     if (piece.renewed() == them.incomingRenewed
         && !streams.received.contains(piece.number())
         && piece.number() < streams.delivered + MAX_AHEAD) {
-      replica.store().put(key(INBOX, them, piece.channel(), piece.number()), piece.bytes());
+      replica.store().put(inboxKey(them, piece.channel(), piece.number()), piece.bytes());
       streams.received.add(piece.number());
       if (piece.last()) {
         streams.ends.add(piece.number());
@@ -259,7 +207,7 @@ final class Mail {
     for (Post.Channel channel : CHANNELS) {
       for (Ranges.Run kept : Ranges.read(receipt.channels().get(channel.code())).runs()) {
         for (Ranges.Run run : them.on(channel).unacknowledged.remove(kept.from(), kept.to())) {
-          Custody.deleteRun(replica.store(), number -> key(OUTBOX, them, channel, number), run);
+          Custody.deleteRun(replica.store(), number -> outboxKey(them, channel, number), run);
         }
       }
     }
@@ -271,9 +219,9 @@ final class Mail {
     boolean tooLong = pieces.to() - pieces.from() > MAX_LETTER_PIECES;
     ByteWriter letter = new ByteWriter();
     for (long number = pieces.from(); number < pieces.to() && !tooLong; number++) {
-      letter.raw(requireNonNull(replica.store().get(key(INBOX, them, channel, number))));
+      letter.raw(requireNonNull(replica.store().get(inboxKey(them, channel, number))));
     }
-    Custody.deleteRun(replica.store(), number -> key(INBOX, them, channel, number), pieces);
+    Custody.deleteRun(replica.store(), number -> inboxKey(them, channel, number), pieces);
     streams.ends.remove(0, pieces.to());
     streams.delivered = pieces.to();
     Post.Reader reader = readers.get(channel);
@@ -327,45 +275,8 @@ final class Mail {
             known.keyring().seal(them.island, Sheet.context(), plain)));
   }
 
-  /** Gives a correspondent that is about to change, and belongs to our present epoch. */
-  private Correspondent change(String island) {
-    Correspondent them = all.computeIfAbsent(island, _ -> new Correspondent());
-    if (them.channels.isEmpty()) {
-      them.island = island;
-      them.channels = freshStreams();
-    } else if (them.ourEpoch != replica.epoch()) {
-      reset(them);
-      them.outgoingRenewed = false;
-      them.owesRestart = true;
-      them.owesReceipt = true;
-    }
-    them.ourEpoch = replica.epoch();
-    changed.put(island, them);
-    busy.put(island, them);
-    return them;
-  }
-
-  private void reset(Correspondent them) {
-    replica.store().deletePrefix(key(OUTBOX, them).toBytes());
-    replica.store().deletePrefix(key(INBOX, them).toBytes());
-    them.channels = freshStreams();
-    them.incomingRenewed = false;
-  }
-
   private void announceRestart(Correspondent them) {
     them.owesRestart = false;
     readers.values().stream().distinct().forEach(reader -> reader.restarted(them.island));
-  }
-
-  private static List<Correspondent.Streams> freshStreams() {
-    return CHANNELS.stream().map(_ -> new Correspondent.Streams()).toList();
-  }
-
-  private static ByteWriter key(int table, Correspondent them) {
-    return Keyspace.POST.key(table).text(them.island);
-  }
-
-  private static byte[] key(int table, Correspondent them, Post.Channel channel, long number) {
-    return key(table, them).u8(channel.code()).u64(number).toBytes();
   }
 }

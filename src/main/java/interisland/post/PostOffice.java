@@ -45,6 +45,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private final Supplier<Routes> routes;
   private final Supplier<Keyring> keyring;
   private final Custody custody;
+  private final Correspondents correspondents;
   private final Mail mail;
   private @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
@@ -64,8 +65,13 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     this.routes = routes;
     this.keyring = keyring;
     this.custody = new Custody(replica.store(), Custody.MAX_PARCELS);
+    this.correspondents = new Correspondents(replica);
     this.mail =
-        new Mail(replica, this::topology, (lane, parcel) -> offer(lane, custody.add(lane, parcel)));
+        new Mail(
+            replica,
+            correspondents,
+            this::topology,
+            (lane, parcel) -> offer(lane, custody.add(lane, parcel)));
   }
 
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */
@@ -98,7 +104,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     return running == null
             || dispatcher == null
             || !topology().knows(to)
-            || mail.unacknowledged(to, channel) >= MAX_UNACKNOWLEDGED
+            || correspondents.unacknowledged(to, channel) >= MAX_UNACKNOWLEDGED
         ? 0
         : running.link.room(to, Mail.priority(channel));
   }
@@ -110,7 +116,8 @@ public final class PostOffice implements Post, Subject<PostCommand> {
 
   /** Call on the state loop; it ends on the link's. */
   public CompletableFuture<PostStatus> status() {
-    List<PostStatus.Destination> destinations = mail.all().stream().map(this::status).toList();
+    List<PostStatus.Destination> destinations =
+        correspondents.all().stream().map(this::status).toList();
     long held = custody.parcels();
     Running now = running;
     return now == null
@@ -146,14 +153,14 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   public void reload() {
     stopLeading();
     custody.reload();
-    mail.reload();
+    correspondents.reload();
     loaded = true;
   }
 
   @Override
   public void flush() {
     custody.flush();
-    mail.flush();
+    correspondents.flush();
   }
 
   @Override
@@ -173,7 +180,9 @@ public final class PostOffice implements Post, Subject<PostCommand> {
                   (_, failure) -> {
                     takingOver = false;
                     if (failure == null && replica.log().role() == ReplicatedLog.Role.LEADER) {
-                      dispatcher = new Dispatcher(replica, this::topology, mail, custody, now.link);
+                      dispatcher =
+                          new Dispatcher(
+                              replica, this::topology, correspondents, custody, now.link);
                       now.link.lead(custody.snapshot());
                     }
                   },
