@@ -8,6 +8,7 @@ import java.net.ConnectException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,35 +24,46 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = Main.Version.class,
     usageHelpAutoWidth = true,
-    sortOptions = false,
-    subcommands = {
-      DemoCommand.class,
-      LookupCommand.class,
-      UpdateCommand.class,
-      StatusCommand.class,
-      CheckCommand.class,
-      InitCommand.class,
-      FormCommand.class,
-      NodeCommand.class,
-      LabCommand.class,
-      EmulatorCommand.class,
-      RehearseCommand.class
-    })
+    sortOptions = false)
 public final class Main {
   static final int FAILED = 1;
   static final int USAGE = 2;
   static final int PENDING = 3;
   static final int UNREACHABLE = 4;
 
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          LookupCommand.class,
+          UpdateCommand.class,
+          StatusCommand.class,
+          CheckCommand.class,
+          InitCommand.class,
+          FormCommand.class,
+          NodeCommand.class,
+          LabCommand.class,
+          EmulatorCommand.class,
+          RehearseCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    System.exit(run(arguments));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setExpandAtFiles(false)
+  static int run(String... arguments) {
+    return commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+  }
+
+  /** Reading every command's options takes long, so only the one named is read, if there is one. */
+  static CommandLine commandLine(String name) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    CommandLine line = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    return line.setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::misused)
         .setExecutionExceptionHandler(Main::failed);
   }

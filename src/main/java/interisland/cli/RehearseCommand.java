@@ -26,22 +26,18 @@ final class RehearseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path file = Main.home().resolve("examples/small.toml");
-    Lab lab = LabStarter.upInThreads(Scenario.read(file), folder, RehearseCommand::run);
+    Lab lab = LabStarter.upInThreads(Scenario.read(file), folder, Main::run);
     String dir = "--dir=" + folder;
-    run("check", file.toString());
-    run("update", "--zone=earth.", "--add=new.earth. 60 IN A 10.0.0.9", dir, "--island=earth");
-    run("lookup", "films.library.earth.", dir, "--island=tharsis");
-    run("status", dir);
-    run("lab", "status", dir);
+    Main.run("check", file.toString());
+    Main.run("update", "--zone=earth.", "--add=new.earth. 60 IN A 10.0.0.9", dir, "--island=earth");
+    Main.run("lookup", "films.library.earth.", dir, "--island=tharsis");
+    Main.run("status", dir);
+    Main.run("lab", "status", dir);
     new SimpleResolver(lab.endpoints().node("tharsis-1").dnsAddress())
         .send(
             Message.newQuery(
                 org.xbill.DNS.Record.newRecord(
                     Name.of("control.earth.").toDnsjava(), Type.A, DClass.IN)));
     return 0;
-  }
-
-  private static int run(String... arguments) {
-    return Main.commandLine().execute(arguments);
   }
 }

@@ -1,12 +1,7 @@
 package interisland.config;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.Stream;
 
 /**
  * Where an island's zones come from at founding.
@@ -30,19 +25,5 @@ public record ZoneSource(Path path, long staleAfterMs) {
 
   private static long staleAfter(Section section, long otherwise) {
     return section.optional("stale_after_s").map(Section.Value::millis).orElse(otherwise);
-  }
-
-  /** The zone files, in order of name. */
-  public List<Path> files() {
-    if (!Files.isDirectory(path)) {
-      return List.of(path);
-    }
-    try (Stream<Path> all = Files.list(path)) {
-      return all.filter(file -> file.toString().toLowerCase(Locale.ROOT).endsWith(".zone"))
-          .sorted()
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

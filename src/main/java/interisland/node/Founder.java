@@ -81,7 +81,7 @@ public final class Founder {
                         config.node() + " is a relay, which needs no founding"));
     List<Genesis.OwnZone> zones = new ArrayList<>();
     for (ZoneSource source : gateway.zones()) {
-      ZoneFiles.readAll(source.files())
+      ZoneFiles.readAll(List.of(source.path()))
           .forEach(zone -> zones.add(new Genesis.OwnZone(zone, source.staleAfterMs())));
     }
     return new Genesis(
