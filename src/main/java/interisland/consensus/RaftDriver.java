@@ -13,6 +13,7 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
@@ -164,6 +165,10 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         && hinted.hint() > last()) {
       stop();
       owner.forgot();
+    } else if (message instanceof PreVoteResponse && message.getTerm() > term() + 1) {
+      // MicroRaft ignores this term. The node with the longer log would then never get a vote from
+      // the node with the later term, nor give it one.
+      execute(() -> node.toFollower(message.getTerm()));
     } else {
       node.handle(
           message instanceof AppendEntriesFailureResponse refusal

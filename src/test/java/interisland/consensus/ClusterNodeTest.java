@@ -42,6 +42,23 @@ class ClusterNodeTest {
   }
 
   @Test
+  void theLongerLogWinsAgainstALaterTerm() {
+    island.assertConverges();
+    Node longer = island.leader();
+    Node later = island.followers().getFirst();
+    later.kill();
+    island.write(longer, 3);
+    island.nodes.forEach(Node::kill);
+    try (LogStore log = new DataFolder(later.disk).open().log()) {
+      log.setVote(new LogStore.Vote(50, later.member));
+      log.sync();
+    }
+    longer.start();
+    later.start();
+    island.assertConverges();
+  }
+
+  @Test
   void aSlowCommandCausesNoElectionAndNoFailure() {
     island.assertConverges();
     Node leader = island.leader();
