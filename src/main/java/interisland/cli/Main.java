@@ -41,6 +41,11 @@ public final class Main {
           InitCommand.class,
           FormCommand.class,
           NodeCommand.class,
+          MemberCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          SalvageCommand.class,
+          VouchCommand.class,
           LabCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);

@@ -106,10 +106,31 @@ public final class ApiClient {
 
   /** Tries the next server after silence, a broken connection or a 503. */
   public Reply get(String path, Duration patience) throws IOException {
+    return first(servers, server -> read(server, open(server.resolve(path), patience)));
+  }
+
+  /** As {@link #get}, for a body that is not JSON and may be too large for memory. */
+  public InputStream download(String path, Duration patience) throws IOException {
+    return first(
+        healthyFirst(),
+        server -> {
+          HttpURLConnection connection = open(server.resolve(path), patience);
+          if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+            throw new IOException("HTTP " + read(server, connection).status());
+          }
+          return connection.getInputStream();
+        });
+  }
+
+  private interface Attempt<T> {
+    T at(URI server) throws IOException;
+  }
+
+  private static <T> T first(List<URI> order, Attempt<T> attempt) throws IOException {
     List<String> causes = new ArrayList<>();
-    for (URI server : servers) {
+    for (URI server : order) {
       try {
-        return read(server, open(server.resolve(path), patience));
+        return attempt.at(server);
       } catch (ApiException e) {
         if (e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
           throw e;

@@ -58,6 +58,10 @@ final class DataFolder {
     Folders.delete(scratch);
   }
 
+  void clearScratchBut(Path kept) {
+    Folders.list(scratch).stream().filter(path -> !path.equals(kept)).forEach(Folders::delete);
+  }
+
   /** A new folder, which lasts until the next start at most. Any thread may call. */
   Path newScratch(String purpose) {
     return Folders.create(scratch.resolve(purpose + "-" + scratchNames.incrementAndGet()));

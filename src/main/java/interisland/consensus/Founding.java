@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The offline acts that give a data folder its first state. Only these start a cluster: a node with
- * an empty folder waits for one that exists. Each refuses a folder that already holds state.
+ * an empty folder waits for one that exists. A new cluster refuses a folder that holds state.
  */
 public final class Founding {
   /** Writes the first state. */
@@ -37,15 +37,18 @@ public final class Founding {
 
   /** Founds a node of a new cluster, and returns its checkpoint's folder. */
   public static Path found(Disk disk, List<Member> voters, Contents contents) {
-    return write(disk, null, voters, contents);
+    return write(empty(disk), null, voters, contents);
   }
 
   /**
    * Founds a node of a new cluster that carries on from another's checkpoint. The contents get that
-   * checkpoint's store to amend, and write all the machine's files again.
+   * checkpoint's store to amend, and write all the machine's files again. What the folder held is
+   * set aside, but only once the new state is complete.
    */
   public static Path refound(Disk disk, Path checkpoint, List<Member> voters, Contents contents) {
-    return write(disk, sound(checkpoint), voters, contents);
+    DataFolder data = new DataFolder(disk);
+    data.clearScratchBut(checkpoint);
+    return write(data, sound(checkpoint), voters, contents);
   }
 
   /** Founds one more node of a cluster that has not yet run, from the first node's checkpoint. */
@@ -97,7 +100,7 @@ public final class Founding {
   }
 
   private static Path write(
-      Disk disk, @Nullable Checkpoint from, List<Member> voters, Contents contents) {
+      DataFolder data, @Nullable Checkpoint from, List<Member> voters, Contents contents) {
     if (voters.isEmpty()
         || voters.size() > Members.MAX_VOTERS
         || voters.stream().map(Member::name).distinct().count() < voters.size()) {
@@ -105,7 +108,7 @@ public final class Founding {
           Refusal.Reason.INVALID,
           "an island needs 1 to " + Members.MAX_VOTERS + " members with different names");
     }
-    DataFolder data = empty(disk);
+    Disk disk = data.disk();
     Path folder = data.newScratch("founding");
     Path working = data.newScratch("state");
     byte[] digest;

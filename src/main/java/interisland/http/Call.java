@@ -252,14 +252,8 @@ public final class Call {
   }
 
   public void reply(int status, String contentType, byte[] body) throws IOException {
-    replied = true;
-    setHeader("Content-Type", contentType);
-    setHeader("X-Content-Type-Options", "nosniff");
-    // A cached answer could show an older serial than a later one did.
-    exchange.getResponseHeaders().putIfAbsent("Cache-control", List.of("no-store"));
     boolean empty = body.length == 0 || method().equals("HEAD");
-    deadlines.start(Deadlines.SILENCE);
-    exchange.sendResponseHeaders(status, empty ? -1 : body.length);
+    begin(status, contentType, empty ? -1 : body.length);
     if (empty) {
       return;
     }
@@ -274,6 +268,30 @@ public final class Call {
     if (rest.read() >= 0) {
       rest.transferTo(OutputStream.nullOutputStream());
     }
+  }
+
+  /** Begins a reply of 200 and any length. A client that stops reading is cut off. */
+  public OutputStream stream(String contentType) throws IOException {
+    begin(200, contentType, 0);
+    OutputStream timed =
+        new java.io.FilterOutputStream(exchange.getResponseBody()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            deadlines.start(Deadlines.SILENCE);
+            out.write(bytes, offset, length);
+          }
+        };
+    return new java.io.BufferedOutputStream(timed, WRITE_BYTES);
+  }
+
+  private void begin(int status, String contentType, long length) throws IOException {
+    replied = true;
+    setHeader("Content-Type", contentType);
+    setHeader("X-Content-Type-Options", "nosniff");
+    // A cached answer could show an older serial than a later one did.
+    exchange.getResponseHeaders().putIfAbsent("Cache-control", List.of("no-store"));
+    deadlines.start(Deadlines.SILENCE);
+    exchange.sendResponseHeaders(status, length);
   }
 
   boolean replied() {

@@ -8,6 +8,7 @@ import interisland.http.LookupRoutes;
 import interisland.http.ServerTls;
 import interisland.http.StatusRoutes;
 import interisland.http.UpdateRoutes;
+import interisland.recovery.RecoveryRoutes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ final class Api {
                 gateway.counter(),
                 island.partials().usage()),
             new UpdateRoutes(gateway.updater()),
+            new RecoveryRoutes(gateway),
             new StatusRoutes(
                 gateway.identity().self().name(),
                 island.state(),

@@ -1,0 +1,99 @@
+package interisland.cli;
+
+import interisland.config.NodeConfig;
+import interisland.dns.Name;
+import interisland.gateway.Restoration;
+import interisland.health.Refusal;
+import interisland.recovery.StoppedNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options and the report that {@code restore} and {@code salvage} share. */
+final class NewEpoch {
+  private static final int SHOWN_ZONES = 20;
+
+  @Option(
+      names = "--leap",
+      paramLabel = "N",
+      description =
+          "Raise every serial by this much. Default: 100 million, and 100 for each second of the state's age.")
+  private @Nullable Integer leap;
+
+  @Option(
+      names = "--serial",
+      paramLabel = "ZONE=N",
+      description = "Give this zone exactly this serial.")
+  private Map<String, Long> serials = new LinkedHashMap<>();
+
+  StoppedNode.Choices choices(@Nullable Long epoch) {
+    if (leap != null && (leap < 1 || leap > Restoration.MAX_LEAP)) {
+      throw new Refusal(Refusal.Reason.INVALID, "--leap must be from 1 to " + Restoration.MAX_LEAP);
+    }
+    Map<Name, Integer> chosen = new TreeMap<>();
+    serials.forEach(
+        (zone, serial) -> {
+          if (serial >>> Integer.SIZE != 0) {
+            throw new Refusal(
+                Refusal.Reason.INVALID, "a serial is from 0 to 4294967295, not " + serial);
+          }
+          chosen.put(Name.of(zone), serial.intValue());
+        });
+    return new StoppedNode.Choices(epoch, leap, chosen);
+  }
+
+  /** These options as they were given. */
+  String options() {
+    StringBuilder text = new StringBuilder(leap == null ? "" : " --leap " + leap);
+    serials.forEach(
+        (zone, serial) -> text.append(" --serial ").append(zone).append('=').append(serial));
+    return text.toString();
+  }
+
+  static Map<String, Object> result(NodeConfig config, StoppedNode.Renewal renewal) {
+    Map<String, Long> serials = new LinkedHashMap<>();
+    renewal
+        .outcome()
+        .zones()
+        .forEach(zone -> serials.put(zone.apex().toString(), Integer.toUnsignedLong(zone.after())));
+    Map<String, Object> result = new LinkedHashMap<>();
+    result.put("island", config.party().name());
+    result.put("epoch", renewal.epoch());
+    result.put("serials", serials);
+    result.put("replicas_withheld", renewal.outcome().withheld());
+    return result;
+  }
+
+  static String report(NodeConfig config, StoppedNode.Renewal renewal) {
+    List<List<String>> rows = new ArrayList<>();
+    for (Restoration.Renewed zone : renewal.outcome().zones()) {
+      rows.add(
+          List.of(
+              zone.apex().toString(),
+              Integer.toUnsignedString(zone.before()),
+              Integer.toUnsignedString(zone.after())));
+    }
+    return """
+        %s begins the epoch %d.
+        %s
+        Replicas that miss until they are refilled: %d.
+        Each island that holds its zones must run: interisland adopt %1$s"""
+        .formatted(
+            config.party().name(),
+            renewal.epoch(),
+            table(List.of("ZONE", "OLD SERIAL", "NEW SERIAL"), rows),
+            renewal.outcome().withheld());
+  }
+
+  static String table(List<String> heading, List<List<String>> zones) {
+    int more = zones.size() - SHOWN_ZONES;
+    return Output.table(
+            Stream.concat(Stream.of(heading), zones.stream().limit(SHOWN_ZONES)).toList())
+        + (more > 0 ? "\nand " + more + " more; --json lists all" : "");
+  }
+}

@@ -1,0 +1,164 @@
+package interisland.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.Sha256;
+import interisland.consensus.Founding;
+import interisland.consensus.Member;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.health.Refusal;
+import interisland.state.IslandState;
+import interisland.store.Disk;
+import interisland.trust.Curves;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Carries an island on from an old checkpoint, in a new epoch. Every node of the new cluster needs
+ * an equal one, and the same checkpoint.
+ *
+ * @param epoch the mission time of the restore
+ * @param leap how far each own zone's serial moves on; see {@link #leapAfter}
+ * @param serials the operator's serials for some zones, in place of the leap
+ */
+public record Restoration(
+    String island, long epoch, List<Member> voters, int leap, Map<Name, Integer> serials) {
+  private static final long LEAST_LEAP = 100_000_000;
+  private static final long LEAP_A_SECOND = 100;
+
+  /** Well under 2^31, so that serials from before the backup stay older too (RFC 1982). */
+  public static final int MAX_LEAP = 2_000_000_000;
+
+  /** An own zone's serial in the checkpoint, and from now on. */
+  public record Renewed(Name apex, int before, int after) {}
+
+  /**
+   * What a restore made.
+   *
+   * @param checkpoint the new cluster's first
+   * @param withheld the number of whole replicas that miss until they are refilled
+   */
+  public record Outcome(Path checkpoint, List<Renewed> zones, int withheld) {}
+
+  /**
+   * What a stopped node's folder holds, with its whole log applied.
+   *
+   * @param time the mission time of the last command that its log holds, or else its epoch
+   * @param serials of the island's own zones
+   */
+  public record Salvaged(
+      Path checkpoint, long epoch, long position, long time, Map<Name, Integer> serials) {}
+
+  /**
+   * A leap past any serial that an island is likely to have issued in this long since its backup.
+   * It grows with time, so that a second restore from one backup passes the first.
+   */
+  public static int leapAfter(long elapsedMs) {
+    return Math.clamp(LEAST_LEAP + elapsedMs / 1000 * LEAP_A_SECOND, (int) LEAST_LEAP, MAX_LEAP);
+  }
+
+  /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
+  public static Salvaged salvage(String island, Disk disk, Curves curves) {
+    List<IslandState> made = new ArrayList<>();
+    Path checkpoint =
+        Founding.salvage(
+            disk,
+            store -> {
+              made.add(Offline.island(island, store, curves, 0).state());
+              return made.getFirst();
+            });
+    IslandState state = made.getFirst();
+    Map<Name, Integer> serials = new TreeMap<>();
+    ownZones(state).forEach(zone -> serials.put(zone.apex(), serial(zone)));
+    return new Salvaged(
+        checkpoint,
+        state.epoch(),
+        state.position(),
+        Math.max(state.time(), state.epoch()),
+        serials);
+  }
+
+  /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */
+  public Outcome found(Disk disk, Path checkpoint, Curves curves) {
+    List<Renewed> renewed = new ArrayList<>();
+    List<Zone> withheld = new ArrayList<>();
+    Path first =
+        Founding.refound(
+            disk,
+            checkpoint,
+            voters,
+            (store, folder) -> {
+              Island made = Offline.island(island, store, curves, epoch);
+              IslandState state = made.state();
+              state.restore(checkpoint, 0, voters);
+              check(state);
+              state.found(epoch, epoch);
+              ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
+              made.feeds().restored();
+              made.partials().restored();
+              state.finishEntry();
+              state.checkpoint(folder).run();
+              state.zones().snapshot().all().stream()
+                  .filter(zone -> zone.whole() && zone.info().withheld())
+                  .forEach(withheld::add);
+              return digest(state);
+            });
+    return new Outcome(first, renewed, withheld.size());
+  }
+
+  private void check(IslandState state) {
+    if (epoch <= state.epoch()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the new epoch %d must be later than the old, %d; check the clock"
+              .formatted(epoch, state.epoch()));
+    }
+    Set<Name> unknown = new TreeSet<>(serials.keySet());
+    ownZones(state).forEach(zone -> unknown.remove(zone.apex()));
+    if (!unknown.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND, "a serial is given for " + unknown + ", no zone of " + island);
+    }
+  }
+
+  private Renewed renew(Island made, Zone zone) {
+    // A primary elsewhere owns the serial of a zone that follows it.
+    boolean follows = zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN;
+    int next = serials.getOrDefault(zone.apex(), serial(zone) + (follows ? 0 : leap));
+    ZoneEditor.Builder builder = made.state().zones().newBuilder(zone.apex());
+    builder.add(Serials.with(requireNonNull(zone.soa()), next));
+    for (Name owner : zone.names()) {
+      zone.at(owner).forEach(builder::add);
+    }
+    made.ledger().create(builder.finish(), zone.info(), epoch);
+    return new Renewed(zone.apex(), serial(zone), next);
+  }
+
+  private byte[] digest(IslandState state) {
+    ByteWriter input = new ByteWriter().text(island).u64(epoch);
+    ownZones(state).forEach(zone -> input.sized(zone.head().chain()));
+    return Sha256.of(input.toBytes());
+  }
+
+  private static List<Zone> ownZones(IslandState state) {
+    return state.zones().snapshot().all().stream()
+        .filter(zone -> zone.whole() && zone.info().origin().equals(state.island()))
+        .sorted(Comparator.comparing(Zone::apex))
+        .toList();
+  }
+
+  private static int serial(Zone zone) {
+    return Serials.of(requireNonNull(zone.soa()));
+  }
+}
