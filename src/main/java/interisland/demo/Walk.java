@@ -157,7 +157,8 @@ public final class Walk {
              %4$s lookup music.library.earth. --wait --dir %5$s --island tharsis
              %4$s status --dir %5$s
              %4$s lab status --dir %5$s
-             curl %6$s/v1/status
+           Watch it in a browser:
+             %6$s/
 
         """
             .formatted(

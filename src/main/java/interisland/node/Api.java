@@ -4,7 +4,10 @@ import interisland.config.GatewayConfig;
 import interisland.gateway.Gateway;
 import interisland.gateway.Island;
 import interisland.http.ApiServer;
+import interisland.http.ContactRoutes;
+import interisland.http.DnsQueryRoutes;
 import interisland.http.LookupRoutes;
+import interisland.http.PageRoutes;
 import interisland.http.ServerTls;
 import interisland.http.StatusRoutes;
 import interisland.http.UpdateRoutes;
@@ -32,6 +35,9 @@ final class Api {
                 gateway.counter(),
                 island.partials().usage()),
             new UpdateRoutes(gateway.updater()),
+            new DnsQueryRoutes(gateway.answerer()),
+            new ContactRoutes(island.state(), island.directory()),
+            new PageRoutes(),
             new RecoveryRoutes(gateway),
             new StatusRoutes(
                 gateway.identity().self().name(),

@@ -1,21 +1,30 @@
 package interisland.node;
 
+import interisland.consensus.ClusterStatus;
 import interisland.consensus.ReplicatedLog;
+import interisland.feed.FeedStatus;
 import interisland.gateway.Gateway;
 import interisland.gateway.Island;
 import interisland.health.Refusal;
 import interisland.http.Call;
+import interisland.http.Metrics;
 import interisland.http.StatusRoutes;
-import interisland.post.PostOffice;
-import interisland.time.Loop;
+import interisland.link.NeighbourStatus;
+import interisland.post.PostStatus;
+import interisland.server.Counters;
+import interisland.zone.ZoneTables;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** What a gateway's log, links and feeds add to its status. */
+/** What a gateway's log, DNS port, links and feeds add to its status and its metrics. */
 final class NodeReport implements StatusRoutes.Extras {
   private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private record Traffic(FeedStatus feeds, PostStatus post) {}
 
   private final Gateway gateway;
 
@@ -27,23 +36,101 @@ final class NodeReport implements StatusRoutes.Extras {
   public Map<String, ?> status() {
     Map<String, Object> parts = new LinkedHashMap<>();
     parts.put("cluster", gateway.cluster().status());
-    if (gateway.cluster().role() != ReplicatedLog.Role.CATCHING_UP) {
-      Island island = gateway.island();
-      Loop state = island.state().loop();
-      try {
-        parts.put(
-            "feeds",
-            Call.await(CompletableFuture.supplyAsync(island.feeds()::status, state), PATIENCE));
-        parts.put(
-            "post",
-            Call.await(
-                CompletableFuture.completedFuture(island.post())
-                    .thenComposeAsync(PostOffice::status, state),
-                PATIENCE));
-      } catch (Refusal _) {
-        parts.put("busy", true);
-      }
-    }
+    traffic()
+        .ifPresent(
+            traffic -> {
+              parts.put("feeds", traffic.feeds());
+              parts.put("post", traffic.post());
+            });
     return parts;
+  }
+
+  @Override
+  public void metrics(Metrics metrics) {
+    for (Counters.Event event : Counters.Event.values()) {
+      metrics.counter(
+          "dns_events",
+          "DNS requests by outcome, batches and TCP connections.",
+          gateway.answerer().counters().get(event),
+          "event",
+          event.name().toLowerCase(Locale.ROOT));
+    }
+    metrics.gauge(
+        "zone_table_bytes", "Memory of the zone tables, off the heap.", ZoneTables.offHeapBytes());
+    ClusterStatus cluster = gateway.cluster().status();
+    metrics.gauge(
+        "log_committed", "The last log position known to be committed.", cluster.committed());
+    metrics.gauge("log_applied", "The last log position applied here.", cluster.applied());
+    metrics.gauge("log_term", "The Raft term, which rises with each election.", cluster.term());
+    metrics.gauge(
+        "disk_nearly_full",
+        "Whether writes are refused for want of disk.",
+        cluster.diskNearlyFull() ? 1 : 0);
+    cluster
+        .peers()
+        .forEach(
+            peer ->
+                metrics.gauge(
+                    "peer_reachable",
+                    "Whether another node of the island is heard.",
+                    peer.reachable() ? 1 : 0,
+                    "peer",
+                    peer.member().name()));
+    traffic()
+        .ifPresent(
+            traffic -> {
+              addFeeds(metrics, traffic.feeds());
+              traffic.post().neighbours().forEach(neighbour -> addLink(metrics, neighbour));
+            });
+  }
+
+  private static void addFeeds(Metrics metrics, FeedStatus feeds) {
+    for (FeedStatus.Origin origin : feeds.origins()) {
+      metrics.gauge(
+          "feed_transactions_behind",
+          "Serials that an origin has announced and that are not yet applied.",
+          origin.transactionsBehind(),
+          "origin",
+          origin.origin());
+    }
+    for (FeedStatus.Downstream each : feeds.subscribers()) {
+      metrics.gauge(
+          "feed_backlog_bytes",
+          "History kept for a subscriber, before compression.",
+          each.backlogBytes(),
+          "origin",
+          each.origin(),
+          "subscriber",
+          each.island());
+    }
+  }
+
+  private static void addLink(Metrics metrics, NeighbourStatus link) {
+    String[] label = {"neighbour", link.neighbour()};
+    metrics.counter("link_sent_bytes", "Bundle bytes sent by this node.", link.sentBytes(), label);
+    metrics.counter(
+        "link_received_bytes", "Bundle bytes received by this node.", link.receivedBytes(), label);
+    metrics.gauge("link_loss_ratio", "The loss that repair is sized for.", link.loss(), label);
+    metrics.gauge(
+        "link_silent", "Whether a neighbour is taken for dead.", link.silent() ? 1 : 0, label);
+  }
+
+  /** Empty while the node catches up, or its state loop is too busy to say. */
+  private Optional<Traffic> traffic() {
+    if (gateway.cluster().role() == ReplicatedLog.Role.CATCHING_UP) {
+      return Optional.empty();
+    }
+    Island island = gateway.island();
+    try {
+      return Optional.of(
+          Call.await(
+              CompletableFuture.supplyAsync(island.feeds()::status, island.state().loop())
+                  .thenComposeAsync(
+                      feeds -> island.post().status().thenApply(post -> new Traffic(feeds, post)),
+                      island.state().loop()),
+              PATIENCE));
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
   }
 }

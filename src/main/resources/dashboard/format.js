@@ -1,0 +1,63 @@
+// Text and elements. Whatever the node says goes into the page as text, never as markup.
+
+export function element(tag, className, ...children) {
+  const node = document.createElement(tag);
+  node.className = className;
+  node.append(...children);
+  return node;
+}
+
+export const text = (className, ...children) => element("span", className, ...children);
+
+export const note = (words) => element("p", "faint", words);
+
+export function show(id, ...children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+export function table(headings, rows) {
+  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  return element("table", "", row("th", headings), ...rows.map((cells) => row("td", cells)));
+}
+
+export function bar(className, share) {
+  const filled = element("div", className);
+  filled.style.width = `${100 * Math.min(1, share)}%`;
+  return element("div", "bar", filled);
+}
+
+export const count = (value) => value.toLocaleString("en");
+
+export function duration(seconds) {
+  const units = [
+    [86400, "d"],
+    [3600, "h"],
+    [60, "min"],
+    [1, "s"],
+  ];
+  const whole = Math.max(0, Math.round(seconds));
+  const index = units.findIndex(([size]) => whole >= size || size === 1);
+  const [size, name] = units[index];
+  const [smaller, smallerName] = units[index + 1] ?? [1];
+  const rest = Math.floor((whole % size) / smaller);
+  return `${Math.floor(whole / size)} ${name}${rest ? ` ${rest} ${smallerName}` : ""}`;
+}
+
+export function metric(value, unit) {
+  const power = Math.min(3, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  return `${Number((value / 1000 ** power).toPrecision(3))} ${["", "k", "M", "G"][power]}${unit}`;
+}
+
+export const instant = (time) =>
+  `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+export async function call(path) {
+  const reply = await fetch(path, { signal: AbortSignal.timeout(15000) });
+  const body = await reply.json();
+  if (body.error) {
+    throw new Error(body.error);
+  }
+  return body;
+}
+
+export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
