@@ -25,6 +25,10 @@ so the next leader rebuilds the old session's window byte for byte, and sends it
 With 5% loss in bursts and both leaders killed at random moments, 100 of 100 seeds needed no round trip. The median
 went from 67.3 s to 69.7 s. A relay keeps the same tables, so its restart is the same code.
 
+The new leader first began after a read barrier. One of 2,500 random fault runs left 16 flight records behind for
+good: a deposed leader's account had committed after that barrier. Taking over is now a command, and later accounts
+from an earlier sender begin no flights.
+
 At the receiving end nothing is replicated before the parcel itself. Every gateway decodes, and drops a parcel from
 memory when it sees it applied.
 

@@ -44,7 +44,7 @@ window of thousands. Encoder and decoder are about 250 lines.
 ## A lone request
 
 Copies spread in time are not enough when a burst is counted in datagrams: on an idle link the next 50 are
-lost whenever they are sent. So a pause is followed by at least 192 spare repairs, which are as short as the
+lost whenever they are sent. So a request is followed by at least 192 spare repairs, which are as short as the
 parcels they cover, under an allowance that keeps idle traffic near 0.2%. One 60-byte request on a link
 with 5% loss, 2,000 seeds each; the delay is beyond the light time and includes a 0.1 s poll:
 
@@ -53,6 +53,10 @@ with 5% loss, 2,000 seeds each; the delay is beyond the light time and includes 
 | 2 Mbit/s, random | 0.13 s | 0.13 s | 0 |
 | 2 Mbit/s, bursts of 50 | 0.33 s | 0.37 s | 0 |
 | 64 kbit/s, bursts of 50 | 3.0 s | 8.1 s | 0 |
+
+At first every parcel got that tail. In the idle demo a lone heartbeat then took about 97 datagrams a hop, even
+between Earth and Luna. The tail now follows what a loss would cost: two repairs for acknowledgements, and for other
+parcels one for each 2 s of the hop's round trip.
 
 ## The wrong guess: four reports are enough
 

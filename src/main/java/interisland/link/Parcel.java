@@ -17,6 +17,9 @@ public record Parcel(
   public static final int MAX_BYTES = 1360;
   public static final int LOWEST_PRIORITY = 7;
 
+  /** Up to this priority, parcels are mostly acknowledgements, for which nobody waits. */
+  static final int ROUTINE_PRIORITY = 1;
+
   /** From this priority on, parcels come in bulk and give way. */
   public static final int BULK_PRIORITY = 5;
 

@@ -18,6 +18,10 @@ public record Progress(List<Flight> begun, List<Flight> ended, List<Release> rel
     return new Progress(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   }
 
+  public Progress withoutBegun() {
+    return new Progress(List.of(), ended, released);
+  }
+
   boolean isEmpty() {
     return begun.isEmpty() && ended.isEmpty() && released.isEmpty();
   }

@@ -16,6 +16,8 @@ final class Redundancy {
   private static final int MIN_TAIL = 192;
 
   static final int MAX_TAIL = 512;
+  private static final int ROUTINE_TAIL = 2;
+  private static final long ROUND_TRIP_MS_PER_SPARE = 2000;
   private static final int LULL_SYMBOLS = 32;
   private static final long LULL_MS = 500;
   private static final long SPARE_SPACING_MS = 5;
@@ -36,6 +38,7 @@ final class Redundancy {
   private long sources;
   private long lastSourceAt;
   private int spares;
+  private int tail;
   private int awaitedRepairs;
 
   void contactOpened() {
@@ -66,13 +69,14 @@ final class Redundancy {
     filledAt = now;
   }
 
-  void sourceSent(long now, int bytes, boolean awaited) {
+  void sourceSent(long now, Parcel parcel, long roundTripMs) {
     recentSources[(int) (sources++ % LULL_SYMBOLS)] = now;
     lastSourceAt = now;
     spares = 0;
     owed += share();
-    awaitedRepairs = awaited ? MIN_TAIL : awaitedRepairs;
-    earn(bytes * SHARE_OF_TRAFFIC, MAX_FROM_TRAFFIC_BYTES);
+    tail = Math.min(MAX_TAIL, Math.max(tail, tailFor(parcel, roundTripMs)) + 1);
+    awaitedRepairs = parcel.awaited() ? MIN_TAIL : awaitedRepairs;
+    earn(parcel.sealed().length * SHARE_OF_TRAFFIC, MAX_FROM_TRAFFIC_BYTES);
   }
 
   /** Whether the share calls for a repair now, which then counts as sent. */
@@ -85,19 +89,35 @@ final class Redundancy {
     return due;
   }
 
-  boolean tailDone(int windowSymbols) {
-    return spares >= Math.min(MAX_TAIL, MIN_TAIL + windowSymbols);
+  /** A parcel gets as much spare repair as its loss would cost in waiting. */
+  private static int tailFor(Parcel parcel, long roundTripMs) {
+    if (parcel.awaited()) {
+      return MIN_TAIL;
+    }
+    return parcel.priority() <= Parcel.ROUTINE_PRIORITY
+        ? ROUTINE_TAIL
+        : (int) Math.min(MIN_TAIL, ROUTINE_TAIL + roundTripMs / ROUND_TRIP_MS_PER_SPARE);
+  }
+
+  /** Whether the last symbols have had so much repair that no more need cover them. */
+  boolean tailDone() {
+    return tail == 0 && spares >= MIN_TAIL;
+  }
+
+  void nothingToCover() {
+    tail = 0;
   }
 
   /** Spare repairs are spread in time, so that one fade does not take them all. */
   boolean spareDue(long now, boolean contactEnding) {
     boolean lull = now - recentSources[(int) (sources % LULL_SYMBOLS)] > LULL_MS;
     boolean spaced = now - lastSourceAt > spares * SPARE_SPACING_MS;
-    return allowance > 0 && (contactEnding || (lull && spaced));
+    return tail > 0 && allowance > 0 && (contactEnding || (lull && spaced));
   }
 
   void spareSent(int symbolBytes) {
     spares++;
+    tail--;
     awaitedRepairs = Math.max(0, awaitedRepairs - 1);
     allowance -= symbolBytes + Envelopes.MAX_PACKET_BYTES - Parcel.MAX_BYTES;
   }

@@ -115,12 +115,15 @@ final class Sender implements Outbound.Outcomes {
       return null;
     }
     int covered = current.encoder.size(now);
+    if (covered == 0) {
+      redundancy.nothingToCover();
+    }
     if (redundancy.takeRepair() && covered > 0) {
       return current.encoder.repair();
     }
     boolean ending = !shortHop && isEnding(window, now);
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
-    Frame source = ending || inheritedFirst ? null : source(now);
+    Frame source = ending || inheritedFirst ? null : source(timing, now);
     if (source != null) {
       return source;
     }
@@ -133,7 +136,7 @@ final class Sender implements Outbound.Outcomes {
       return next(window, timing, now);
     }
     inherited = null;
-    return covered > 0 ? spare(covered, ending, now) : null;
+    return covered > 0 ? spare(ending, now) : null;
   }
 
   void report(Frame.Report report, long now) {
@@ -185,7 +188,7 @@ final class Sender implements Outbound.Outcomes {
     return !lanes.isEmpty() && lanes.getFirst().priority() < Parcel.BULK_PRIORITY;
   }
 
-  private @Nullable Frame source(long now) {
+  private @Nullable Frame source(Timing timing, long now) {
     while (!lanes.isEmpty() && (!behind || isAwaited())) {
       int priority = lanes.getFirst().priority();
       long equals = lanes.stream().takeWhile(lane -> lane.priority() == priority).count();
@@ -201,14 +204,14 @@ final class Sender implements Outbound.Outcomes {
         continue;
       }
       taken++;
-      redundancy.sourceSent(now, parcel.length, Parcel.read(parcel).awaited());
+      redundancy.sourceSent(now, Parcel.read(parcel), timing.roundTrip());
       return current.send(lane, index.getAsLong(), parcel, now);
     }
     return null;
   }
 
-  private @Nullable Frame spare(int covered, boolean ending, long now) {
-    if (redundancy.tailDone(covered)) {
+  private @Nullable Frame spare(boolean ending, long now) {
+    if (redundancy.tailDone()) {
       current.encoder.retireBelow(Ranges.LIMIT);
       return null;
     }

@@ -49,6 +49,7 @@ final class Intake implements Link.Keeper {
   private final Line urgent = new Line();
   private final Line bulk = new Line();
   private final Map<String, Long> takenByOthersAt = new HashMap<>();
+  private long term;
 
   Intake(Replica replica, Loop loop, long proposer) {
     this.replica = replica;
@@ -69,7 +70,11 @@ final class Intake implements Link.Keeper {
 
   @Override
   public void progressed(Progress progress) {
-    var _ = replica.propose(new PostCommand.Sent(progress));
+    var _ = replica.propose(new PostCommand.Sent(term, progress));
+  }
+
+  void leadAs(long next) {
+    term = next;
   }
 
   /** A command with this parcel was applied. */

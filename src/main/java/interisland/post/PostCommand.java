@@ -24,5 +24,8 @@ public sealed interface PostCommand extends Command<Boolean> {
   /** Sends the unacknowledged pieces from one number up to another again. */
   record Resend(String island, Post.Channel channel, long from, long to) implements PostCommand {}
 
-  record Sent(Progress progress) implements PostCommand {}
+  /** Makes the proposer the island's sender, for a term that it names. */
+  record TakeOver(long term) implements PostCommand {}
+
+  record Sent(long term, Progress progress) implements PostCommand {}
 }

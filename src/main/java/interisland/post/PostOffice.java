@@ -5,11 +5,9 @@ import interisland.consensus.ReplicatedLog;
 import interisland.federation.Federation;
 import interisland.link.Arrival;
 import interisland.link.Custody;
-import interisland.link.Flight;
 import interisland.link.Lane;
 import interisland.link.Link;
 import interisland.link.Parcel;
-import interisland.link.Progress;
 import interisland.link.Topology;
 import interisland.link.Transit;
 import interisland.link.Wire;
@@ -19,13 +17,13 @@ import interisland.state.Subject;
 import interisland.store.Keyspace;
 import interisland.time.Loop;
 import interisland.trust.Keyring;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +35,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private static final long MAX_UNACKNOWLEDGED = Mail.MAX_AHEAD / 2;
 
   private static final long ROLE_POLL_MS = 100;
+  private static final byte[] SENDER = Keyspace.POST.key(6).toBytes();
 
   private record Running(Link link, Intake intake, Loop loop) {}
 
@@ -53,6 +52,9 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private boolean loaded;
   private @Nullable Dispatcher dispatcher;
   private boolean takingOver;
+
+  /** Names this node's latest turn as the sender. It starts at a random number. */
+  private long term;
 
   /** The suppliers read replicated state, and give the same objects until it changes. */
   public PostOffice(
@@ -144,7 +146,8 @@ public final class PostOffice implements Post, Subject<PostCommand> {
       case PostCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
       case PostCommand.Resend resend ->
           mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
-      case PostCommand.Sent(Progress progress) -> custody.apply(progress);
+      case PostCommand.TakeOver(long next) -> takeOver(next);
+      case PostCommand.Sent sent -> record(sent);
     }
     return true;
   }
@@ -170,24 +173,30 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     if (dispatcher != null) {
       dispatcher.lead();
     } else if (now != null && !takingOver) {
-      // The last leader's account of what it sent must be applied first.
       takingOver = true;
       var _ =
           replica
-              .log()
-              .barrier()
-              .whenCompleteAsync(
-                  (_, failure) -> {
-                    takingOver = false;
-                    if (failure == null && replica.log().role() == ReplicatedLog.Role.LEADER) {
-                      dispatcher =
-                          new Dispatcher(
-                              replica, this::topology, correspondents, custody, now.link);
-                      now.link.lead(custody.snapshot());
-                    }
-                  },
-                  replica.loop());
+              .propose(new PostCommand.TakeOver(++term))
+              .whenComplete((_, _) -> takingOver = false);
     }
+  }
+
+  /** The log orders senders, so the new one starts from all that the last is known to have sent. */
+  private void takeOver(long next) {
+    replica.store().put(SENDER, Cbor.encode(next));
+    stopLeading();
+    Running now = running;
+    if (now != null && next == term) {
+      dispatcher = new Dispatcher(replica, this::topology, correspondents, custody, now.link);
+      now.loop.execute(() -> now.intake.leadAs(next));
+      now.link.lead(custody.snapshot());
+    }
+  }
+
+  /** Nobody would ever end a flight that a deposed sender logs late. */
+  private void record(PostCommand.Sent sent) {
+    boolean current = Arrays.equals(replica.store().get(SENDER), Cbor.encode(sent.term()));
+    custody.apply(current ? sent.progress() : sent.progress().withoutBegun());
   }
 
   /**
@@ -197,8 +206,9 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     if (loaded && surroundings != null) {
       Topology known = topology();
       if (running == null) {
-        replica.background().execute(() -> warmUp(known));
-        Intake intake = new Intake(replica, surroundings.loop(), surroundings.random().nextLong());
+        replica.background().execute(() -> WarmUp.run(known));
+        term = surroundings.random().nextLong();
+        Intake intake = new Intake(replica, surroundings.loop(), term);
         running =
             new Running(
                 new Link(known, custody, intake, surroundings), intake, surroundings.loop());
@@ -206,23 +216,6 @@ public final class PostOffice implements Post, Subject<PostCommand> {
       if (replica.log().role() != ReplicatedLog.Role.LEADER) {
         stopLeading();
       }
-    }
-  }
-
-  /** First use loads codecs and ciphers, which would hold the state loop as a contact opens. */
-  private static void warmUp(Topology known) {
-    Lane lane = new Lane(0, "", "");
-    List<Flight> flights = List.of(new Flight("", 0, 0, lane, 0, 0, 0));
-
-    Stream.of(
-            new PostCommand.Receive(0, List.of(new Arrival("", 0, 0, new byte[0]))),
-            new PostCommand.Deliver(),
-            new PostCommand.Acknowledge(List.of()),
-            new PostCommand.Sent(
-                new Progress(flights, flights, List.of(new Progress.Release(lane, 0, 0)))))
-        .forEach(command -> Cbor.decode(Cbor.encode(command), PostCommand.class));
-    if (known.knows(known.self())) {
-      var _ = known.keyring().seal(known.self(), Sheet.context(), new byte[0]);
     }
   }
 

@@ -12,6 +12,9 @@ import interisland.codec.MalformedException;
 import interisland.config.Scenario.Noise;
 import interisland.federation.Party;
 import interisland.health.Alarms;
+import interisland.link.Custody;
+import interisland.link.Flight;
+import interisland.link.Progress;
 import interisland.post.Post.Channel;
 import interisland.post.Space.Hours;
 import java.util.List;
@@ -92,6 +95,16 @@ class PostTest {
     space.run(HOUR);
     assertThat(space.direction("a", "b").bytes).as("nothing to say, nothing sent").isEqualTo(bytes);
     assertThat(a.commands).isEqualTo(commands);
+  }
+
+  @Test
+  void aHeartbeatOverAShortHopTakesLittleRepair() {
+    Space space = pair(1, RATE, 1300);
+    Island a = new Island(space, "a");
+    var _ = new Island(space, "b");
+    a.write("b", Channel.DELTA, 1, 150);
+    space.run(MINUTE);
+    assertThat(space.direction("a", "b").bytes).isLessThan(2500);
   }
 
   @Test
@@ -322,6 +335,20 @@ class PostTest {
     space.run(10 * SECOND);
     assertThat(List.of(a.restarts("b"), b.restarts("a"), b.read("a", Channel.DELTA)))
         .containsExactly(1, 1, 3);
+  }
+
+  @Test
+  void aDeposedLeadersLateAccountLeavesNothingBehind() {
+    Space space = pair(1, RATE, 0);
+    Island.Gateway gateway = new Island(space, "a").gateways.getFirst();
+    space.run(SECOND);
+    Flight flight =
+        new Flight("b", 1, 0, new interisland.link.Lane(1, "b", "a"), 0, 1, Space.START);
+    var late = new PostCommand.Sent(0, new Progress(List.of(flight), List.of(), List.of()));
+    var applied = gateway.state.propose(late);
+    space.run(SECOND);
+    assertThat(applied).isCompleted();
+    assertThat(new Custody(gateway.store, 0).snapshot().flights()).isEmpty();
   }
 
   @Test
