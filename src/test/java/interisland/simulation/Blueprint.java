@@ -1,0 +1,92 @@
+package interisland.simulation;
+
+import interisland.config.Scenario.Noise;
+import interisland.config.Scenario.NoisyContact;
+import interisland.consensus.CheckpointPolicy;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.gateway.Genesis.OwnZone;
+import interisland.plan.Contact;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a {@link World} is built from. Times are mission milliseconds from its start. */
+public final class Blueprint {
+  /**
+   * One island.
+   *
+   * @param repeating whether a ground station repeats each datagram to all of its gateways
+   */
+  public record Island(
+      String name,
+      int nodes,
+      List<Name> suffixes,
+      List<OwnZone> zones,
+      List<ZonePattern> replicate,
+      boolean repeating) {}
+
+  /** When a contact is open. No repeat starts at or after {@code until}. */
+  public record Hours(long start, long end, long every, long until) {
+    public static final Hours ALWAYS = new Hours(0, 10_000 * World.DAY, 0, 10_000 * World.DAY);
+  }
+
+  final List<Island> islands = new ArrayList<>();
+  final List<String> relays = new ArrayList<>();
+  final List<NoisyContact> contacts = new ArrayList<>();
+  double speed = 1;
+  boolean seeded = true;
+  CheckpointPolicy checkpoints = CheckpointPolicy.DEFAULT;
+
+  public Blueprint island(Island island) {
+    islands.add(island);
+    return this;
+  }
+
+  public Blueprint relay(String name) {
+    relays.add(name);
+    return this;
+  }
+
+  /** Adds a contact each way. */
+  public Blueprint link(
+      String one, String other, Hours hours, long bitsPerSecond, long delayMs, Noise noise) {
+    return oneWay(one, other, hours, bitsPerSecond, delayMs, noise)
+        .oneWay(other, one, hours, bitsPerSecond, delayMs, noise);
+  }
+
+  public Blueprint oneWay(
+      String from, String to, Hours hours, long bitsPerSecond, long delayMs, Noise noise) {
+    long zero = World.START;
+    contacts.add(
+        new NoisyContact(
+            new Contact(
+                from,
+                to,
+                zero + hours.start,
+                zero + hours.end,
+                hours.every,
+                bitsPerSecond,
+                delayMs,
+                delayMs,
+                zero + hours.until),
+            noise));
+    return this;
+  }
+
+  /** Mission seconds for each second of the nodes' own timers. */
+  public Blueprint speed(double missionSecondsPerSecond) {
+    speed = missionSecondsPerSecond;
+    return this;
+  }
+
+  /** Whether replicas start current, or fill over the link. */
+  public Blueprint seeded(boolean value) {
+    seeded = value;
+    return this;
+  }
+
+  public Blueprint checkpoints(CheckpointPolicy policy) {
+    checkpoints = policy;
+    return this;
+  }
+}

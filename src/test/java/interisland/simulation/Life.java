@@ -1,0 +1,62 @@
+package interisland.simulation;
+
+import interisland.time.Loop;
+import interisland.time.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run of a process: its threads, which end together. */
+final class Life {
+  private final Scheduler scheduler;
+  private final List<Scheduler.Host> threads = new ArrayList<>();
+  private boolean alive = true;
+
+  Life(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** A task that throws fails the simulation, unless the process had died under it. */
+  Loop newLoop() {
+    Scheduler.Host host = scheduler.newHost();
+    threads.add(host);
+    return new Loop() {
+      @Override
+      public long nanos() {
+        return host.nanos();
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        schedule(0, task);
+      }
+
+      @Override
+      public void schedule(long delayMs, Runnable task) {
+        host.schedule(
+            delayMs,
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException e) {
+                if (alive) {
+                  throw e;
+                }
+              }
+            });
+      }
+    };
+  }
+
+  List<Scheduler.Host> threads() {
+    return threads;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  void end() {
+    alive = false;
+    threads.forEach(Scheduler.Host::kill);
+  }
+}

@@ -1,0 +1,200 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.access.Access;
+import interisland.consensus.Member;
+import interisland.consensus.ReplicatedLog;
+import interisland.consensus.Surroundings;
+import interisland.gateway.Gateway;
+import interisland.health.Alarms;
+import interisland.peer.PeerNetwork;
+import interisland.store.Disk;
+import interisland.store.MemoryDisk;
+import interisland.time.Loop;
+import interisland.time.Scheduler;
+import interisland.trust.CheapCurves;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's computer, whose process, disk and clock can each go wrong. */
+public final class Machine {
+  private static final Access PRIVATE = new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS);
+  private static final int BACKGROUND_DELAY_MS = 20;
+
+  private record Running(Life life, Gateway gateway, Alarms alarms, Loop fence, Loop link) {}
+
+  final Site site;
+  final Member member;
+  MemoryDisk disk = new MemoryDisk();
+  long clockErrorMs;
+  private final int number;
+  private @Nullable Running running;
+  private boolean paused;
+  private int writesLeft;
+
+  Machine(Site site, int number) {
+    this.site = site;
+    this.number = number;
+    String name = site.name() + "-" + (number + 1);
+    member = new Member(name, name + ":1");
+  }
+
+  /** Starts a process on whatever the disk holds, unless one is running. */
+  public void start() {
+    if (isUp()) {
+      return;
+    }
+    World world = site.world;
+    Life life = new Life(world.scheduler);
+    Loop raft = life.newLoop();
+    Loop state = life.newLoop();
+    Loop fence = life.newLoop();
+    Loop link = life.newLoop();
+    Loop slow = life.newLoop();
+    Executor background = task -> slow.schedule(world.random.nextInt(BACKGROUND_DELAY_MS), task);
+    Alarms alarms = new Alarms();
+    Disk mortal = new MortalDisk(disk, life, this::beforeWrite);
+    var around =
+        new Surroundings(
+            raft,
+            state,
+            background,
+            mortal,
+            network(life),
+            world.random.split(),
+            world.clock(() -> clockErrorMs),
+            alarms);
+    var ports =
+        new Gateway.Ports(
+            fence,
+            (address, datagram) -> {
+              if (life.isAlive()) {
+                site.carryFence(this, address, datagram);
+              }
+            },
+            link,
+            world.space.wire(site.name(), number, life::isAlive),
+            slow,
+            background,
+            Clock.fixed(Instant.ofEpochMilli(World.START), ZoneOffset.UTC),
+            CheapCurves.INSTANCE);
+    var identity = new Gateway.Identity(site.name(), member, site.members(), site.secret, PRIVATE);
+    running =
+        new Running(
+            life, new Gateway(identity, around, ports, world.checkpoints), alarms, fence, link);
+    paused = false;
+    writesLeft = 0;
+    world.starting.accept(this);
+    gateway().start();
+  }
+
+  /** Cuts the power: the process ends, and some of what it had not synced is lost. */
+  public void kill() {
+    if (isUp()) {
+      life().end();
+      disk.crash(site.world.random);
+    }
+  }
+
+  /** Cuts the power in the middle of a task, just before this many-th write or sync from now. */
+  void killAtWrite(int count) {
+    writesLeft = count;
+  }
+
+  private void beforeWrite() {
+    if (writesLeft > 0 && --writesLeft == 0) {
+      kill();
+    }
+  }
+
+  public void pause() {
+    paused = true;
+    life().threads().forEach(Scheduler.Host::pause);
+  }
+
+  /** Holds up one of its threads. */
+  void stall(RandomGenerator random) {
+    paused = true;
+    life().threads().get(random.nextInt(life().threads().size())).pause();
+  }
+
+  public void resume() {
+    paused = false;
+    life().threads().forEach(Scheduler.Host::resume);
+  }
+
+  public boolean isUp() {
+    return running != null && running.life.isAlive();
+  }
+
+  /** Whether it is a current member that can answer. */
+  public boolean serves() {
+    return isUp()
+        && !paused
+        && gateway().cluster().role() != ReplicatedLog.Role.CATCHING_UP
+        && gateway().fence().mayAnswer();
+  }
+
+  /** The process that is running, or that ran last. */
+  public Gateway gateway() {
+    return requireNonNull(running).gateway;
+  }
+
+  public Alarms alarms() {
+    return requireNonNull(running).alarms;
+  }
+
+  Life life() {
+    return requireNonNull(running).life;
+  }
+
+  void hearLink(byte[] datagram) {
+    Running now = running;
+    if (now != null) {
+      now.link.execute(() -> now.gateway.island().post().receive(datagram));
+    }
+  }
+
+  void hearFence(Machine from, byte[] datagram) {
+    Running now = running;
+    if (now != null) {
+      now.fence.execute(
+          () -> {
+            byte[] reply = now.gateway.fence().receive(datagram);
+            if (reply != null) {
+              site.carryFence(this, from.member.address(), reply);
+            }
+          });
+    }
+  }
+
+  private PeerNetwork network(Life life) {
+    PeerNetwork socket = site.lan.attach(member.address());
+    return new PeerNetwork() {
+      @Override
+      public void listen(Consumer<byte[]> receiver) {
+        socket.listen(receiver);
+      }
+
+      @Override
+      public void send(String to, byte[] message) {
+        if (life.isAlive()) {
+          site.world.record(message);
+          socket.send(to, message);
+        }
+      }
+    };
+  }
+
+  @Override
+  public String toString() {
+    return member.name();
+  }
+}

@@ -1,0 +1,132 @@
+package interisland.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import interisland.consensus.Founding;
+import interisland.consensus.Member;
+import interisland.consensus.ReplicatedLog;
+import interisland.federation.Federation;
+import interisland.gateway.Genesis;
+import interisland.peer.MemoryNetwork;
+import interisland.state.View;
+import interisland.ticket.Tickets;
+import interisland.trust.CheapCurves;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** One island of a {@link World}: its machines and the network between them. */
+public final class Site {
+  final World world;
+  final Blueprint.Island blueprint;
+  final MemoryNetwork lan;
+  final byte[] secret;
+  private final List<Machine> machines = new ArrayList<>();
+  private final Map<String, Machine> byAddress = new HashMap<>();
+  private List<Member> voters;
+  private long votersAt;
+  private double fenceLoss;
+
+  Site(World world, Blueprint.Island blueprint) {
+    this.world = world;
+    this.blueprint = blueprint;
+    lan = new MemoryNetwork(world.scheduler, world.random.split());
+    secret = ("the secret of " + blueprint.name()).getBytes(UTF_8);
+    IntStream.range(0, blueprint.nodes()).forEach(_ -> addMachine());
+    voters = members();
+    world.space.attach(
+        name(),
+        (aim, datagram) -> {
+          if (blueprint.repeating()) {
+            machines.forEach(machine -> machine.hearLink(datagram));
+          } else {
+            List<Machine> listed = voters();
+            Machine last = machines.get(aim % machines.size());
+            (listed.contains(last) ? last : listed.get(aim % listed.size())).hearLink(datagram);
+          }
+        });
+  }
+
+  Genesis genesis(Federation federation) {
+    return new Genesis(
+        name(),
+        World.START,
+        members(),
+        federation,
+        List.of(CheapCurves.key(name())),
+        blueprint.zones(),
+        blueprint.replicate(),
+        secret,
+        Tickets.DEFAULT_LIMIT_PER_ADDRESS);
+  }
+
+  void found(Genesis genesis, List<Genesis> seededWith) {
+    Path first = genesis.found(machines.getFirst().disk, CheapCurves.INSTANCE, seededWith);
+    machines.stream().skip(1).forEach(machine -> Founding.foundLike(machine.disk, first));
+  }
+
+  public String name() {
+    return blueprint.name();
+  }
+
+  /** Every machine that it ever had, member or not. */
+  public List<Machine> machines() {
+    return Collections.unmodifiableList(machines);
+  }
+
+  /** A new machine with an empty disk. It is neither started nor a member. */
+  public Machine addMachine() {
+    Machine machine = new Machine(this, machines.size());
+    machines.add(machine);
+    byAddress.put(machine.member.address(), machine);
+    return machine;
+  }
+
+  /** The members in the newest view that any running gateway has built. */
+  public List<Machine> voters() {
+    for (Machine machine : machines) {
+      View view = machine.isUp() ? machine.gateway().island().state().view() : null;
+      if (view != null && view.position() > votersAt) {
+        votersAt = view.position();
+        voters = view.voters();
+      }
+    }
+    return voters.stream().map(member -> requireNonNull(byAddress.get(member.address()))).toList();
+  }
+
+  public Optional<Machine> leader() {
+    return machines.stream()
+        .filter(
+            machine ->
+                machine.isUp() && machine.gateway().cluster().role() == ReplicatedLog.Role.LEADER)
+        .findFirst();
+  }
+
+  List<Member> members() {
+    return machines.stream().map(machine -> machine.member).toList();
+  }
+
+  /** Sets the share of messages that the island's network loses, and that come again late. */
+  void setNoise(double loss, double late, long lateMs) {
+    lan.setLoss(loss);
+    lan.setLateCopies(late, lateMs);
+    fenceLoss = loss;
+  }
+
+  /** The fence's datagrams meet the same cuts as the log's messages, but keep no order. */
+  void carryFence(Machine from, String address, byte[] datagram) {
+    world.record(datagram);
+    if (!lan.isCut(from.member.address(), address)
+        && (fenceLoss == 0 || world.random.nextDouble() >= fenceLoss)) {
+      Machine to = requireNonNull(byAddress.get(address));
+      world.outside.scheduleNanos(
+          world.random.nextLong(50_000, 400_000), () -> to.hearFence(from, datagram));
+    }
+  }
+}

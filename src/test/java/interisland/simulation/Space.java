@@ -1,0 +1,145 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.config.Scenario.NoisyContact;
+import interisland.emulator.LinkModel;
+import interisland.link.Wire;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** The links between parties, each direction under the emulator's model. */
+public final class Space {
+  /** One direction, and what was offered to it. */
+  public static final class Direction {
+    final String from;
+    final String to;
+    private final List<NoisyContact> contacts = new ArrayList<>();
+    private LinkModel model;
+    private long bytes;
+
+    /** Which of the far end's receivers is sent to, where no station repeats to all. */
+    private int aim;
+
+    /** An outage that the plan does not show. */
+    boolean down;
+
+    /** This share of datagrams arrives a second time, up to 20 s of the nodes' time later. */
+    double replayed;
+
+    private Direction(String from, String to, RandomGenerator random) {
+      this.from = from;
+      this.to = to;
+      model = new LinkModel(contacts, List.of(), List.of(), random);
+    }
+
+    public long bytes() {
+      return bytes;
+    }
+  }
+
+  /** A party's end of its links. */
+  interface Station {
+    /** Delivers to the receiver with this number, or to all. */
+    void receive(int aim, byte[] datagram);
+  }
+
+  private static final int REPLAY_MS = 20_000;
+  private static final int MODEM_BUFFER_MICROS = 20_000;
+
+  /** Sees each datagram as it leaves a party. */
+  BiConsumer<String, byte[]> tap = (_, _) -> {};
+
+  private final World world;
+  private final Map<String, Direction> directions = new LinkedHashMap<>();
+  private final Map<String, Station> stations = new HashMap<>();
+  private final Map<String, Long> lastArrival = new HashMap<>();
+
+  Space(World world, List<NoisyContact> contacts) {
+    this.world = world;
+    open(contacts);
+  }
+
+  /** Adds contacts to what physics allows. The parties' plans do not change. */
+  public void open(List<NoisyContact> contacts) {
+    for (NoisyContact noisy : contacts) {
+      Direction direction = direction(noisy.contact().from(), noisy.contact().to());
+      direction.contacts.add(noisy);
+      direction.model =
+          new LinkModel(direction.contacts, List.of(), List.of(), world.random.split());
+    }
+  }
+
+  public Direction direction(String from, String to) {
+    return directions.computeIfAbsent(from + ">" + to, _ -> new Direction(from, to, world.random));
+  }
+
+  public List<Direction> directions() {
+    return List.copyOf(directions.values());
+  }
+
+  /** Begins or ends an outage, both ways, on every link of a party. */
+  public void cutOff(String party, boolean down) {
+    directions.values().stream()
+        .filter(each -> each.from.equals(party) || each.to.equals(party))
+        .forEach(each -> each.down = down);
+  }
+
+  /** The mission time at which a datagram last reached a party. */
+  long lastArrival(String party) {
+    return lastArrival.getOrDefault(party, World.START);
+  }
+
+  void attach(String party, Station station) {
+    stations.put(party, station);
+  }
+
+  /** The socket of one of a party's receivers. */
+  Wire wire(String from, int receiver, BooleanSupplier alive) {
+    return new Wire() {
+      @Override
+      public void send(String to, byte[] datagram) {
+        if (alive.getAsBoolean()) {
+          carry(direction(from, to), receiver, datagram);
+        }
+      }
+
+      @Override
+      public void silent(String to) {
+        direction(from, to).aim++;
+      }
+    };
+  }
+
+  private void carry(Direction direction, int sender, byte[] datagram) {
+    world.record(datagram);
+    tap.accept(direction.from, datagram);
+    direction.bytes += datagram.length;
+    direction.model.setDown(direction.down);
+    int aim = direction.aim;
+    Runnable arrive =
+        () -> {
+          lastArrival.put(direction.to, world.now());
+          direction(direction.to, direction.from).aim = sender;
+          requireNonNull(stations.get(direction.to)).receive(aim, datagram);
+        };
+    long now = world.now() * 1000;
+    direction.model.offer(
+        now,
+        datagram.length,
+        (long) (MODEM_BUFFER_MICROS * world.speed),
+        at -> {
+          long nanos = (long) ((double) (at - now) * 1000 / world.speed);
+          world.outside.scheduleNanos(nanos, arrive);
+          if (direction.replayed > 0 && world.random.nextDouble() < direction.replayed) {
+            world.outside.schedule(nanos / 1_000_000 + world.random.nextInt(REPLAY_MS), arrive);
+          }
+        });
+  }
+}
