@@ -4,6 +4,7 @@ import interisland.config.Scenario;
 import interisland.demo.Walk;
 import interisland.lab.Lab;
 import interisland.lab.LabStarter;
+import interisland.lab.Spawner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ final class DemoCommand implements Callable<Integer> {
     try {
       System.out.println(
           "Starting three islands of three gateways each, an orbiter and the link emulator...");
-      Lab lab = LabStarter.up(scenario, folder, Main.launcher(), _ -> {});
+      Lab lab = LabStarter.up(scenario, folder, 1, Spawner.detached(Main.launcher()), _ -> {});
       try {
         new Walk(lab, scenario, Main.launcher(), System.out).run();
         if (!exits) {

@@ -7,15 +7,18 @@ import interisland.health.Refusal;
 import interisland.lab.Endpoints;
 import interisland.lab.Lab;
 import interisland.lab.LabStarter;
+import interisland.lab.Spawner;
 import interisland.time.LabClock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,9 +28,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "lab",
     description = "Run a whole federation on this machine, over emulated links.",
-    subcommands = LabCommand.LinkCommand.class)
+    subcommands = {
+      LabCommand.LinkCommand.class,
+      GenerateCommand.class,
+      SpreadCommand.class,
+      HostCommand.class
+    })
 final class LabCommand {
   private static final double MAX_SECONDS = 1e11;
+  private static final int MAX_EMULATORS = 256;
 
   /** The lab that a command acts on. */
   static final class Folder {
@@ -39,14 +48,42 @@ final class LabCommand {
     }
   }
 
+  /** When a change of the clock takes effect. */
+  static final class Moment {
+    @Option(
+        names = "--at",
+        paramLabel = "UNIX_SECONDS",
+        description = "In a spread lab: a wall time just ahead, the same on every host.")
+    private @Nullable Long at;
+
+    Instant await() throws InterruptedException {
+      Instant wall = at == null ? Instant.now() : wallTime(at);
+      Thread.sleep(Duration.between(Instant.now(), wall));
+      return wall;
+    }
+  }
+
   @Command(
       description = "Start a scenario in the background, and return once all its nodes answer.")
   void up(
       @Parameters(paramLabel = "SCENARIO") Path scenario,
+      @Option(
+              names = "--emulators",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "How many processes share the links. Default: 1.")
+          int emulators,
       @Mixin Folder folder,
       @Mixin Output output)
       throws IOException, InterruptedException {
-    Lab lab = LabStarter.up(Scenario.read(scenario), folder.path, Main.launcher(), output::note);
+    requireWithin("--emulators", emulators, 1, MAX_EMULATORS);
+    Lab lab =
+        LabStarter.up(
+            Scenario.read(scenario),
+            folder.path,
+            emulators,
+            Spawner.detached(Main.launcher()),
+            output::note);
     Endpoints endpoints = lab.endpoints();
     List<List<String>> rows = new ArrayList<>(List.of(List.of("NODE", "PID", "DNS", "HTTP")));
     endpoints
@@ -89,6 +126,7 @@ final class LabCommand {
               paramLabel = "SECONDS",
               description = "Seconds after the scenario's start.")
           double seconds,
+      @Mixin Moment moment,
       @Mixin Folder folder,
       @Mixin Output output)
       throws IOException, InterruptedException {
@@ -97,16 +135,20 @@ final class LabCommand {
     if (lab.seconds() > seconds) {
       output.note("That time has already passed, and mission time never goes back.");
     }
-    lab.skipTo(seconds);
+    lab.skipTo(seconds, moment.await());
     Time time = Time.of(lab);
     output.result(time, time::toString);
   }
 
   @Command(description = "Change how many mission seconds pass in a real second.")
-  void speed(@Parameters(paramLabel = "N") double speed, @Mixin Folder folder, @Mixin Output output)
-      throws IOException {
+  void speed(
+      @Parameters(paramLabel = "N") double speed,
+      @Mixin Moment moment,
+      @Mixin Folder folder,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
     requireWithin("the speed", speed, Scenario.MIN_SPEED, LabClock.MAX_SPEED);
-    folder.lab().clock().setSpeed(speed);
+    folder.lab().clock().setSpeed(speed, moment.await());
     Time time = Time.of(folder.lab());
     output.result(time, time::toString);
   }
@@ -116,8 +158,7 @@ final class LabCommand {
     Lab lab = folder.lab();
     Time time = Time.of(lab);
     Map<String, Optional<Long>> pids = lab.pids();
-    List<LinkReport> links =
-        pids.getOrDefault("emulator", Optional.empty()).isPresent() ? lab.links() : List.of();
+    List<LinkReport> links = lab.linksHere();
     List<List<String>> processes = new ArrayList<>(List.of(List.of("PROCESS", "PID")));
     pids.forEach(
         (name, pid) -> processes.add(List.of(name, pid.map(String::valueOf).orElse("dead"))));
@@ -153,7 +194,12 @@ final class LabCommand {
     return Output.table(rows);
   }
 
-  private static void requireWithin(String what, double value, double least, double most) {
+  static Instant wallTime(long unixSeconds) {
+    requireWithin("a Unix time in seconds", (double) unixSeconds, 0, MAX_SECONDS);
+    return Instant.ofEpochSecond(unixSeconds);
+  }
+
+  static void requireWithin(String what, double value, double least, double most) {
     if (!(value >= least && value <= most)) {
       throw new Refusal(
           Refusal.Reason.INVALID, "%s must be from %s to %.0f".formatted(what, least, most));

@@ -4,6 +4,7 @@ import interisland.config.Scenario;
 import interisland.dns.Name;
 import interisland.lab.Lab;
 import interisland.lab.LabStarter;
+import interisland.lab.Spawner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -26,7 +27,7 @@ final class RehearseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path file = Main.home().resolve("examples/small.toml");
-    Lab lab = LabStarter.upInThreads(Scenario.read(file), folder, Main::run);
+    Lab lab = LabStarter.up(Scenario.read(file), folder, 1, Spawner.inThreads(Main::run), _ -> {});
     String dir = "--dir=" + folder;
     Main.run("check", file.toString());
     Main.run("update", "--zone=earth.", "--add=new.earth. 60 IN A 10.0.0.9", dir, "--island=earth");

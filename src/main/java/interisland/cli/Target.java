@@ -7,19 +7,11 @@ import interisland.health.Refusal;
 import interisland.lab.Endpoints;
 import interisland.lab.Lab;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.List;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -60,8 +52,13 @@ final class Target {
 
   /** A client that sends no token. */
   ApiClient anonymous() throws IOException {
-    ApiClient client = new ApiClient(addresses().stream().map(Target::url).toList());
-    return authorities == null ? client : client.withTls(trusting(authorities));
+    List<URI> urls = addresses().stream().map(Target::url).toList();
+    ApiClient client =
+        lab == null ? new ApiClient(urls) : Lab.in(lab).endpoints().clientOf(addresses());
+    return authorities == null
+        ? client
+        : client.trusting(
+            Files.readString(authorities, java.nio.charset.StandardCharsets.ISO_8859_1));
   }
 
   ApiClient authorized() throws IOException {
@@ -129,23 +126,6 @@ final class Target {
       throw invalid(String.valueOf(e.getMessage()));
     }
     throw invalid(text + " is not a URL such as http://127.0.0.1:8053");
-  }
-
-  private static SSLSocketFactory trusting(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (Certificate one : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-        store.setCertificateEntry("trusted" + store.size(), one);
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
-    } catch (GeneralSecurityException e) {
-      throw invalid(file + ": not PEM certificates: " + e.getMessage());
-    }
   }
 
   private static Refusal invalid(String message) {

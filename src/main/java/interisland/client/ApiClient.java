@@ -3,6 +3,8 @@ package interisland.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.codec.Json;
+import interisland.health.Refusal;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,6 +13,10 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,7 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -68,8 +76,24 @@ public final class ApiClient {
     return new ApiClient(servers, more, tls);
   }
 
-  public ApiClient withTls(SSLSocketFactory factory) {
-    return new ApiClient(servers, headers, factory);
+  /** Trusts only these PEM certificates for https. */
+  public ApiClient trusting(String certificates) {
+    try {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      InputStream in = new ByteArrayInputStream(certificates.getBytes(UTF_8));
+      for (Certificate one : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry("trusted" + store.size(), one);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return new ApiClient(servers, headers, context.getSocketFactory());
+    } catch (GeneralSecurityException | IOException e) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "the certificates to trust are not PEM text: " + e.getMessage());
+    }
   }
 
   /** A client for each server by itself. */
@@ -82,9 +106,9 @@ public final class ApiClient {
   }
 
   /** Whether a URL answers 200. */
-  public static boolean isReady(URI url) {
+  public boolean isReady(URI url) {
     try {
-      HttpURLConnection connection = new ApiClient(List.of()).open(url, READ_PATIENCE);
+      HttpURLConnection connection = open(url, READ_PATIENCE);
       try {
         return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
       } finally {
@@ -174,19 +198,12 @@ public final class ApiClient {
 
   private List<URI> healthyFirst() {
     List<URI> order = new ArrayList<>(servers);
-    for (int tried = 1; tried < order.size() && !isHealthy(order.getFirst()); tried++) {
+    for (int tried = 1;
+        tried < order.size() && !isReady(order.getFirst().resolve("/healthz"));
+        tried++) {
       Collections.rotate(order, -1);
     }
     return order;
-  }
-
-  private boolean isHealthy(URI server) {
-    try {
-      return open(server.resolve("/healthz"), READ_PATIENCE).getResponseCode()
-          == HttpURLConnection.HTTP_OK;
-    } catch (IOException down) {
-      return false;
-    }
   }
 
   private HttpURLConnection open(URI url, Duration patience) throws IOException {

@@ -29,7 +29,8 @@ public final class Addresses {
   }
 
   public static String format(InetSocketAddress address) {
-    String host = address.getAddress().getHostAddress();
+    String host =
+        address.isUnresolved() ? address.getHostString() : address.getAddress().getHostAddress();
     return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
         + ":"
         + address.getPort();

@@ -39,19 +39,24 @@ public record Scenario(
   /**
    * One island.
    *
+   * @param spares further gateways, which have configs but are not members
    * @param cpus for each node, the processors that it may use, in taskset's form; or none
    * @param settings further keys for each node's file, which are checked there
    */
   public record Island(
       String name,
       int nodes,
+      int spares,
       List<Name> suffixes,
       List<ZoneSource> zones,
       List<String> replicate,
       List<String> cpus,
       Map<String, Object> settings) {
+    /** The members, then the spares. */
     public List<String> nodeNames() {
-      return IntStream.rangeClosed(1, nodes).mapToObj(number -> name + "-" + number).toList();
+      return IntStream.rangeClosed(1, nodes + spares)
+          .mapToObj(number -> name + "-" + number)
+          .toList();
     }
   }
 
@@ -144,6 +149,7 @@ public record Scenario(
     return new Island(
         name,
         nodes,
+        section.optional("spares").map(v -> v.count(0, MAX_NODES)).orElse(0),
         suffixes.read(section, name),
         ZoneSource.readAll(section),
         GatewayConfig.readReplicate(section),

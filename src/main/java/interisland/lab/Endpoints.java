@@ -1,33 +1,56 @@
 package interisland.lab;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import interisland.client.ApiClient;
-import interisland.config.Addresses;
+import interisland.codec.Sha256;
 import interisland.health.Refusal;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of {@code endpoints.json}: how to reach a lab.
  *
  * @param nodes the gateways
+ * @param spares gateways that are no members of their islands, and have never been started
+ * @param emulator the first of the emulators, which in most labs is the only one
  * @param token may update, transfer and administer any zone of the lab, over HTTP
  * @param tsig likewise over DNS, as {@code dig -y} takes it
+ * @param certificate what to trust, as PEM text, if the gateways serve HTTP over TLS
  * @param startsAt the mission time of the scenario's second zero
  */
 public record Endpoints(
     List<Node> nodes,
+    List<Node> spares,
     List<Relay> relays,
     String emulator,
+    List<String> emulators,
     String token,
     String tsig,
+    @Nullable String certificate,
     String startsAt) {
 
-  /** One gateway. */
-  public record Node(String name, String island, long pid, String data, String dns, String http) {
+  /**
+   * One gateway.
+   *
+   * @param pid 0 if it runs on another host
+   * @param peer where the island's other nodes reach it
+   */
+  public record Node(
+      String name, String island, long pid, String data, String dns, String http, String peer) {
     public InetSocketAddress dnsAddress() {
-      return Addresses.parse(dns);
+      URI address = URI.create("dns://" + dns);
+      return new InetSocketAddress(address.getHost(), address.getPort());
+    }
+
+    private Node withPid(Map<String, Long> pids) {
+      return new Node(name, island, pids.getOrDefault(name, pid), data, dns, http, peer);
     }
   }
 
@@ -42,38 +65,45 @@ public record Endpoints(
     return found;
   }
 
-  /** A client of an island's nodes, with the lab's token. */
-  public ApiClient client(String island) {
-    return new ApiClient(island(island).stream().map(node -> URI.create(node.http())).toList())
-        .withToken(token);
-  }
-
   public Node node(String name) {
-    return nodes.stream()
+    return Stream.concat(nodes.stream(), spares.stream())
         .filter(node -> node.name().equals(name))
         .findFirst()
         .orElseThrow(() -> new Refusal(Refusal.Reason.NOT_FOUND, "the lab has no gateway " + name));
   }
 
+  /** A client of an island's nodes, with the lab's token. */
+  public ApiClient client(String island) {
+    return clientOf(island(island).stream().map(Node::http).toList()).withToken(token);
+  }
+
+  /** A client that trusts the lab's certificate, and sends no token. */
+  public ApiClient clientOf(List<String> urls) {
+    ApiClient client = new ApiClient(urls.stream().map(URI::create).toList());
+    return certificate == null ? client : client.trusting(certificate);
+  }
+
+  /** Emulators speak no TLS, so they are shown a hash, which gives no right on a gateway. */
+  String emulatorToken() {
+    return HexFormat.of().formatHex(Sha256.of(token.getBytes(UTF_8)));
+  }
+
+  /** A spare that has been started is a spare no longer. */
   Endpoints withPids(Map<String, Long> pids) {
+    Predicate<Node> started = spare -> pids.containsKey(spare.name());
     return new Endpoints(
-        nodes.stream()
-            .map(
-                n ->
-                    new Node(
-                        n.name(),
-                        n.island(),
-                        pids.getOrDefault(n.name(), n.pid()),
-                        n.data(),
-                        n.dns(),
-                        n.http()))
+        Stream.concat(nodes.stream(), spares.stream().filter(started))
+            .map(node -> node.withPid(pids))
             .toList(),
+        spares.stream().filter(started.negate()).toList(),
         relays.stream()
             .map(r -> new Relay(r.name(), pids.getOrDefault(r.name(), r.pid()), r.data(), r.http()))
             .toList(),
         emulator,
+        emulators,
         token,
         tsig,
+        certificate,
         startsAt);
   }
 }

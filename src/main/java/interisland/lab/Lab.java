@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class Lab {
   static final String SHARED = "lab.shared";
-  static final String EMULATOR = "emulator";
+  static final String CERTIFICATE = "ca.pem";
   static final String CLOCK = "clock";
   static final String MANIFEST = "lab.json";
   static final String ENDPOINTS = "endpoints.json";
@@ -76,6 +78,11 @@ public final class Lab {
   }
 
   public LabClock clock() throws IOException {
+    if (!Files.exists(folder.resolve(SHARED).resolve(CLOCK))) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          folder + " has no clock; in a spread lab, each host's --dir has one");
+    }
     return LabClock.open(folder.resolve(SHARED).resolve(CLOCK));
   }
 
@@ -88,7 +95,7 @@ public final class Lab {
   /** The pid of each process by name, or none for one that is not running. */
   public Map<String, Optional<Long>> pids() throws IOException {
     Map<String, Optional<Long>> pids = new LinkedHashMap<>();
-    processes().forEach(p -> pids.put(p.name(), p.running().map(ProcessHandle::pid)));
+    wanted().forEach(p -> pids.put(p.name(), p.running().map(ProcessHandle::pid)));
     return pids;
   }
 
@@ -121,14 +128,18 @@ public final class Lab {
     String path =
         "/v1/links/%s/%s/%s"
             .formatted(Labels.check(one), Labels.check(other), down ? "down" : "up");
-    if (emulator().post(path, new byte[0]).body().isEmpty()) {
+    int changed = 0;
+    for (ApiClient emulator : emulators(endpoints().emulators())) {
+      changed += emulator.post(path, new byte[0]).body().size();
+    }
+    if (changed == 0) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND, "the scenario has no contact between " + one + " and " + other);
     }
   }
 
   public List<LinkReport> links() throws IOException {
-    return reports(emulator());
+    return reports(emulators(endpoints().emulators()));
   }
 
   /**
@@ -136,12 +147,26 @@ public final class Lab {
    * delivered. A time that is already past changes nothing.
    */
   public void skipTo(double seconds) throws IOException, InterruptedException {
-    ApiClient emulator = emulator();
+    skipTo(seconds, Instant.now());
+  }
+
+  /** As above, as of a wall time that has come, so that several hosts can make the same skip. */
+  public void skipTo(double seconds, Instant wall) throws IOException, InterruptedException {
     LabClock clock = clock();
-    clock.skipTo(clock.startMs() + Math.round(seconds * 1000));
-    while (reports(emulator).stream().anyMatch(LinkReport::overdue)) {
+    clock.skipTo(clock.startMs() + Math.round(seconds * 1000), wall);
+    while (linksHere().stream().anyMatch(LinkReport::overdue)) {
       Thread.sleep(POLL);
     }
+  }
+
+  /** The links of the emulators that are running on this host. */
+  public List<LinkReport> linksHere() throws IOException {
+    return reports(
+        emulators(
+            processes().stream()
+                .filter(process -> process.isEmulator() && process.running().isPresent())
+                .map(process -> process.spec().ready())
+                .toList()));
   }
 
   /** Stops every process of this lab, and leaves its files. */
@@ -210,6 +235,10 @@ public final class Lab {
         .toList();
   }
 
+  List<LabProcess> wanted() throws IOException {
+    return processes().stream().filter(LabProcess::isWanted).toList();
+  }
+
   private Manifest manifest() throws IOException {
     Manifest manifest =
         Json.MAPPER.readValue(Files.readString(folder.resolve(MANIFEST)), Manifest.class);
@@ -235,13 +264,19 @@ public final class Lab {
                         + all.stream().map(LabProcess::name).toList()));
   }
 
-  private ApiClient emulator() throws IOException {
-    Endpoints endpoints = endpoints();
-    return new ApiClient(List.of(URI.create(endpoints.emulator()))).withToken(endpoints.token());
+  private List<ApiClient> emulators(List<String> urls) throws IOException {
+    return new ApiClient(urls.stream().map(URI::create).toList())
+        .withToken(endpoints().emulatorToken())
+        .each();
   }
 
-  private static List<LinkReport> reports(ApiClient emulator) throws IOException {
-    return List.of(Json.MAPPER.treeToValue(emulator.get("/v1/links").body(), LinkReport[].class));
+  private static List<LinkReport> reports(List<ApiClient> emulators) throws IOException {
+    List<LinkReport> reports = new ArrayList<>();
+    for (ApiClient emulator : emulators) {
+      reports.addAll(
+          List.of(Json.MAPPER.treeToValue(emulator.get("/v1/links").body(), LinkReport[].class)));
+    }
+    return reports;
   }
 
   private static void kill(List<LabProcess> processes) throws IOException, InterruptedException {

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * config.
  */
 record LabProcess(Spec spec, Path folder) {
+  static final String NODE = "node";
+  static final String EMULATOR = "emulator";
+
   private static final int SHOWN_LOG_LINES = 25;
 
   /**
@@ -27,11 +30,21 @@ record LabProcess(Spec spec, Path folder) {
    * @param command {@code node} or {@code emulator}
    * @param cpus a list for taskset, or empty
    * @param ready a URL that answers 200 once it is ready
+   * @param spare whether it is neither founded nor started until someone asks
    */
-  record Spec(String name, String command, String cpus, String ready) {}
+  record Spec(String name, String command, String cpus, String ready, boolean spare) {}
 
   String name() {
     return spec.name();
+  }
+
+  boolean isEmulator() {
+    return spec.command().equals(EMULATOR);
+  }
+
+  /** Whether it belongs running, which a spare does only once it has been started. */
+  boolean isWanted() {
+    return !spec.spare() || Files.exists(folder.resolve("pid"));
   }
 
   Path config() {

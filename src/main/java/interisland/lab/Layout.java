@@ -10,7 +10,7 @@ import interisland.consensus.Member;
 import interisland.emulator.EmulatorConfig;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.site.Credentials;
+import interisland.lab.Sockets.Spot;
 import interisland.site.NewParty;
 import interisland.site.NodeFile;
 import interisland.site.PrivateFiles;
@@ -19,187 +19,220 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/**
- * Gives a scenario's processes their ports, and writes their configs and keys in a lab's folder.
- */
+/** A scenario's processes with their ports and configs, of which a host writes its share. */
 final class Layout {
   private static final Path SHARED = Path.of("..", Lab.SHARED);
+  private static final String FEDERATION = "federation.toml";
+  private static final String SCENARIO = "scenario.toml";
+  private static final String HTTP_KEY = "http.key";
+
+  private record Draft(LabProcess.Spec spec, Supplier<String> config) {}
 
   private final Scenario scenario;
-  private final Path folder;
-  private final Ports ports;
-  private final SecureRandom random = new SecureRandom();
-  private final Credentials credentials = Credentials.generate("lab", random);
-  private final List<Party> parties = new ArrayList<>();
-  private final Map<Direction, InetSocketAddress> uplinks = new LinkedHashMap<>();
+  private final Blueprint blueprint;
+  private final Sockets sockets;
+  private final Path dataRoot;
+  private final Map<String, Draft> drafts = new LinkedHashMap<>();
+  private final Map<String, String> emulatorOf = new HashMap<>();
+  private final Map<Direction, Spot> uplinks = new LinkedHashMap<>();
   private final Map<String, List<InetSocketAddress>> receivers = new HashMap<>();
-  private final List<LabProcess.Spec> processes = new ArrayList<>();
   private final List<Endpoints.Node> gateways = new ArrayList<>();
+  private final List<Endpoints.Node> spares = new ArrayList<>();
   private final List<Endpoints.Relay> relays = new ArrayList<>();
+  private final List<String> emulators = new ArrayList<>();
 
-  /** What was laid out. The endpoints have no pids yet. */
-  record Result(List<LabProcess.Spec> processes, Endpoints endpoints) {}
-
-  Layout(Scenario scenario, Path folder, Ports ports) {
+  /** Each node's state goes in {@code dataRoot/NODE/data}. */
+  Layout(Scenario scenario, Blueprint blueprint, Sockets sockets, Path dataRoot)
+      throws IOException {
     this.scenario = scenario;
-    this.folder = folder;
-    this.ports = ports;
-  }
-
-  /** The names of everything that {@link #write} makes in the lab's folder. */
-  static List<String> entries(Scenario scenario) {
-    List<String> names = new ArrayList<>(List.of(Lab.SHARED, Lab.EMULATOR));
-    names.addAll(scenario.relays());
-    scenario.islands().forEach(island -> names.addAll(island.nodeNames()));
-    return names;
-  }
-
-  Result write(long startMs) throws IOException {
-    for (String name : entries(scenario)) {
-      Files.createDirectories(folder.resolve(name));
-    }
-    for (Direction direction : scenario.directions()) {
-      uplinks.put(direction, ports.next());
-    }
+    this.blueprint = blueprint;
+    this.sockets = sockets;
+    this.dataRoot = dataRoot;
+    dealDirections();
     for (Scenario.Island island : scenario.islands()) {
-      writeIsland(island);
+      addIsland(island);
     }
     for (String relay : scenario.relays()) {
-      writeRelay(relay);
+      Spot http = sockets.take(relay);
+      addNode(relay, nodeFile(relay, relay, http), "", "http://" + http.named(), false);
+      relays.add(new Endpoints.Relay(relay, 0, data(relay).toString(), "http://" + http.named()));
     }
-    Path shared = folder.resolve(Lab.SHARED);
-    Files.writeString(
-        shared.resolve("federation.toml"),
-        FederationFile.format(new Federation(parties, scenario.plan(startMs))));
-    LabClock.create(shared.resolve(Lab.CLOCK), startMs, scenario.speed());
-    String emulator = writeEmulator();
-    return new Result(
-        processes,
-        new Endpoints(
-            gateways,
-            relays,
-            emulator,
-            credentials.token(),
-            credentials.tsig(),
-            Instant.ofEpochMilli(startMs).toString()));
+    for (String emulator : blueprint.emulatorNames()) {
+      addEmulator(emulator);
+    }
   }
 
-  private void writeIsland(Scenario.Island island) throws IOException {
-    writeParty(
-        NewParty.island(
-            island.name(), parties.size() + 1L, island.suffixes(), credentials, random));
+  List<LabProcess.Spec> processes() {
+    return drafts.values().stream().map(Draft::spec).toList();
+  }
+
+  /** They have no pids yet. */
+  Endpoints endpoints() {
+    return new Endpoints(
+        gateways,
+        spares,
+        relays,
+        emulators.getFirst(),
+        emulators,
+        blueprint.credentials().token(),
+        blueprint.credentials().tsig(),
+        blueprint.httpKey() == null ? null : blueprint.httpKey().certificate(),
+        Instant.ofEpochMilli(blueprint.startMs()).toString());
+  }
+
+  /** Writes what all processes share, and these processes' configs. */
+  void write(Path folder, List<LabProcess> share) throws IOException {
+    Path shared = Files.createDirectories(folder.resolve(Lab.SHARED));
+    for (NewParty party : blueprint.parties()) {
+      PrivateFiles.replace(shared.resolve(secrets(party.entry().name())), party.secrets());
+    }
+    List<Party> parties = blueprint.parties().stream().map(NewParty::entry).toList();
+    Files.writeString(
+        shared.resolve(FEDERATION),
+        FederationFile.format(new Federation(parties, scenario.plan(blueprint.startMs()))));
+    Files.copy(scenario.file(), shared.resolve(SCENARIO));
+    LabClock.create(shared.resolve(Lab.CLOCK), blueprint.startMs(), scenario.speed());
+    if (blueprint.httpKey() != null) {
+      Files.writeString(shared.resolve(Lab.CERTIFICATE), blueprint.httpKey().certificate());
+      PrivateFiles.replace(shared.resolve(HTTP_KEY), blueprint.httpKey().key());
+    }
+    for (LabProcess process : share) {
+      Files.createDirectories(process.folder());
+      writeConfig(process.name(), process.config());
+    }
+  }
+
+  /** The file must be in a folder of the lab's folder, as its paths are relative. */
+  Path writeConfig(String process, Path file) throws IOException {
+    PrivateFiles.replace(file, requireNonNull(drafts.get(process)).config().get());
+    return file;
+  }
+
+  /** One emulator carries all that goes to a party, and the parties are dealt out in turn. */
+  private void dealDirections() throws IOException {
+    List<String> names = blueprint.emulatorNames();
+    for (Direction direction : scenario.directions()) {
+      emulatorOf.putIfAbsent(direction.to(), names.get(emulatorOf.size() % names.size()));
+      uplinks.put(direction, sockets.take(requireNonNull(emulatorOf.get(direction.to()))));
+    }
+  }
+
+  private void addIsland(Scenario.Island island) throws IOException {
+    List<Spot> peers = new ArrayList<>();
     List<Member> members = new ArrayList<>();
     for (String node : island.nodeNames()) {
-      members.add(new Member(node, Addresses.format(ports.next())));
+      peers.add(sockets.take(node));
+      members.add(new Member(node, Addresses.format(peers.getLast().reach())));
     }
     for (int i = 0; i < members.size(); i++) {
       String node = members.get(i).name();
-      InetSocketAddress dns = ports.next();
-      InetSocketAddress http = ports.next();
-      writeNode(
-          node,
+      boolean spare = i >= island.nodes();
+      List<Member> known =
+          Stream.concat(members.stream().limit(island.nodes()), Stream.of(members.get(i)))
+              .distinct()
+              .toList();
+      Spot dns = sockets.take(node);
+      Spot http = sockets.take(node);
+      NodeFile file =
           nodeFile(island.name(), node, http)
-              .dns(dns)
+              .dns(dns.bind())
+              .peer(peers.get(i).bind())
               .zones(island.zones(), island.replicate())
-              .members(members)
-              .with(island.settings()),
-          island.cpus().isEmpty() ? "" : island.cpus().get(i),
-          http);
-      gateways.add(
-          new Endpoints.Node(node, island.name(), 0, data(node), Addresses.format(dns), url(http)));
+              .members(known);
+      if (blueprint.httpKey() != null) {
+        file.httpTls(SHARED.resolve(Lab.CERTIFICATE), SHARED.resolve(HTTP_KEY));
+      }
+      String url = (blueprint.httpKey() == null ? "http://" : "https://") + http.named();
+      addNode(
+          node,
+          file.with(island.settings()),
+          i < island.cpus().size() ? island.cpus().get(i) : "",
+          url,
+          spare);
+      (spare ? spares : gateways)
+          .add(
+              new Endpoints.Node(
+                  node,
+                  island.name(),
+                  0,
+                  data(node).toString(),
+                  dns.named(),
+                  url,
+                  members.get(i).address()));
     }
   }
 
-  private void writeRelay(String name) throws IOException {
-    writeParty(NewParty.relay(name, parties.size() + 1L, random));
-    InetSocketAddress http = ports.next();
-    writeNode(name, nodeFile(name, name, http), "", http);
-    relays.add(new Endpoints.Relay(name, 0, data(name), url(http)));
-  }
-
-  private void writeParty(NewParty party) throws IOException {
-    parties.add(party.entry());
-    PrivateFiles.replace(
-        folder.resolve(Lab.SHARED).resolve(secrets(party.entry().name())), party.secrets());
-  }
-
-  private NodeFile nodeFile(String party, String node, InetSocketAddress http) throws IOException {
-    InetSocketAddress link = ports.next();
-    receivers.computeIfAbsent(party, _ -> new ArrayList<>()).add(link);
+  private NodeFile nodeFile(String party, String node, Spot http) throws IOException {
+    Spot link = sockets.take(node);
+    receivers.computeIfAbsent(party, _ -> new ArrayList<>()).add(link.reach());
     Map<String, List<InetSocketAddress>> neighbours = new LinkedHashMap<>();
     uplinks.forEach(
-        (direction, address) -> {
+        (direction, spot) -> {
           if (direction.from().equals(party)) {
-            neighbours.put(direction.to(), List.of(address));
+            neighbours.put(direction.to(), List.of(spot.reach()));
           }
         });
     return new NodeFile(
-            party,
-            node,
-            SHARED.resolve("federation.toml"),
-            SHARED.resolve(secrets(party)),
-            Path.of("data"))
+            party, node, SHARED.resolve(FEDERATION), SHARED.resolve(secrets(party)), data(node))
         .labClock(SHARED.resolve(Lab.CLOCK))
-        .link(link)
-        .http(http)
+        .link(link.bind())
+        .http(http.bind())
         .neighbours(neighbours);
   }
 
-  private void writeNode(String node, NodeFile file, String cpus, InetSocketAddress http)
-      throws IOException {
-    Files.writeString(
-        add(new LabProcess.Spec(node, "node", cpus, url(http) + "/healthz")), file.toToml());
+  private void addNode(String node, NodeFile file, String cpus, String url, boolean spare) {
+    drafts.put(
+        node,
+        new Draft(
+            new LabProcess.Spec(node, LabProcess.NODE, cpus, url + "/healthz", spare),
+            file::toToml));
   }
 
-  private String writeEmulator() throws IOException {
-    InetSocketAddress http = ports.next();
-    Path config = add(new LabProcess.Spec(Lab.EMULATOR, "emulator", "", url(http) + "/v1/links"));
-    Path copy = Files.copy(scenario.file(), config.resolveSibling("scenario.toml"));
+  private void addEmulator(String name) throws IOException {
+    Spot http = sockets.take(name);
+    boolean first = emulators.isEmpty();
+    emulators.add("http://" + http.named());
     List<EmulatorConfig.Link> links = new ArrayList<>();
     uplinks.forEach(
-        (direction, address) ->
+        (way, spot) -> {
+          if (name.equals(emulatorOf.get(way.to()))) {
             links.add(
                 new EmulatorConfig.Link(
-                    direction.from(),
-                    direction.to(),
-                    address,
-                    requireNonNull(receivers.get(direction.to())))));
-    PrivateFiles.replace(
-        config,
-        new EmulatorConfig(
-                copy.getFileName(),
-                SHARED.resolve(Lab.CLOCK),
-                http,
-                credentials.token(),
-                ports.reserved(),
-                links)
-            .toToml());
-    return url(http);
+                    way.from(), way.to(), spot.bind(), requireNonNull(receivers.get(way.to()))));
+          }
+        });
+    Supplier<String> config =
+        () ->
+            new EmulatorConfig(
+                    SHARED.resolve(SCENARIO),
+                    SHARED.resolve(Lab.CLOCK),
+                    http.bind(),
+                    endpoints().emulatorToken(),
+                    first ? sockets.reserved() : List.of(),
+                    links)
+                .toToml();
+    drafts.put(
+        name,
+        new Draft(
+            new LabProcess.Spec(
+                name, LabProcess.EMULATOR, "", emulators.getLast() + "/v1/links", false),
+            config));
   }
 
-  /** Records a process, and returns where its config goes. */
-  private Path add(LabProcess.Spec spec) {
-    processes.add(spec);
-    return new LabProcess(spec, folder.resolve(spec.name())).config();
-  }
-
-  private String data(String node) {
-    return folder.resolve(node).resolve("data").toString();
+  private Path data(String node) {
+    return dataRoot.resolve(node).resolve("data");
   }
 
   private static String secrets(String party) {
     return party + ".secrets.toml";
-  }
-
-  private static String url(InetSocketAddress address) {
-    return "http://" + Addresses.format(address);
   }
 }

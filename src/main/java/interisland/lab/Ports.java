@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * starting holds the first port of each of its blocks, and lets go only after its emulator holds
  * the second. A block is taken only if all its ports are free, tried in that order.
  */
-public final class Ports implements AutoCloseable {
+public final class Ports implements Sockets, AutoCloseable {
   private static final int FIRST = 10_240;
   private static final int END = 32_768;
   private static final int BLOCK = 64;
@@ -48,8 +48,14 @@ public final class Ports implements AutoCloseable {
     return loopback(free.remove());
   }
 
-  /** The addresses that the emulator must hold for the life of the lab. */
-  List<InetSocketAddress> reserved() {
+  @Override
+  public Spot take(String process) throws IOException {
+    InetSocketAddress address = next();
+    return new Spot(address, address);
+  }
+
+  @Override
+  public List<InetSocketAddress> reserved() {
     return List.copyOf(reserved);
   }
 

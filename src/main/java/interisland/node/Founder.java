@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives data folders their first state, from configs and zone files. */
 public final class Founder {
@@ -38,8 +39,12 @@ public final class Founder {
     return genesis.epoch();
   }
 
-  /** Founds every gateway of a lab, reading each zone file once. */
-  public static void lab(List<NodeConfig> gateways, boolean seeded) {
+  /**
+   * Founds the gateways of a lab that are on this host, reading each zone file once.
+   *
+   * @param elsewhere a node of each island that has none here, if its zones are to be seeded
+   */
+  public static void lab(List<NodeConfig> gateways, List<NodeConfig> elsewhere, boolean seeded) {
     long epoch = gateways.getFirst().clock().now();
     Map<String, List<NodeConfig>> nodes =
         gateways.stream()
@@ -47,10 +52,12 @@ public final class Founder {
                 Collectors.groupingBy(
                     config -> config.party().name(), LinkedHashMap::new, Collectors.toList()));
     List<Genesis> islands =
-        List.copyOf(nodes.values()).parallelStream()
-            .map(configs -> genesis(configs.getFirst(), epoch))
+        Stream.concat(nodes.values().stream().map(List::getFirst), elsewhere.stream())
+            .toList()
+            .parallelStream()
+            .map(config -> genesis(config, epoch))
             .toList();
-    islands.parallelStream()
+    islands.subList(0, nodes.size()).parallelStream()
         .forEach(
             genesis -> {
               Path first = null;

@@ -2,6 +2,7 @@ package interisland.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.codec.Pem;
 import interisland.health.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -32,9 +33,9 @@ public record PeerCredentials(String certificate, String privateKey, String trus
   public static PeerCredentials generate(String island) {
     try {
       KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
-      String certificate = pem("CERTIFICATE", SelfSigned.certificate(island, keys));
+      String certificate = Pem.format("CERTIFICATE", SelfSigned.certificate(island, keys));
       return new PeerCredentials(
-          certificate, pem("PRIVATE KEY", keys.getPrivate().getEncoded()), certificate);
+          certificate, Pem.format("PRIVATE KEY", keys.getPrivate().getEncoded()), certificate);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -88,10 +89,5 @@ public record PeerCredentials(String certificate, String privateKey, String trus
       throw new CertificateException("no certificate found");
     }
     return all;
-  }
-
-  private static String pem(String label, byte[] der) {
-    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-    return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
   }
 }

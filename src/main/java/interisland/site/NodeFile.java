@@ -36,6 +36,17 @@ public final class NodeFile {
     return put("dns", Addresses.format(address), "DNS, over UDP and TCP.");
   }
 
+  public NodeFile peer(InetSocketAddress address) {
+    return put("peer", Addresses.format(address), "Where it listens for the island's other nodes.");
+  }
+
+  public NodeFile httpTls(Path certificate, Path key) {
+    top.getOrCreateTable("http_tls")
+        .set("certificate", certificate.toString())
+        .set("key", key.toString());
+    return this;
+  }
+
   public NodeFile zones(List<ZoneSource> zones, List<String> replicate) {
     put(
         "zones",

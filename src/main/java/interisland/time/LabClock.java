@@ -36,7 +36,9 @@ public final class LabClock implements MissionClock {
 
   private record Line(long wallMicros, long missionMicros, double speed) {
     long at(long wall) {
-      return missionMicros + (long) (Math.max(0, wall - wallMicros) * speed);
+      return wall < wallMicros
+          ? missionMicros - 1
+          : missionMicros + (long) ((wall - wallMicros) * speed);
     }
   }
 
@@ -52,7 +54,7 @@ public final class LabClock implements MissionClock {
   public static LabClock create(Path file, long startMs, double speed) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     bytes.putLong(FORMAT).putLong(startMs).putLong(0);
-    bytes.putLong(HELD).putLong((startMs - 1) * 1000).putDouble(speed);
+    bytes.putLong(HELD).putLong(startMs * 1000).putDouble(speed);
     Files.write(file, bytes.array());
     return open(file);
   }
@@ -80,7 +82,7 @@ public final class LabClock implements MissionClock {
   }
 
   public long micros() {
-    return line().at(wallMicros());
+    return line().at(micros(Instant.now()));
   }
 
   @Override
@@ -90,21 +92,34 @@ public final class LabClock implements MissionClock {
 
   /** Moves to a mission time, unless it is already past, and runs on from there. */
   public void skipTo(long missionMs) throws IOException {
+    skipTo(missionMs, Instant.now());
+  }
+
+  /**
+   * As above, as of a wall time. Copies of a clock that are given the same changes agree. Until a
+   * wall time that is still to come, the clock stands just before the new mission time.
+   */
+  public void skipTo(long missionMs, Instant wall) throws IOException {
     change(
+        wall,
         now ->
             new Line(
                 now.wallMicros(), Math.max(now.missionMicros(), missionMs * 1000), now.speed()));
   }
 
   public void setSpeed(double speed) throws IOException {
-    change(now -> new Line(now.wallMicros(), now.missionMicros(), speed));
+    setSpeed(speed, Instant.now());
   }
 
-  private synchronized void change(UnaryOperator<Line> edit) throws IOException {
+  public void setSpeed(double speed, Instant wall) throws IOException {
+    change(wall, now -> new Line(now.wallMicros(), now.missionMicros(), speed));
+  }
+
+  private synchronized void change(Instant at, UnaryOperator<Line> edit) throws IOException {
     try (FileChannel channel = openChannel(file);
         FileLock _ = channel.lock()) {
       Line old = line();
-      long wall = wallMicros();
+      long wall = micros(at);
       Line next = edit.apply(new Line(wall, old.at(wall), old.speed()));
       long generation = (long) LONGS.getVolatile(shared, GENERATION_AT) + 1;
       int slot = slot(generation);
@@ -132,9 +147,8 @@ public final class LabClock implements MissionClock {
     return SLOTS_AT + (int) (generation & 1) * SLOT_BYTES;
   }
 
-  private static long wallMicros() {
-    Instant now = Instant.now();
-    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+  private static long micros(Instant time) {
+    return time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;
   }
 
   private static FileChannel openChannel(Path file) throws IOException {

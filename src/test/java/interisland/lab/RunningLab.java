@@ -2,7 +2,6 @@ package interisland.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.client.ApiClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -124,7 +123,11 @@ public final class RunningLab implements AutoCloseable {
     }
     for (String node : nodes) {
       URI health = URI.create(endpoints().node(node).http() + "/healthz");
-      eventually(() -> assertThat(ApiClient.isReady(health)).as("%s answers", node).isTrue());
+      eventually(
+          () ->
+              assertThat(endpoints().clientOf(List.of()).isReady(health))
+                  .as("%s answers", node)
+                  .isTrue());
     }
   }
 
