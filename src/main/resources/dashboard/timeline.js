@@ -27,7 +27,7 @@ export async function refreshTimeline() {
     .filter((link) => link.next)
     .map((link) => nextChange(link.next, plan.now_ms));
   const furthest = (Math.max(plan.now_ms, ...changes) - plan.now_ms) / 1000;
-  automaticSpan = SPANS_S.find((span) => span > furthest) ?? SPANS_S.at(-1);
+  automaticSpan = SPANS_S.find((span) => span > 1.25 * furthest) ?? SPANS_S.at(-1);
   return plan;
 }
 

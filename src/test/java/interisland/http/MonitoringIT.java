@@ -50,6 +50,8 @@ class MonitoringIT {
             .map(match -> match.group())
             .filter(name -> !name.equals("interisland_alarm"))
             .toList();
+    // A link has series once it has carried something.
+    lab.curl("tharsis-1", "/v1/lookup?name=music.library.earth");
     RunningLab.eventually(() -> assertThat(lab.curl("earth-1", "/metrics").out()).contains(named));
     Shell.feed(lab.curl("earth-1", "/metrics").out(), "promtool", "check", "metrics").ok();
   }
