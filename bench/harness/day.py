@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness import drain, tickets
-from harness.lab import BLACKOUT_S, LIGHT_S, Idleness, Lab
+from harness.lab import BLACKOUT_S, LIGHT_S, Lab, Traffic
 from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
 from harness.machine import Layout, Server, await_true, note
 from harness.workload import Workload
@@ -78,7 +78,7 @@ def _send_backlog(lab: Lab) -> None:
     lab.skip_to(BLACKOUT_S - 3)
     note("the contact opens")
     time.sleep(max(0, BLACKOUT_S + 1 - lab.now()))
-    Idleness(lab).wait(IDLE_BEFORE_SKIP_S)
+    Traffic(lab, IDLE_BEFORE_SKIP_S).await_idle()
     note(f"Earth has sent {lab.link_bytes()['earth>orbiter']:,} bytes")
 
 
@@ -87,14 +87,14 @@ def _receive_backlog(lab: Lab, load: Load, workload: Workload, kill: str) -> dra
     lab.skip_to(first_light - drain.FIRST_LIGHT_S - 1)
     note(f"the load starts, {first_light - lab.now():.0f} s before first light")
     load.start()
-    downlink = Idleness(lab, "orbiter>tharsis")
+    downlink = Traffic(lab, STALLED_AFTER_S, "orbiter>tharsis")
     return drain.watch(
         load,
         lab.servers(),
         workload,
         lab.second_zero + first_light,
         victim=lambda: None if kill == "none" else lab.with_role(kill),
-        stalled=lambda: downlink.seconds() > STALLED_AFTER_S,
+        stalled=downlink.is_idle,
     )
 
 
@@ -109,8 +109,9 @@ def _rejoin(lab: Lab, killed: Server | None, workload: Workload) -> float | None
 def _skip_until(lab: Lab, done: Callable[[], bool]) -> bool:
     """Skips on whenever all links are idle. What falls due in a skip arrives late, never early."""
     for _ in range(MAX_SKIPS):
-        Idleness(lab).wait(IDLE_BEFORE_SKIP_S / 2)
+        Traffic(lab, IDLE_BEFORE_SKIP_S / 2).await_idle()
         if done():
             return True
         lab.skip_to(lab.now() + SKIP_STEP_S)
+        note(f"skipped to {lab.now() - BLACKOUT_S:.0f} s after the contact's opening")
     return False

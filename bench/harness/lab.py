@@ -7,6 +7,7 @@ import time
 import urllib.error
 import urllib.request
 from argparse import Namespace
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -21,8 +22,10 @@ LIGHT_S = 1320
 UNTHROTTLED_BITS_PER_S = 1e9
 POST_BYTES = 2 << 20
 
-# A link is idle when it carries less than this, which leaves room for heartbeats.
-IDLE_BYTES_PER_S = 500
+# Heartbeats and spare repair never quite stop. A link is idle under this share of its rate, or of
+# the standard rate if it is faster.
+IDLE_SHARE = 0.01
+STANDARD_BITS_PER_S = 2e6
 
 SCENARIO = """\
 speed = 1
@@ -104,6 +107,8 @@ class Lab:
     def __init__(self, options: Namespace, workload: Workload, layout: Layout, home: Path) -> None:
         self.program = options.checkout.resolve() / "bin" / "interisland"
         self.cpus, self.folder, self.file = layout.rest, home / "lab", home / "scenario.toml"
+        rate = min(options.link_rate or STANDARD_BITS_PER_S, STANDARD_BITS_PER_S)
+        self.idle_bytes_per_s = IDLE_SHARE * rate / 8
         self.file.write_text(scenario(options, workload, layout))
         self.second_zero = time.monotonic()
 
@@ -179,25 +184,22 @@ class Lab:
         return {f"{link['from']}>{link['to']}": link["bytes"] for link in links}
 
 
-class Idleness:
-    """Tells for how long some links have been idle. Ask it about once a second."""
+class Traffic:
+    """Watches some links, or all, for a period in which they carry no more than idle traffic."""
 
-    def __init__(self, lab: Lab, *links: str) -> None:
-        self.lab, self.links = lab, links
-        self.total = self._total()
-        self.asked = self.busy = time.monotonic()
+    def __init__(self, lab: Lab, period_s: float, *links: str) -> None:
+        self.lab, self.period_s, self.links = lab, period_s, links
+        self.samples: deque[tuple[float, dict[str, int]]] = deque()
 
-    def _total(self) -> int:
-        counts = self.lab.link_bytes()
-        return sum(counts[link] for link in self.links or counts)
+    def is_idle(self) -> bool:
+        now, counts = time.monotonic(), self.lab.link_bytes()
+        self.samples.append((now, counts))
+        while len(self.samples) > 1 and now - self.samples[1][0] >= self.period_s:
+            self.samples.popleft()
+        then, before = self.samples[0]
+        most = max(counts[link] - before[link] for link in self.links or counts)
+        return now - then >= self.period_s and most <= self.lab.idle_bytes_per_s * (now - then)
 
-    def seconds(self) -> float:
-        total, now = self._total(), time.monotonic()
-        if total - self.total > IDLE_BYTES_PER_S * max(1, now - self.asked):
-            self.busy = now
-        self.total, self.asked = total, now
-        return now - self.busy
-
-    def wait(self, seconds: float) -> None:
-        while self.seconds() < seconds:
-            time.sleep(0.5)
+    def await_idle(self) -> None:
+        while not self.is_idle():
+            time.sleep(0.25)
