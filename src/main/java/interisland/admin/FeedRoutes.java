@@ -1,0 +1,80 @@
+package interisland.admin;
+
+import interisland.access.Grant;
+import interisland.access.Right;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.feed.FeedCommand;
+import interisland.gateway.Island;
+import interisland.http.Call;
+import interisland.http.RouteGroup;
+import interisland.http.Router;
+import interisland.state.Views;
+import interisland.ticket.TicketCommand;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** An operator's orders about feeds and tickets. */
+public final class FeedRoutes implements RouteGroup {
+  private final Island island;
+  private final Orders orders;
+
+  public FeedRoutes(Island island, Views views) {
+    this.island = island;
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post("/v1/admin/subscribe", call -> choose(call, FeedCommand.Subscribe::new));
+    router.post("/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new));
+    router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new));
+    router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new));
+    router.post("/v1/admin/refill", this::refill);
+    router.get("/v1/admin/trace", this::trace);
+    router.get("/v1/admin/ticket-limit", this::ticketLimit);
+    router.post("/v1/admin/ticket-limit", this::setTicketLimit);
+  }
+
+  private void choose(Call call, Function<List<ZonePattern>, FeedCommand> command)
+      throws IOException {
+    Grant grant = call.grant();
+    List<ZonePattern> patterns =
+        Stream.of(call.required("patterns").split(",", -1)).map(ZonePattern::of).toList();
+    // A wildcard's own name matches a grant only if the grant covers all that the wildcard does.
+    patterns.forEach(pattern -> grant.require(Right.ADMIN, pattern.name()));
+    boolean changed = orders.give(command.apply(patterns));
+    call.json(
+        200,
+        Map.of("changed", changed, "patterns", orders.read(island.feeds()::status).patterns()));
+  }
+
+  private void aboutIsland(Call call, Function<String, FeedCommand> command) throws IOException {
+    call.grant().require(Right.ADMIN);
+    call.json(200, Map.of("changed", orders.give(command.apply(call.required("island")))));
+  }
+
+  private void refill(Call call) throws IOException {
+    call.json(200, Map.of("changed", orders.give(new FeedCommand.Refill(Orders.zone(call)))));
+  }
+
+  private void trace(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    int serial = Orders.serial(call.required("serial"));
+    call.json(200, orders.read(() -> island.feeds().trace(apex, serial)));
+  }
+
+  private void setTicketLimit(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var _ = orders.give(new TicketCommand.SetLimit(Orders.number(call, "per_address")));
+    ticketLimit(call);
+  }
+
+  private void ticketLimit(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    call.json(200, Map.of("per_address", orders.read(island.tickets()::limitPerAddress)));
+  }
+}

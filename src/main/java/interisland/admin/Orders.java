@@ -1,0 +1,52 @@
+package interisland.admin;
+
+import interisland.access.Grant;
+import interisland.access.Right;
+import interisland.dns.Name;
+import interisland.health.Refusal;
+import interisland.http.Call;
+import interisland.state.Command;
+import interisland.state.Replica;
+import interisland.state.Views;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Takes an HTTP call's thread to the island's state and back. Every method may block. */
+record Orders(Replica replica, Views views) {
+  /** Long enough for the largest zone; a lost majority fails much sooner. */
+  private static final Duration PATIENCE = Duration.ofMinutes(30);
+
+  /** Returns once the command is durable, and every later lookup shows its effect. */
+  <R> R give(Command<R> command) {
+    R result = Call.await(replica.propose(command), PATIENCE);
+    var _ = Call.await(views.readAtLeast(views.latest().position()));
+    return result;
+  }
+
+  /** Reads on the state loop, after all that any node has acknowledged. */
+  <T> T read(Supplier<T> reading) {
+    return Call.await(replica.log().barrier().thenApplyAsync(_ -> reading.get(), replica.loop()));
+  }
+
+  /** The zone that a call names, once its caller is known to administer it. */
+  static Name zone(Call call) {
+    Grant grant = call.grant();
+    Name apex = Name.of(call.required("zone"));
+    grant.require(Right.ADMIN, apex);
+    return apex;
+  }
+
+  static long number(Call call, String name) {
+    var _ = call.required(name);
+    return call.count(name);
+  }
+
+  static int serial(String text) {
+    try {
+      return Integer.parseUnsignedInt(text);
+    } catch (NumberFormatException _) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "a serial is a number from 0 to 4294967295, not '" + text + "'");
+    }
+  }
+}
