@@ -37,6 +37,8 @@ public final class Main {
           LookupCommand.class,
           UpdateCommand.class,
           StatusCommand.class,
+          ZoneCommands.class,
+          ZoneCommands.History.class,
           FeedCommands.Subscribe.class,
           FeedCommands.Unsubscribe.class,
           FeedCommands.Trace.class,

@@ -16,6 +16,24 @@ public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
     return new Delta(Rr.read(in), readList(in), readList(in));
   }
 
+  /** Adds what differs between two sorted lists of records to the deletions and additions. */
+  public static void compare(List<Rr> before, List<Rr> after, List<Rr> deletes, List<Rr> adds) {
+    int old = 0;
+    int fresh = 0;
+    while (old < before.size() && fresh < after.size()) {
+      int order = before.get(old).compareTo(after.get(fresh));
+      if (order < 0) {
+        deletes.add(before.get(old));
+      } else if (order > 0) {
+        adds.add(after.get(fresh));
+      }
+      old += order <= 0 ? 1 : 0;
+      fresh += order >= 0 ? 1 : 0;
+    }
+    deletes.addAll(before.subList(old, before.size()));
+    adds.addAll(after.subList(fresh, after.size()));
+  }
+
   public void write(ByteWriter out) {
     soa.write(out);
     for (List<Rr> records : List.of(deletes, adds)) {

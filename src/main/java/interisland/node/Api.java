@@ -1,5 +1,7 @@
 package interisland.node;
 
+import interisland.admin.FeedRoutes;
+import interisland.admin.ZoneRoutes;
 import interisland.config.GatewayConfig;
 import interisland.gateway.Gateway;
 import interisland.gateway.Island;
@@ -35,6 +37,8 @@ final class Api {
                 gateway.counter(),
                 island.partials().usage()),
             new UpdateRoutes(gateway.updater()),
+            new FeedRoutes(island, gateway.fence()),
+            new ZoneRoutes(island, gateway.fence()),
             new DnsQueryRoutes(gateway.answerer()),
             new ContactRoutes(island.state(), island.directory()),
             new PageRoutes(),

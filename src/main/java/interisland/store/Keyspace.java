@@ -14,7 +14,8 @@ public enum Keyspace {
   PARTIAL(8),
   UPSTREAM(9),
   UPDATE(10),
-  OUTSIDE(11);
+  OUTSIDE(11),
+  OWN_ZONES(12);
 
   private final int code;
 

@@ -92,7 +92,7 @@ final class Change {
   void apply() {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
-    owners.forEach((owner, owned) -> compare(draft.at(owner), settled(owned), deletes, adds));
+    owners.forEach((owner, owned) -> Delta.compare(draft.at(owner), settled(owned), deletes, adds));
     owners.clear();
     if (deletes.isEmpty() && adds.isEmpty() && soa.equals(draft.soa())) {
       return;
@@ -128,22 +128,5 @@ final class Change {
                   record.data()));
     }
     return owned.records;
-  }
-
-  private static void compare(List<Rr> before, List<Rr> after, List<Rr> deletes, List<Rr> adds) {
-    int old = 0;
-    int fresh = 0;
-    while (old < before.size() && fresh < after.size()) {
-      int order = before.get(old).compareTo(after.get(fresh));
-      if (order < 0) {
-        deletes.add(before.get(old));
-      } else if (order > 0) {
-        adds.add(after.get(fresh));
-      }
-      old += order <= 0 ? 1 : 0;
-      fresh += order >= 0 ? 1 : 0;
-    }
-    deletes.addAll(before.subList(old, before.size()));
-    adds.addAll(after.subList(fresh, after.size()));
   }
 }

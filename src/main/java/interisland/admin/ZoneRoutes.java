@@ -1,0 +1,181 @@
+package interisland.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteWriter;
+import interisland.config.ZoneSource;
+import interisland.delta.CopyCodec;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.gateway.Island;
+import interisland.health.Refusal;
+import interisland.http.Call;
+import interisland.http.RouteGroup;
+import interisland.http.Router;
+import interisland.ledger.Ledger;
+import interisland.ledger.Step;
+import interisland.ownzone.OwnZoneCommand;
+import interisland.ownzone.OwnZones;
+import interisland.ownzone.ZoneDifference;
+import interisland.state.Views;
+import interisland.zone.Zone;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
+public final class ZoneRoutes implements RouteGroup {
+  static final int MAX_HISTORY = 1000;
+  private static final int DEFAULT_HISTORY = 10;
+  private static final int HISTORY_PAGE_BYTES = 256 << 10;
+  private static final int LOAD_ATTEMPTS = 3;
+
+  private record Loaded(Name zone, boolean changed, ChangeJson change) {}
+
+  private record History(Name zone, long serial, long kept, List<ChangeJson> changes) {}
+
+  private final Island island;
+  private final Views views;
+  private final Orders orders;
+  private final SecureRandom random = new SecureRandom();
+
+  public ZoneRoutes(Island island, Views views) {
+    this.island = island;
+    this.views = views;
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post("/v1/admin/zones/add", this::add);
+    router.post("/v1/admin/zones/load", this::load);
+    router.post("/v1/admin/zones/set", this::set);
+    router.post("/v1/admin/zones/remove", this::remove);
+    router.get("/v1/admin/history", this::history);
+  }
+
+  private void add(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    long bound =
+        call.parameter("stale_after_s").isPresent()
+            ? bound(call)
+            : ZoneSource.DEFAULT_STALE_AFTER_MS;
+    requireRoom();
+    Zone zone = ZoneUpload.read(call, apex);
+    long upload = random.nextLong();
+    int serial = 0;
+    Iterator<byte[]> parts = CopyCodec.encode(zone);
+    for (int index = 0; parts.hasNext(); index++) {
+      byte[] part = parts.next();
+      serial =
+          orders.give(new OwnZoneCommand.Add(apex, upload, index, part, !parts.hasNext(), bound));
+    }
+    call.json(
+        200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial), "names", zone.size()));
+  }
+
+  private void load(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    boolean force = call.flag("force");
+    boolean dryRun = call.flag("dry_run");
+    requireRoom();
+    Zone file = ZoneUpload.read(call, apex);
+    for (int attempt = 1; ; attempt++) {
+      Zone held = OwnZones.require(Call.await(views.read()).zones(), apex, island.state().island());
+      Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
+      try {
+        if (delta.isPresent() && !dryRun) {
+          ByteWriter bytes = new ByteWriter();
+          delta.get().write(bytes);
+          var _ = orders.give(new OwnZoneCommand.Load(held.head().chain(), bytes.toBytes()));
+        }
+      } catch (Refusal refusal) {
+        if (refusal.reason() == Refusal.Reason.CONFLICT && attempt < LOAD_ATTEMPTS) {
+          continue;
+        }
+        throw refusal;
+      }
+      Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
+      call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
+      return;
+    }
+  }
+
+  private void set(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    var _ = orders.give(new OwnZoneCommand.SetBound(apex, bound(call)));
+    call.json(200, Map.of("zone", apex, "stale_after_s", bound(call) / 1000));
+  }
+
+  private void remove(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    int serial = orders.give(new OwnZoneCommand.Remove(apex));
+    call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
+  }
+
+  /** It ends at a fenced view, so that it shows no serial sooner than a lookup could. */
+  private void history(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    long limit = call.parameter("limit").isPresent() ? call.count("limit") : DEFAULT_HISTORY;
+    if (limit > MAX_HISTORY) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE, "one call shows at most " + MAX_HISTORY + " transactions");
+    }
+    Optional<Integer> after = call.parameter("after").map(Orders::serial);
+    Zone zone = Call.await(views.read()).zones().get(apex);
+    if (zone == null || !zone.whole() || zone.info().withheld()) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
+    }
+    Ledger ledger = island.ledger();
+    long head = zone.head().sequence();
+    long oldest = orders.read(() -> ledger.oldestSequence(apex));
+    long from =
+        after.isEmpty()
+            ? Math.max(oldest, head - limit)
+            : orders
+                .read(() -> ledger.sequenceOf(apex, after.get()))
+                .orElseThrow(
+                    () ->
+                        new Refusal(
+                            Refusal.Reason.NOT_FOUND,
+                            "serial "
+                                + Integer.toUnsignedString(after.get())
+                                + " of "
+                                + apex
+                                + " is not in the history kept here"));
+    long to = Math.min(head, from + limit);
+    List<ChangeJson> changes = new ArrayList<>();
+    while (from + changes.size() < to) {
+      long at = from + changes.size();
+      List<Step> page = orders.read(() -> ledger.history(apex, at, HISTORY_PAGE_BYTES));
+      if (page.isEmpty()) {
+        break;
+      }
+      page.stream().limit(to - at).forEach(step -> changes.add(ChangeJson.of(step.delta())));
+    }
+    call.json(
+        200,
+        new History(
+            apex,
+            Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa()))),
+            head - oldest,
+            changes));
+  }
+
+  private void requireRoom() {
+    if (island.state().log().diskNearlyFull()) {
+      throw new Refusal(
+          Refusal.Reason.DISK_FULL,
+          "the disk is nearly full, so zones are not taken until space is freed");
+    }
+  }
+
+  private static long bound(Call call) {
+    return Math.min(Orders.number(call, "stale_after_s"), Long.MAX_VALUE / 1000) * 1000;
+  }
+}

@@ -1,0 +1,25 @@
+package interisland.ownzone;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.dns.Name;
+import interisland.state.Command;
+
+/** An operator's changes to an island's own zones. Each gives the zone's serial afterwards. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface OwnZoneCommand extends Command<Integer> {
+  /**
+   * Stores one part of a new zone's full copy. The first discards any earlier upload of the zone.
+   *
+   * @param upload tells this upload's parts from another's
+   * @param last if so, the zone is added
+   */
+  record Add(Name apex, long upload, int index, byte[] part, boolean last, long staleAfterMs)
+      implements OwnZoneCommand {}
+
+  /** Applies an exact {@link interisland.dns.Delta}, unless the zone has left this chain hash. */
+  record Load(byte[] baseChain, byte[] delta) implements OwnZoneCommand {}
+
+  record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
+
+  record Remove(Name apex) implements OwnZoneCommand {}
+}

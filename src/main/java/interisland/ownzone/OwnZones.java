@@ -1,0 +1,258 @@
+package interisland.ownzone;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.Cbor;
+import interisland.delta.CopyCodec;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.federation.Federation;
+import interisland.health.Refusal;
+import interisland.ledger.Draft;
+import interisland.ledger.Ledger;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Adds, reloads and removes the zones that an island is the origin of. The state loop owns it. */
+public final class OwnZones implements Subject<OwnZoneCommand> {
+  public static final long MIN_STALE_AFTER_MS = 1000;
+  public static final long MAX_STALE_AFTER_MS = Duration.ofDays(36_500).toMillis();
+
+  private static final int UPLOADS = 0;
+  private static final int PARTS = 1;
+  private static final int REMOVED = 2;
+
+  private record Upload(long id, int parts) {}
+
+  /** Where a removed zone's history ended. If it comes back, it goes on from there. */
+  private record Ending(int serial, long sequence) {}
+
+  /** The records of an upload so far. It spreads the work over the parts, and can be rebuilt. */
+  private record Building(Upload upload, ZoneEditor.Builder builder) {}
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Supplier<Federation> federation;
+  private final Consumer<Name> infoChanged;
+  private final Predicate<Name> followsPrimary;
+  private @Nullable Building building;
+
+  public OwnZones(
+      Replica replica,
+      Ledger ledger,
+      Supplier<Federation> federation,
+      Consumer<Name> infoChanged,
+      Predicate<Name> followsPrimary) {
+    this.replica = replica;
+    this.ledger = ledger;
+    this.federation = federation;
+    this.infoChanged = infoChanged;
+    this.followsPrimary = followsPrimary;
+  }
+
+  /** The zone, if it is this island's own. Any thread may call. */
+  public static Zone require(Zones zones, Name apex, String island) {
+    Zone zone = zones.get(apex);
+    if (zone == null) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "there is no zone " + apex + " here; `interisland zone add` adds one");
+    }
+    if (!zone.info().origin().equals(island)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone "
+              + apex
+              + " belongs to the island "
+              + zone.info().origin()
+              + "; change it there");
+    }
+    return zone;
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.OWN_ZONES;
+  }
+
+  @Override
+  public Class<OwnZoneCommand> commands() {
+    return OwnZoneCommand.class;
+  }
+
+  @Override
+  public Object apply(OwnZoneCommand command) {
+    return switch (command) {
+      case OwnZoneCommand.Add add -> add(add);
+      case OwnZoneCommand.Load load ->
+          load(load.baseChain(), Delta.read(new ByteReader(load.delta())));
+      case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
+      case OwnZoneCommand.Remove(Name apex) -> remove(apex);
+    };
+  }
+
+  @Override
+  public void reload() {
+    building = null;
+  }
+
+  private int add(OwnZoneCommand.Add add) {
+    Name apex = add.apex();
+    checkBound(add.staleAfterMs());
+    federation.get().requireOrigin(apex, replica.island());
+    if (replica.zones().snapshot().get(apex) != null || followsPrimary.test(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the zone " + apex + " is already here; `interisland zone load` changes it");
+    }
+    Upload before = new Upload(add.upload(), add.index());
+    if (add.index() == 0) {
+      replica.store().deletePrefix(key(PARTS, apex).toBytes());
+    } else if (!before.equals(read(UPLOADS, apex, Upload.class))) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "another upload of " + apex + " has begun");
+    }
+    ZoneEditor.Builder builder = builderAt(apex, before);
+    Ending ending = read(REMOVED, apex, Ending.class);
+    decode(add.part(), builder, ending);
+    if (add.last()) {
+      return create(builder.finish(), add.staleAfterMs(), ending);
+    }
+    Upload after = new Upload(add.upload(), add.index() + 1);
+    replica.store().put(key(PARTS, apex).u32(add.index()).toBytes(), add.part());
+    replica.store().put(key(UPLOADS, apex).toBytes(), Cbor.encode(after));
+    building = new Building(after, builder);
+    return 0;
+  }
+
+  private ZoneEditor.Builder builderAt(Name apex, Upload upload) {
+    Building known = building;
+    building = null;
+    if (known != null && known.upload().equals(upload)) {
+      return known.builder();
+    }
+    ZoneEditor.Builder builder = replica.zones().newBuilder(apex);
+    Ending ending = read(REMOVED, apex, Ending.class);
+    for (int index = 0; index < upload.parts(); index++) {
+      decode(
+          requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())),
+          builder,
+          ending);
+    }
+    return builder;
+  }
+
+  /** A zone that comes back must not show a serial older than its last. */
+  private static void decode(byte[] part, ZoneEditor.Builder builder, @Nullable Ending ending) {
+    CopyCodec.decode(
+        part,
+        record ->
+            builder.add(
+                ending != null
+                        && record.type() == org.xbill.DNS.Type.SOA
+                        && !Serials.isNewer(Serials.of(record), ending.serial())
+                    ? Serials.with(record, ending.serial() + 1)
+                    : record));
+  }
+
+  private int create(Zone built, long staleAfterMs, @Nullable Ending ending) {
+    Name apex = built.apex();
+    ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
+    ledger.create(built, info, replica.epoch());
+    if (ending != null) {
+      Head first = own(apex).head();
+      ledger.install(
+          built,
+          info,
+          new Head(first.epoch(), ending.sequence() + 1, first.chain(), first.digest()));
+    }
+    for (int table : new int[] {UPLOADS, PARTS, REMOVED}) {
+      replica.store().deletePrefix(key(table, apex).toBytes());
+    }
+    return serial(built);
+  }
+
+  private int load(byte[] baseChain, Delta delta) {
+    if (!Arrays.equals(editable(delta.apex()).head().chain(), baseChain)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the zone "
+              + delta.apex()
+              + " was updated while the file was compared with it; nothing was loaded");
+    }
+    Draft draft = ledger.draft(delta.apex());
+    draft.apply(delta);
+    ledger.commit(draft);
+    return delta.serial();
+  }
+
+  private int setBound(Name apex, long staleAfterMs) {
+    checkBound(staleAfterMs);
+    Zone zone = own(apex);
+    ZoneInfo info = zone.info();
+    replica
+        .zones()
+        .setInfo(
+            apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.withheld()));
+    infoChanged.accept(apex);
+    return serial(zone);
+  }
+
+  private int remove(Name apex) {
+    Zone zone = editable(apex);
+    replica
+        .store()
+        .put(
+            key(REMOVED, apex).toBytes(),
+            Cbor.encode(new Ending(serial(zone), zone.head().sequence())));
+    ledger.remove(apex);
+    return serial(zone);
+  }
+
+  private Zone own(Name apex) {
+    return require(replica.zones().snapshot(), apex, replica.island());
+  }
+
+  private Zone editable(Name apex) {
+    if (followsPrimary.test(apex)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " is copied from another server, so it cannot be changed here");
+    }
+    return own(apex);
+  }
+
+  private static void checkBound(long staleAfterMs) {
+    if (staleAfterMs < MIN_STALE_AFTER_MS || staleAfterMs > MAX_STALE_AFTER_MS) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "a staleness bound must be from 1 second to 100 years");
+    }
+  }
+
+  private static int serial(Zone zone) {
+    return Serials.of(requireNonNull(zone.soa()));
+  }
+
+  private <T> @Nullable T read(int table, Name apex, Class<T> type) {
+    byte[] row = replica.store().get(key(table, apex).toBytes());
+    return row == null ? null : Cbor.decode(row, type);
+  }
+
+  private static ByteWriter key(int table, Name apex) {
+    return Keyspace.OWN_ZONES.key(table).sized(apex.wire());
+  }
+}
