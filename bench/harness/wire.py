@@ -35,12 +35,12 @@ class Message:
             wire += label.encode()
         wire.append(0)
 
-    def add(self, record: str, section: int = 1) -> None:
+    def add(self, record: str, section: int = 1, rclass: int = 1) -> None:
         """Appends a record in zone-file form. Sections are numbered from 1, and come in order."""
         wire = self.wire
         owner, ttl, _, rtype, data = record.split(" ", 4)
         self._name(owner)
-        wire += struct.pack("!HHIH", TYPES[rtype], 1, int(ttl), 0)
+        wire += struct.pack("!HHIH", TYPES[rtype], rclass, int(ttl), 0)
         start, fields = len(wire), data.split()
         if rtype in ("A", "AAAA"):
             wire += socket.inet_pton(socket.AF_INET if rtype == "A" else socket.AF_INET6, data)

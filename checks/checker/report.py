@@ -1,0 +1,56 @@
+"""Prints a verdict: the faults and their costs, what was checked, and what was broken."""
+
+import json
+from collections import Counter
+
+from checker.answers import Seen
+from checker.findings import Findings
+from checker.record import Record
+from checker.timing import Timing
+
+FIGURES = ("silence_ms", "updates_ms", "tickets_ms")
+
+
+def show_findings(title: str, findings: Findings) -> None:
+    for rule, count in sorted(findings.counts.items()):
+        print(f"{title}: {rule} ({count})", *findings.examples[rule], sep="\n    ")
+
+
+def show(record: Record, seen: Seen, timing: Timing) -> None:
+    print(f"{'at_s':>7} {'fault':20} {'on':30} {'back_s':>6}", *FIGURES)
+    for fault in timing.faults:
+        targets = ",".join(fault.targets) + " (leader)" * fault.leader
+        figures = [getattr(fault, name) for name in FIGURES]
+        print(
+            f"{fault.start:7.1f} {fault.kind:20} {targets:30} {fault.recovered - fault.end:6.1f}",
+            *(f"{'-' if figure is None else figure:>10}" for figure in figures),
+        )
+    print(f"Times in the evidence count from {record.start['at']:.3f}.")
+    show_findings("MISSED", timing.misses())
+    show_findings("BROKEN", seen.findings)
+    summary = {
+        "broken": seen.findings.counts.total(),
+        "seconds": round(timing.length),
+        "faults": Counter(fault.kind for fault in timing.faults),
+        "leaders_struck": sum(fault.leader for fault in timing.faults),
+        "seen": seen.counts,
+        "updates": Counter(f"{each['way']} {each['outcome']}" for each in record.events["update"]),
+        "copies": len(record.events["copy"]),
+        "worst_late_share": timing.worst_late_share(),
+    }
+    for name in FIGURES:
+        values = sorted(v for fault in timing.faults if (v := getattr(fault, name)) is not None)
+        if values:
+            summary[name] = {"of": len(values), "median": values[len(values) // 2]}
+            summary[name]["worst"] = values[-1]
+    print(json.dumps(summary))
+
+
+def check_coverage(record: Record, seen: Seen) -> None:
+    """A run in which some kind of client got nowhere proves nothing."""
+    saved = {each["way"] for each in record.events["update"] if each["outcome"] == "saved"}
+    for kind in ("answered", "pending", "tickets", "http lookup", "http ticket", "http inbox"):
+        if not seen.counts[kind]:
+            seen.findings.add("the run did not cover", kind)
+    for way in {"http", "dns"} - saved:
+        seen.findings.add("the run did not cover", "updates by", way)

@@ -1,0 +1,78 @@
+"""The rules for tickets, inboxes and requests."""
+
+from collections import Counter, defaultdict
+
+from checker.answers import Reader, Seen, keep_last
+from checker.record import Record, island_of
+
+UNAVAILABLE = (0, 503)
+
+
+def read_calls(record: Record, reader: Reader) -> None:
+    seen = reader.seen
+    for kind in ("lookup", "ticket", "inbox"):
+        for call in record.events[kind]:
+            code, reply = call["code"], call["reply"]
+            if kind == "lookup":
+                seen.asked.add((call["requester"], call["name"], call["type"]))
+            if code in UNAVAILABLE:
+                continue
+            seen.counts[f"http {kind}"] += 1
+            if code not in (200, 202):
+                rule = "P6 a ticket is lost" if kind == "ticket" else "P8 an HTTP call failed"
+                seen.findings.add(rule, call)
+            elif kind == "inbox":
+                for entry in reply["answers"]:
+                    reader.json_answer(call, entry["name"], entry["type"], entry)
+            elif code == 200:
+                reader.json_answer(call, call["name"], call.get("type", "A"), reply)
+            elif kind == "lookup":
+                asked = call["requester"], call["name"], call["type"]
+                reader.missed(call["node"], call["sent"], *asked, reply["ticket"])
+            else:
+                keep_last(seen.last_missed, call["name"], (call["sent"], call["node"]))
+
+
+def check(record: Record, seen: Seen) -> None:
+    add = seen.findings.add
+    entries: dict[tuple[str, int], tuple[str, str, str, str]] = {}
+    final_sizes: dict[str, Counter[str]] = defaultdict(Counter)
+    for call in record.events["inbox"]:
+        requester, page = call["requester"], call["reply"].get("answers", [])
+        if "final" in call:
+            final_sizes[requester][call["node"]] += len(page)
+        for number, entry in enumerate(page, call["after"] + 1):
+            if entry["seq"] != number:
+                add("P6 an inbox has a gap", call["node"], call["sent"], requester, number)
+            ticket = requester, entry["name"], entry["type"], entry["ticket"]
+            if entries.setdefault((requester, entry["seq"]), ticket) != ticket:
+                add("P6 an inbox changed", call["node"], call["sent"], requester, entry)
+    for requester, size in Counter(requester for requester, _ in entries).items():
+        if set(final_sizes[requester].values()) != {size}:
+            add("P6 an inbox changed", requester, size, "entries, then", final_sizes[requester])
+
+    answered = set(entries.values())
+    seen.counts["tickets"] = len(answered)
+    for ticket in seen.tickets - answered:
+        add("P6 a ticket is lost", ticket)
+    for ticket, times in Counter(ticket[3] for ticket in entries.values()).items():
+        if times > 1:
+            add("P6 a ticket was answered twice", ticket)
+    # No name is dropped within a run, so a question can miss only until its one answer.
+    for question, times in Counter(ticket[:3] for ticket in answered | seen.tickets).items():
+        if times > 1:
+            add("P6 one question got two tickets", question)
+        if question not in seen.asked:
+            add("P6 a ticket that nobody asked for", question)
+
+    # An alias's target may need a request of its own.
+    names = {ticket[1] for ticket in answered}
+    names |= {f"h{name[1:]}" for name in names if name.startswith("c")}
+    seen.counts["names missed"] = len(names)
+    for call in record.events["status"]:
+        if "final" in call and call["code"] == 200 and island_of(call["node"]) == "tharsis":
+            seen.counts["names requested"] = call["reply"]["requests_sent"]
+            if call["reply"]["requests_sent"] > len(names):
+                add("P7 more requests than names", call["reply"]["requests_sent"], len(names))
+            if call["reply"]["tickets_open"]:
+                add("P6 tickets stayed open", call["node"], call["reply"]["tickets_open"])

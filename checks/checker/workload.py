@@ -1,0 +1,125 @@
+"""The zones and the lab that a check runs on. Everything here follows from three numbers."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+TTL = 300
+STALE_TTL = 30
+STALE_AFTER_S = 8
+
+# Serials wrap through zero soon after the start. A *step* counts transactions from there.
+FIRST_SERIAL = 2**32 - 200
+
+# Updates and most lookups go to this many names of a zone, so that they meet often.
+HOT_NAMES = 600
+
+ORIGINS = {"earth.": "earth", "archive.": "earth", "bulk.": "earth", "tharsis.": "tharsis"}
+ON_DEMAND = "archive."
+BULK = "bulk."
+
+SCENARIO = f"""\
+relays = ["orbiter"]
+
+[islands.earth]
+nodes = 3
+suffixes = ["earth.", "archive.", "bulk."]
+zones = ["earth.zone", "archive.zone", "bulk.zone"]
+replicate = ["tharsis."]
+stale_after_s = {STALE_AFTER_S}
+
+[islands.tharsis]
+nodes = 3
+suffixes = ["tharsis."]
+zones = ["tharsis.zone"]
+replicate = ["earth.", "bulk."]
+stale_after_s = {STALE_AFTER_S}
+"""
+
+CONTACT = """
+[[contacts]]
+from = "{}"
+to = "{}"
+both_ways = true
+start_s = 0
+end_s = 86400
+bits_per_s = 10_000_000
+delay_s = {}
+loss = 0.01
+duplicate = 0.01
+reorder = 0.01
+"""
+
+
+def step_of(serial: int) -> int:
+    return (serial - FIRST_SERIAL) % 2**32
+
+
+def serial_of(step: int) -> int:
+    return (FIRST_SERIAL + step) % 2**32
+
+
+def zone_of(name: str) -> str:
+    return name[name.rfind(".", 0, -1) + 1 :]
+
+
+def held_whole(island: str, zone: str) -> bool:
+    return zone != ON_DEMAND or island == ORIGINS[zone]
+
+
+def address(name: str, first_byte: int, number: int) -> str:
+    low = f"{number >> 16 & 255}.{number >> 8 & 255}.{number & 255}"
+    return f"{name} {TTL} IN A {first_byte}.{low}"
+
+
+def mark(zone: str, transaction: str) -> str:
+    """The record by which a transaction is known in a zone's history."""
+    return f'log.{zone} {TTL} IN TXT "{transaction}"'
+
+
+@dataclass(frozen=True)
+class Workload:
+    seed: int
+    names: int
+    huge_edits: int
+
+    def size(self, zone: str) -> int:
+        return max(HOT_NAMES, self.huge_edits // 2) if zone == BULK else self.names
+
+    def records_of(self, zone: str, number: int) -> list[str]:
+        """What host `number` starts with. A tenth of the hosts are absent."""
+        name = f"h{number}.{zone}"
+        if zone == BULK:
+            return [address(name, 10, number)]
+        if number % 10 == 9:
+            return []
+        text = [f'{name} {TTL} IN TXT "host {number}"'] * (number % 3 == 0)
+        return [address(name, 10, number), address(name, 11, number), *text]
+
+    def records(self, zone: str) -> Iterator[str]:
+        """The zone at step 0, without its SOA."""
+        yield f"{zone} {TTL} IN NS h0.{zone}"
+        for number in range(self.size(zone)):
+            yield from self.records_of(zone, number)
+        for number in range(HOT_NAMES):
+            yield f"c{number}.{zone} {TTL} IN CNAME h{number}.{zone}"
+            if zone == "tharsis.":
+                yield f"x{number}.{zone} {TTL} IN CNAME h{number}.earth."
+
+    def write(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        for zone in ORIGINS:
+            with (folder / f"{zone}zone").open("w") as file:
+                timers = f"{FIRST_SERIAL} 3600 600 2419200 {TTL}"
+                file.write(f"$ORIGIN {zone}\n{zone} {TTL} IN SOA h0.{zone} admin.{zone} {timers}\n")
+                file.writelines(f"{record}\n" for record in self.records(zone))
+        contacts = CONTACT.format("earth", "orbiter", 0.5) + CONTACT.format(
+            "orbiter", "tharsis", 0.01
+        )
+        (folder / "scenario.toml").write_text(SCENARIO + contacts)
+        (folder / "workload.json").write_text(json.dumps(asdict(self)))
+
+    @staticmethod
+    def read(folder: Path) -> "Workload":
+        return Workload(**json.loads((folder / "workload.json").read_text()))
