@@ -20,12 +20,10 @@ for panel, burst, title in zip(panels, ("1", "50"), ("random loss", "bursts of 5
         own = [
             row
             for row in rows
-            if row["design"] == design
-            and (row["burst"] == burst or row["loss_percent"] == "0")
+            if row["design"] == design and (row["burst"] == burst or row["loss_percent"] == "0")
         ]
         loss, median, worst = (
-            [float(row[column]) for row in own]
-            for column in ("loss_percent", "median_s", "max_s")
+            [float(row[column]) for row in own] for column in ("loss_percent", "median_s", "max_s")
         )
         panel.plot(loss, median, marker="o", label=label)
         panel.fill_between(loss, median, worst, alpha=0.15)

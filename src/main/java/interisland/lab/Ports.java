@@ -80,7 +80,7 @@ public final class Ports implements Sockets, AutoCloseable {
   }
 
   private static InetSocketAddress loopback(int port) {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
   }
 
   @Override
