@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,6 +82,12 @@ final class InitCommand implements Callable<Integer> {
       description = "Where a neighbour's nodes take bundles.")
   private Map<String, String> neighbours = new LinkedHashMap<>();
 
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Each node's data folder. Default: data/NODE beside its config.")
+  private @Nullable Path data;
+
   @Option(names = "--dns-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
   private int dnsPort = 53;
 
@@ -134,6 +141,7 @@ final class InitCommand implements Callable<Integer> {
             .stream().map(Name::of).distinct().toList(),
         addresses,
         new Site.PortNumbers(dnsPort, httpPort, peerPort, linkPort),
+        data,
         zones,
         replicate.stream().map(pattern -> ZonePattern.of(pattern).toString()).toList(),
         links);

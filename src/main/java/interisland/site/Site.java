@@ -19,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new site: one island or relay on real machines.
  *
  * @param hosts the address of each node
+ * @param data every node's data folder; if null, each has its own beside its config
  * @param zones its zone files; if none, a first zone is written for each suffix
  */
 public record Site(
@@ -33,6 +35,7 @@ public record Site(
     List<Name> suffixes,
     List<InetAddress> hosts,
     PortNumbers ports,
+    @Nullable Path data,
     List<Path> zones,
     List<String> replicate,
     Map<String, List<InetSocketAddress>> neighbours) {
@@ -96,7 +99,12 @@ public record Site(
     String node = nodeNames().get(index);
     InetAddress host = hosts.get(index);
     NodeFile file =
-        new NodeFile(name, node, Path.of(FEDERATION), Path.of(SECRETS), Path.of("data", node))
+        new NodeFile(
+                name,
+                node,
+                Path.of(FEDERATION),
+                Path.of(SECRETS),
+                data == null ? Path.of("data", node) : data.toAbsolutePath())
             .link(new InetSocketAddress(host, ports.link()))
             .http(new InetSocketAddress(httpHost(host), ports.http()))
             .neighbours(neighbours);
