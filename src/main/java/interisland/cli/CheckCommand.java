@@ -68,7 +68,13 @@ final class CheckCommand implements Callable<Integer> {
       return new Report(
           file.toString(), true, isToml ? toml(file, warnings) : zones(file), warnings);
     } catch (Refusal fault) {
-      return new Report(file.toString(), false, fault.getMessage(), List.of());
+      return new Report(
+          file.toString(),
+          false,
+          fault.getMessage().startsWith(file.toString())
+              ? fault.getMessage()
+              : file + ": " + fault.getMessage(),
+          List.of());
     }
   }
 
@@ -110,13 +116,28 @@ final class CheckCommand implements Callable<Integer> {
             gateway -> {
               gateway.peerTls().context();
               return "gateway %s of %s, with %d zones"
-                  .formatted(config.node(), config.party().name(), load(gateway.zones()));
+                  .formatted(
+                      config.node(),
+                      config.party().name(),
+                      load(gateway.zones(), config.party().name(), config.federation()));
             })
         .orElse("the relay " + config.party().name());
   }
 
   private static String scenario(Scenario scenario, List<String> warnings) {
-    int zones = scenario.islands().stream().mapToInt(island -> load(island.zones())).sum();
+    Federation claims =
+        new Federation(
+            scenario.islands().stream()
+                .map(
+                    island ->
+                        new Party(
+                            island.name(), 0, Party.Kind.ISLAND, island.suffixes(), List.of()))
+                .toList(),
+            List.of());
+    int zones =
+        scenario.islands().stream()
+            .mapToInt(island -> load(island.zones(), island.name(), claims))
+            .sum();
     warnOfNoRoute(
         scenario.islands().stream().map(Scenario.Island::name).toList(),
         scenario.plan(0),
@@ -127,8 +148,10 @@ final class CheckCommand implements Callable<Integer> {
             scenario.islands().size(), scenario.relays().size(), zones, scenario.contacts().size());
   }
 
-  private static int load(List<ZoneSource> sources) {
-    return ZoneFiles.readAll(sources.stream().map(ZoneSource::path).toList()).size();
+  private static int load(List<ZoneSource> sources, String island, Federation federation) {
+    List<Zone> zones = ZoneFiles.readAll(sources.stream().map(ZoneSource::path).toList());
+    zones.forEach(zone -> federation.requireOrigin(zone.apex(), island));
+    return zones.size();
   }
 
   private static String zones(Path fileOrFolder) {

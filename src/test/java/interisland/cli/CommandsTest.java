@@ -115,6 +115,15 @@ class CommandsTest {
   }
 
   @Test
+  void checkRefusesAZoneOutsideTheIslandsSuffixes() throws IOException {
+    initEarth();
+    edit("zones/earth.zone", "$ORIGIN earth.", "$ORIGIN venus.");
+    Shell.Result result = run("check DIR/earth-1.toml");
+    assertThat(result.status()).isEqualTo(1);
+    assertThat(result.out()).contains("earth-1.toml: ", "venus.");
+  }
+
+  @Test
   void secretsThatOthersCanReadAreRefused() throws IOException {
     initEarth();
     Files.setPosixFilePermissions(
