@@ -16,9 +16,7 @@ class Machine:
         self.started: list[subprocess.Popen] = []
         mounts = []
         for index, target in enumerate(PRIVATE_FOLDERS):
-            upper, work = (
-                folder / name / f"{kind}{index}" for kind in ("upper", "work")
-            )
+            upper, work = (folder / name / f"{kind}{index}" for kind in ("upper", "work"))
             upper.mkdir(parents=True)
             work.mkdir()
             options = f"lowerdir={target},upperdir={upper},workdir={work}"
@@ -69,9 +67,7 @@ class Lan:
     def add(self, name: str, address: str) -> Machine:
         machine = Machine(name, self.folder)
         self.machines.append(machine)
-        self.switch.run(
-            f"ip link add {name} type veth peer eth0 netns {machine.holder.pid}"
-        )
+        self.switch.run(f"ip link add {name} type veth peer eth0 netns {machine.holder.pid}")
         self.switch.run(f"ip link set {name} up master lan")
         machine.run(f"ip address add {address}/16 dev eth0; ip link set eth0 up")
         return machine
