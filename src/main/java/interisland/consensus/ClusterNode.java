@@ -177,6 +177,10 @@ public final class ClusterNode implements ReplicatedLog {
     if (part.condition() == Condition.STOPPED && part.diskNearlyFull()) {
       return proposer.refuse(new Refusal(Refusal.Reason.DISK_FULL, "this node's disk is full"));
     }
+    List<Member> voters = part.status().voters();
+    if (!voters.isEmpty() && !voters.contains(self)) {
+      return proposer.refuse(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is not a member"));
+    }
     return proposer.submit(item);
   }
 

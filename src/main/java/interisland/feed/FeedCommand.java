@@ -35,7 +35,7 @@ public sealed interface FeedCommand extends Command<Boolean> {
   record Report(String origin) implements FeedCommand {}
 
   /** The leader's: applies a parked message. */
-  record Resume(String origin) implements FeedCommand {}
+  record Resume(String origin, Lane lane) implements FeedCommand {}
 
   /** The leader's: tells the subscribers from before a restore that their sessions are gone. */
   record Disown() implements FeedCommand {}

@@ -218,7 +218,8 @@ public final class Feeds implements Subject<FeedCommand> {
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
       case FeedCommand.Report report -> reporter.report(registry().follow(report.origin()));
-      case FeedCommand.Resume resume -> inbox.resume(registry().follow(resume.origin()));
+      case FeedCommand.Resume resume ->
+          inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send);

@@ -5,17 +5,25 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.health.Refusal;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a session's two lanes back in order, and long messages back together. A letter that cannot
- * be applied yet is parked in the store. A command applies at most one message.
+ * be applied yet is parked in the store. A command applies at most one message. A heavy one is
+ * parked too, until the nodes have done its slow part in the background.
  */
 final class Inbox {
   static final long MAX_PARKED_BYTES = 1L << 30;
 
+  private record Place(Feed feed, long session, long letter) {}
+
   private final Context context;
   private final Receiver receiver;
+
+  /** By origin, the heavy message that this node has begun on. */
+  private final Map<String, Place> anticipated = new HashMap<>();
 
   Inbox(Context context, Receiver receiver) {
     this.context = context;
@@ -30,48 +38,102 @@ final class Inbox {
     }
     if (number == state.lettersApplied[lane.index]
         && !envelope.more()
+        && !isHeavy(lane, envelope)
         && isDue(feed, lane, envelope)) {
       state.lettersApplied[lane.index]++;
       apply(feed, lane, envelope.body());
+      lookAhead(feed);
       return;
     }
     context.store().put(key(feed, lane, number), letter);
     state.parkedBytes += letter.length;
     if (state.parkedBytes > MAX_PARKED_BYTES) {
       reject(feed, "more than " + MAX_PARKED_BYTES + " bytes are waiting for other letters");
-    } else {
-      resume(feed);
+      return;
     }
-  }
-
-  /** The lane whose first parked message can be applied now. */
-  @Nullable Lane ready(Feed feed) {
-    for (Lane lane : Lane.values()) {
-      long next = feed.state.lettersApplied[lane.index];
-      if (next < feed.state.lettersComplete[lane.index]
-          && isDue(feed, lane, Envelope.decode(parked(feed, lane, next)))) {
-        return lane;
+    for (Lane each : Lane.values()) {
+      Envelope next = ready(feed, each);
+      if (next != null && !isHeavy(each, next)) {
+        resume(feed, each);
+        return;
       }
     }
-    return null;
+    lookAhead(feed);
   }
 
-  void resume(Feed feed) {
-    Lane lane = ready(feed);
-    if (lane == null) {
+  /** For the leader: the lane whose first parked message should be applied now. */
+  @Nullable Lane toResume(Feed feed) {
+    lookAhead(feed);
+    if (ready(feed, Lane.QUICK) != null) {
+      return Lane.QUICK;
+    }
+    boolean ripe = receiver.lookahead().isRipe(feed.origin);
+    return ripe && ready(feed, Lane.BULK) != null ? Lane.BULK : null;
+  }
+
+  void resume(Feed feed, Lane lane) {
+    if (ready(feed, lane) == null) {
       return;
     }
     ByteWriter message = new ByteWriter();
-    for (boolean more = true; more; ) {
+    for (int letters = gather(feed, lane, message); letters > 0; letters--) {
       long number = feed.state.lettersApplied[lane.index]++;
-      byte[] letter = parked(feed, lane, number);
+      feed.state.parkedBytes -= parked(feed, lane, number).length;
       context.store().delete(key(feed, lane, number));
-      feed.state.parkedBytes -= letter.length;
-      Envelope envelope = Envelope.decode(letter);
-      message.raw(envelope.body());
-      more = envelope.more();
     }
     apply(feed, lane, message.toBytes());
+    lookAhead(feed);
+  }
+
+  /** Begins on the next bulk message, if it is heavy and due. This changes no replicated state. */
+  private void lookAhead(Feed feed) {
+    Place place = new Place(feed, feed.state.session, feed.state.lettersApplied[Lane.BULK.index]);
+    if (place.equals(anticipated.get(feed.origin))) {
+      return;
+    }
+    anticipated.remove(feed.origin);
+    receiver.lookahead().forget(feed.origin);
+    Envelope next = ready(feed, Lane.BULK);
+    if (next != null && isHeavy(Lane.BULK, next)) {
+      anticipated.put(feed.origin, place);
+      ByteWriter message = new ByteWriter();
+      gather(feed, Lane.BULK, message);
+      try {
+        receiver.anticipate(feed, Message.decode(message.toBytes()));
+      } catch (MalformedException | Refusal _) {
+        // The command that applies it meets the same fault, and rejects it.
+      }
+    }
+  }
+
+  /** The first letter of a lane's first parked message, if that can be applied now. */
+  private @Nullable Envelope ready(Feed feed, Lane lane) {
+    long next = feed.state.lettersApplied[lane.index];
+    if (next >= feed.state.lettersComplete[lane.index]) {
+      return null;
+    }
+    Envelope first = Envelope.decode(parked(feed, lane, next));
+    return isDue(feed, lane, first) ? first : null;
+  }
+
+  /** Joins the lane's first parked message, and gives the number of its letters. */
+  private int gather(Feed feed, Lane lane, ByteWriter message) {
+    long first = feed.state.lettersApplied[lane.index];
+    for (int letters = 1; ; letters++) {
+      Envelope envelope = Envelope.decode(parked(feed, lane, first + letters - 1));
+      message.raw(envelope.body());
+      if (!envelope.more()) {
+        return letters;
+      }
+    }
+  }
+
+  /** A transaction too large for a segment, or the end of a large copy. */
+  private static boolean isHeavy(Lane lane, Envelope first) {
+    byte[] body = first.body();
+    return lane == Lane.BULK
+        && body.length > 0
+        && (body[0] == Message.SEGMENT || body[0] == Message.COPIES);
   }
 
   private void apply(Feed feed, Lane lane, byte[] message) {

@@ -58,8 +58,9 @@ final class Leader {
 
   private void resume(String origin) {
     Feed feed = registry.get().feeds.get(origin);
-    if (feed != null && inbox.ready(feed) != null) {
-      propose(new FeedCommand.Resume(origin), () -> resume(origin));
+    Lane lane = feed == null ? null : inbox.toResume(feed);
+    if (lane != null) {
+      propose(new FeedCommand.Resume(origin, lane), () -> resume(origin));
     }
   }
 

@@ -8,8 +8,11 @@ import interisland.delta.DeltaCodec;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
+import interisland.ledger.Ledger;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +34,42 @@ final class Receiver {
   /** A copy's records so far. It spreads the work over the parts, and can always be rebuilt. */
   private record Building(Feed feed, Copies.Parts parts, ZoneEditor.Builder builder) {}
 
+  /** What a segment makes of each zone, by its number. */
+  private record Drafts(Map<Long, Draft> byZone) {}
+
   private final Context context;
+  private final Lookahead lookahead;
   private final Replicas replicas;
   private final Map<String, Building> building = new HashMap<>();
 
   Receiver(Context context, Replicas replicas) {
     this.context = context;
     this.replicas = replicas;
+    lookahead = new Lookahead(context.replica());
+  }
+
+  Lookahead lookahead() {
+    return lookahead;
+  }
+
+  /** Begins the slow part of a message that will be applied next on its lane. */
+  void anticipate(Feed feed, Message message) {
+    if (message instanceof Message.Segment segment) {
+      lookahead.begin(feed.origin, drafting(feed, segment, true));
+    } else if (message instanceof Message.CopyEnds ends) {
+      items(ends.groups())
+          .filter(end -> end.install() && end.last().index() > 0)
+          .findFirst()
+          .map(Message.CopyEnd::last)
+          .ifPresent(
+              last ->
+                  lookahead.begin(
+                      feed.origin,
+                      finishing(
+                          feed,
+                          last,
+                          feed.copies.before(last.id(), last.index(), feed::nextNumber))));
+    }
   }
 
   /** Throws if the message is malformed, forged or does not follow what is held. */
@@ -155,26 +188,50 @@ final class Receiver {
     return new Catalog.Change(changed, delisted);
   }
 
-  private void segment(Feed feed, Message.Segment segment) {
-    DeltaCodec.Reader encoded = DeltaCodec.open(segment.encoded());
+  private Lookahead.Job<Drafts> drafting(Feed feed, Message.Segment segment, boolean detached) {
+    List<Message.Run> runs = items(segment.groups()).toList();
     Map<Long, Draft> drafts = new HashMap<>();
+    List<Head> heads = new ArrayList<>();
+    for (Message.Run run : runs) {
+      Zone zone = feed.held(run.id());
+      if (zone == null || run.transactions() == 0 || drafts.containsKey(run.id())) {
+        throw new MalformedException("a segment names a zone that is not held, or one twice");
+      }
+      drafts.put(
+          run.id(),
+          detached
+              ? context.ledger().detachedDraft(zone.apex())
+              : context.ledger().draft(zone.apex()));
+      heads.add(zone.head());
+    }
+    Supplier<Drafts> work =
+        () -> {
+          DeltaCodec.Reader encoded = DeltaCodec.open(segment.encoded());
+          for (Message.Run run : runs) {
+            Draft draft = requireNonNull(drafts.get(run.id()));
+            draft.applyEncoded(encoded, run.transactions());
+            if (detached) {
+              draft.prepare();
+            }
+          }
+          return new Drafts(drafts);
+        };
+    return new Lookahead.Job<>(
+        List.of(runs, heads, ByteBuffer.wrap(segment.encoded())), Drafts.class, () -> work);
+  }
+
+  private void segment(Feed feed, Message.Segment segment) {
+    Map<Long, Draft> drafts =
+        lookahead.result(feed.origin, drafting(feed, segment, false)).byZone();
     List<Seal.Opened> seals = new ArrayList<>();
     for (Message.Sealed<Message.Run> group : segment.groups()) {
       SortedMap<Integer, byte[]> leaves = new TreeMap<>();
       group
           .items()
           .forEach(
-              (leaf, run) -> {
-                Zone zone = feed.held(run.id());
-                if (zone == null || run.transactions() == 0 || drafts.containsKey(run.id())) {
-                  throw new MalformedException(
-                      "a segment names a zone that is not held, or one twice");
-                }
-                Draft draft = context.ledger().draft(zone.apex());
-                draft.applyEncoded(encoded, run.transactions());
-                drafts.put(run.id(), draft);
-                leaves.put(leaf, Seal.headLeaf(run.id(), draft.head()));
-              });
+              (leaf, run) ->
+                  leaves.put(
+                      leaf, Seal.headLeaf(run.id(), requireNonNull(drafts.get(run.id())).head())));
       seals.add(group.seal().open(context, feed.origin, feed.epoch(), leaves));
     }
     for (int i = 0; i < seals.size(); i++) {
@@ -268,16 +325,30 @@ final class Receiver {
         && end.head().sequence() < held.head().sequence()) {
       throw new MalformedException("a full copy of " + listing.apex() + " is older than the zone");
     }
-    ZoneEditor.Builder builder = builderAt(feed, listing, before);
-    if (builder == null) {
-      builder = context.editor().newBuilder(listing.apex());
-      for (int index = 0; index < before.count(); index++) {
-        CopyCodec.decode(feed.copies.part(before, index), builder::add);
-      }
-    }
-    CopyCodec.decode(end.last().bytes(), builder::add);
-    replicas.install(feed, listing, builder.finish(), end.head(), end.confirmedAt());
+    Ledger.Copy copy = lookahead.result(feed.origin, finishing(feed, end.last(), before));
+    replicas.install(feed, listing, copy, end.head(), end.confirmedAt());
     feed.state.rejection = null;
+  }
+
+  private Lookahead.Job<Ledger.Copy> finishing(Feed feed, Message.Part last, Copies.Parts before) {
+    Listing listing = listing(feed, last.id());
+    return new Lookahead.Job<>(
+        List.of(listing.apex(), ByteBuffer.wrap(before.hash()), ByteBuffer.wrap(last.bytes())),
+        Ledger.Copy.class,
+        () -> {
+          ZoneEditor.Builder known = builderAt(feed, listing, before);
+          ZoneEditor.Builder builder =
+              known != null ? known : context.editor().newBuilder(listing.apex());
+          List<byte[]> parts = new ArrayList<>();
+          for (int index = 0; known == null && index < before.count(); index++) {
+            parts.add(feed.copies.part(before, index));
+          }
+          parts.add(last.bytes());
+          return () -> {
+            parts.forEach(part -> CopyCodec.decode(part, builder::add));
+            return Ledger.Copy.of(builder.finish());
+          };
+        });
   }
 
   private void keepForSubscribers(

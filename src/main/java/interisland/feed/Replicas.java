@@ -3,6 +3,7 @@ package interisland.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import interisland.ledger.Ledger;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -201,7 +202,7 @@ final class Replicas {
   }
 
   /** Makes a checked full copy the zone. It is withheld while it is behind what was shown. */
-  void install(Feed feed, Listing listing, Zone built, Head head, long confirmedAt) {
+  void install(Feed feed, Listing listing, Ledger.Copy copy, Head head, long confirmedAt) {
     long id = listing.id();
     Zone old = requireNonNull(context.zone(listing.apex()));
     Holding holding = feed.holdings.get(id);
@@ -220,7 +221,7 @@ final class Replicas {
             listing.shape().staleAfterMs(),
             Math.min(confirmedAt, beatTime(feed)),
             true);
-    context.ledger().install(built, info, head);
+    context.ledger().install(copy, info, head);
     if (holding != null) {
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
     }

@@ -82,7 +82,7 @@ public final class Gateway {
             borrowed,
             fence::publish);
     island = Island.assemble(state, ports.curves());
-    updater = new Updater(state, fence);
+    updater = new Updater(island.updates(), fence);
     desk = new BatchingDesk(island.tickets());
     counter = new Counter(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());

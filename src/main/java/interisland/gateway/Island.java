@@ -16,6 +16,7 @@ public record Island(
     IslandState state,
     Directory directory,
     Ledger ledger,
+    UpdateSubject updates,
     PostOffice post,
     Feeds feeds,
     Partials partials,
@@ -28,10 +29,10 @@ public record Island(
     PostOffice post =
         state.add(
             new PostOffice(state, directory::federation, directory::routes, directory::keyring));
-    state.add(new UpdateSubject(state, ledger, _ -> false));
+    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, _ -> false));
     Feeds feeds = state.add(new Feeds(state, ledger, post, directory));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
-    return new Island(state, directory, ledger, post, feeds, partials, tickets);
+    return new Island(state, directory, ledger, updates, post, feeds, partials, tickets);
   }
 }

@@ -27,4 +27,9 @@ public interface Draft {
    * Check {@link #head} against a signed one before committing.
    */
   void applyEncoded(DeltaCodec.Reader segment, int transactions);
+
+  /**
+   * Does now what it can of a large commit's work. Only {@link #soa} and {@link #head} may follow.
+   */
+  void prepare();
 }

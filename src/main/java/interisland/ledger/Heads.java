@@ -40,16 +40,17 @@ final class Heads {
     return sum.array();
   }
 
-  /** The head after a delta, whose lists are in the order of its script. */
-  Head after(Head head, Rr soaBefore, Delta delta) {
+  /** The head after a step, given with its delta. */
+  Head after(Head head, Step step, Delta delta) {
     ByteBuffer sum = ByteBuffer.wrap(head.digest().clone());
-    add(sum, soaBefore, -1);
+    add(sum, step.soaBefore(), -1);
     add(sum, delta.soa(), 1);
     delta.deletes().forEach(record -> add(sum, record, -1));
     delta.adds().forEach(record -> add(sum, record, 1));
-    ByteWriter link = new ByteWriter().raw(head.chain());
-    delta.write(link);
-    return new Head(head.epoch(), head.sequence() + 1, sha.digest(link.toBytes()), sum.array());
+    int from = step.deltaOffset();
+    sha.update(head.chain());
+    sha.update(step.stored(), from, step.stored().length - from);
+    return new Head(head.epoch(), head.sequence() + 1, sha.digest(), sum.array());
   }
 
   private void add(ByteBuffer sum, Rr record, int sign) {

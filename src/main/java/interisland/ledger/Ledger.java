@@ -22,19 +22,34 @@ public interface Ledger {
     void replaced(Name apex);
   }
 
+  /** A zone that a builder finished, with its digest. */
+  record Copy(Zone built, byte[] digest) {
+    /** Reads the whole zone. Any thread may call. */
+    public static Copy of(Zone built) {
+      return new Copy(built, new Heads().digest(built));
+    }
+  }
+
   void listen(Listener listener);
 
   /** Starts a history with a zone that a builder finished. Equal zones get equal heads. */
   void create(Zone built, ZoneInfo info, long epoch);
 
   /** Adds a full copy at its origin's head. Refuses one whose digest differs. */
-  void install(Zone built, ZoneInfo info, Head head);
+  void install(Copy copy, ZoneInfo info, Head head);
+
+  default void install(Zone built, ZoneInfo info, Head head) {
+    install(Copy.of(built), info, head);
+  }
 
   /** Drops a zone and its history. */
   void remove(Name apex);
 
   /** Starts changes to a whole zone. A draft that is not committed leaves no trace. */
   Draft draft(Name apex);
+
+  /** A draft that may be handed to another thread, and committed if the zone has not moved. */
+  Draft detachedDraft(Name apex);
 
   /**
    * Makes a draft's transactions part of the zone and its history. Use one draft a zone at a time.

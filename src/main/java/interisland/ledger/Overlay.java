@@ -2,7 +2,6 @@ package interisland.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteWriter;
 import interisland.delta.DeltaCodec;
 import interisland.delta.Edit;
 import interisland.delta.Held;
@@ -15,6 +14,7 @@ import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,10 +24,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A draft: the names that its transactions touched, laid over one version of a zone. */
 final class Overlay implements Draft, Held {
+  /** A whole new table is worth making once more than one name in this many has changed. */
+  private static final int NAMES_A_CHANGE = 100;
+
+  private static final int FEW_CHANGES = 5000;
+
+  /** Past this, only the tags whose names have changed are kept. */
+  private static final int MAX_CACHED_TAGS = 100_000;
+
   private final Zone base;
+  private final ZoneEditor editor;
   private final Heads heads;
   private final ScriptWriter scripts;
   private final Map<Name, List<Rr>> known = new HashMap<>();
@@ -37,8 +47,10 @@ final class Overlay implements Draft, Held {
   private int blockBytes;
   private Rr soa;
   private Head head;
+  private @Nullable Zone revised;
 
-  Overlay(Zone base, Heads heads, ScriptWriter scripts) {
+  Overlay(Zone base, ZoneEditor editor, Heads heads, ScriptWriter scripts) {
+    this.editor = editor;
     this.base = base;
     this.heads = heads;
     this.scripts = scripts;
@@ -58,6 +70,20 @@ final class Overlay implements Draft, Held {
     return blocks;
   }
 
+  /** The zone with every change made, if {@link #prepare} thought that worthwhile. */
+  @Nullable Zone revised() {
+    return revised;
+  }
+
+  @Override
+  public void prepare() {
+    ownersByTag.clear();
+    if (changed.size() > Math.max(FEW_CHANGES, base.size() / NAMES_A_CHANGE)) {
+      revised = editor.revised(base, soa, changed, this::at);
+      known.clear();
+    }
+  }
+
   @Override
   public Rr soa() {
     return soa;
@@ -75,13 +101,15 @@ final class Overlay implements Draft, Held {
 
   @Override
   public List<Name> owners(int tag) {
-    return ownersByTag.computeIfAbsent(
-        tag,
-        _ -> {
-          List<Name> names = new ArrayList<>(base.owners(tag));
-          names.sort(null);
-          return names;
-        });
+    List<Name> names = ownersByTag.get(tag);
+    if (names == null) {
+      names = new ArrayList<>(base.owners(tag));
+      names.sort(null);
+      if (ownersByTag.size() < MAX_CACHED_TAGS) {
+        ownersByTag.put(tag, names);
+      }
+    }
+    return names;
   }
 
   @Override
@@ -103,10 +131,10 @@ final class Overlay implements Draft, Held {
       canonical.adds().addAll(edit.adds());
     }
     // Nothing below refuses.
-    ByteWriter stored = new ByteWriter().sized(scripts.script(this, delta.soa(), edits));
-    canonical.write(stored);
-    record(new Step(head.sequence() + 1, soa, stored.toBytes()));
-    head = heads.after(head, soa, canonical);
+    Step step =
+        Step.of(head.sequence() + 1, soa, scripts.script(this, delta.soa(), edits), canonical);
+    record(step);
+    head = heads.after(head, step, canonical);
     soa = delta.soa();
     for (int i = 0; i < edits.size(); i++) {
       put(edits.get(i), results.get(i));
@@ -138,7 +166,7 @@ final class Overlay implements Draft, Held {
             throw new Refusal(
                 Refusal.Reason.INVALID, owner + " is outside the zone " + base.apex());
           }
-          return new Edit(owner, at(owner), new ArrayList<>(), new ArrayList<>());
+          return new Edit(owner, at(owner), new ArrayList<>(0), new ArrayList<>(0));
         };
     delta
         .deletes()
@@ -187,11 +215,14 @@ final class Overlay implements Draft, Held {
     Name owner = edit.owner();
     known.put(owner, after);
     changed.add(owner);
-    if (after.isEmpty()) {
-      owners(owner.tag()).remove(owner);
-    } else if (edit.before().isEmpty()) {
+    if (after.isEmpty() || edit.before().isEmpty()) {
       List<Name> alike = owners(owner.tag());
-      alike.add(-Collections.binarySearch(alike, owner) - 1, owner);
+      ownersByTag.put(owner.tag(), alike);
+      if (after.isEmpty()) {
+        alike.remove(owner);
+      } else {
+        alike.add(-Collections.binarySearch(alike, owner) - 1, owner);
+      }
     }
   }
 }

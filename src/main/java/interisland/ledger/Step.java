@@ -1,6 +1,7 @@
 package interisland.ledger;
 
 import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
 import interisland.delta.DeltaCodec;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
@@ -12,6 +13,17 @@ import interisland.dns.Rr;
  * @param stored its script, with the script's length before it, and then its delta
  */
 public record Step(long sequence, Rr soaBefore, byte[] stored) implements DeltaCodec.Scripted {
+  static Step of(long sequence, Rr soaBefore, byte[] script, Delta delta) {
+    ByteWriter stored = new ByteWriter().sized(script);
+    delta.write(stored);
+    return new Step(sequence, soaBefore, stored.toBytes());
+  }
+
+  /** Where the delta's bytes start. */
+  int deltaOffset() {
+    return atDelta(stored).position();
+  }
+
   public Delta delta() {
     return Delta.read(atDelta(stored));
   }

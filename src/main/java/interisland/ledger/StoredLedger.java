@@ -40,8 +40,9 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
-  public void install(Zone built, ZoneInfo info, Head head) {
-    if (!Arrays.equals(heads.digest(built), head.digest())) {
+  public void install(Copy copy, ZoneInfo info, Head head) {
+    Zone built = copy.built();
+    if (!Arrays.equals(copy.digest(), head.digest())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "the copy of " + built.apex() + " does not match its digest");
     }
@@ -63,7 +64,12 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public Draft draft(Name apex) {
-    return new Overlay(whole(apex), heads, scripts);
+    return new Overlay(whole(apex), zones, heads, scripts);
+  }
+
+  @Override
+  public Draft detachedDraft(Name apex) {
+    return new Overlay(whole(apex), zones, new Heads(), new ScriptWriter());
   }
 
   @Override
@@ -78,8 +84,13 @@ public final class StoredLedger implements Ledger {
       return;
     }
     history.append(apex, overlay.blocks());
-    overlay.changed().forEach(owner -> zones.put(apex, owner, overlay.at(owner)));
-    zones.advance(apex, overlay.soa(), overlay.head());
+    Zone revised = overlay.revised();
+    if (revised == null) {
+      overlay.changed().forEach(owner -> zones.put(apex, owner, overlay.at(owner)));
+      zones.advance(apex, overlay.soa(), overlay.head());
+    } else {
+      zones.install(revised, whole(apex).info(), overlay.head());
+    }
     listeners.forEach(listener -> listener.committed(apex, before, overlay.changed()));
   }
 
@@ -102,7 +113,7 @@ public final class StoredLedger implements Ledger {
     History.Block block = history.upTo(apex, sequence);
     head = block.before();
     for (Step step : block.steps()) {
-      head = heads.after(head, step.soaBefore(), step.delta());
+      head = heads.after(head, step, step.delta());
     }
     return head;
   }

@@ -35,6 +35,9 @@ final class Subscriptions implements Ledger.Listener {
   /** How many watches one commit or one command marks; the rest wait as ranges. */
   private static final int MARKS_AT_ONCE = 500;
 
+  /** After a commit of more names, every subscription to the zone is looked at, in slices. */
+  private static final int MANY_OWNERS = 10_000;
+
   private static final byte[] UNMARKED = Table.UNMARKED.key().toBytes();
 
   /** A zone with subscriptions, as it was after its last change, and who has them. */
@@ -127,6 +130,10 @@ final class Subscriptions implements Ledger.Listener {
     }
     Zone before = requireNonNull(entry.zone);
     Zone after = requireNonNull(moved(apex, entry));
+    if (owners.size() > MANY_OWNERS) {
+      mark(Watches.within(apex, apex));
+      return;
+    }
     // Sorted, since the order of marking reaches the link, and a set's order may differ by node.
     for (Name owner : new TreeSet<>(owners)) {
       if (!before.at(owner).equals(after.at(owner))) {

@@ -1,12 +1,18 @@
 package interisland.update;
 
+import interisland.consensus.ReplicatedLog;
+import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,31 +25,42 @@ final class RequestQueue {
 
   static final int MAX_WAITING = 100_000;
   private static final int MAX_IN_FLIGHT = 2;
+  private static final long HOLD_MS = 50;
 
-  private record Waiting(byte[] request, CompletableFuture<Object> result) {}
+  private record Waiting(byte[] request, Set<Name> zones, CompletableFuture<Object> result) {}
 
   private final Replica replica;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  /** Requests that wait for a large transaction in one of their zones, and those behind them. */
+  private final Deque<Waiting> held = new ArrayDeque<>();
+
+  private final Set<Name> heldZones = new HashSet<>();
+  private final Supplier<@Nullable Name> busyZone;
   private int inFlight;
 
-  RequestQueue(Replica replica) {
+  RequestQueue(Replica replica, Supplier<@Nullable Name> busyZone) {
+    this.busyZone = busyZone;
     this.replica = replica;
   }
 
-  CompletableFuture<Object> submit(byte[] request) {
+  static Refusal diskFull() {
+    return new Refusal(
+        Refusal.Reason.DISK_FULL,
+        "the disk is nearly full, so updates are refused until space is freed");
+  }
+
+  CompletableFuture<Object> submit(byte[] request, Set<Name> zones) {
     if (replica.log().diskNearlyFull()) {
-      return CompletableFuture.failedFuture(
-          new Refusal(
-              Refusal.Reason.DISK_FULL,
-              "the disk is nearly full, so updates are refused until space is freed"));
+      return CompletableFuture.failedFuture(diskFull());
     }
     CompletableFuture<Object> result = new CompletableFuture<>();
     synchronized (this) {
-      if (waiting.size() >= MAX_WAITING) {
+      if (waiting.size() + held.size() >= MAX_WAITING) {
         return CompletableFuture.failedFuture(
             new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
       }
-      waiting.add(new Waiting(request, result));
+      waiting.add(new Waiting(request, zones, result));
     }
     proposeMore();
     return result;
@@ -58,8 +75,14 @@ final class RequestQueue {
         return;
       }
       for (long bytes = 0; bytes < COMMAND_BYTES && !waiting.isEmpty(); ) {
-        batch.add(waiting.remove());
-        bytes += batch.getLast().request().length;
+        Waiting next = waiting.remove();
+        if (!hold(next)) {
+          batch.add(next);
+          bytes += next.request().length;
+        }
+      }
+      if (batch.isEmpty()) {
+        return;
       }
       inFlight++;
       proposal =
@@ -70,6 +93,38 @@ final class RequestQueue {
     var _ =
         proposal.whenCompleteAsync(
             (results, failure) -> end(batch, results, failure), replica.loop());
+  }
+
+  private boolean hold(Waiting request) {
+    Name busy = busyZone.get();
+    if ((busy == null || !request.zones().contains(busy))
+        && Collections.disjoint(heldZones, request.zones())) {
+      return false;
+    }
+    if (held.isEmpty()) {
+      replica.loop().schedule(HOLD_MS, this::release);
+    }
+    held.add(request);
+    heldZones.addAll(request.zones());
+    return true;
+  }
+
+  private void release() {
+    synchronized (this) {
+      // A node that has lost its island would never see the transaction end.
+      if (replica.log().role() == ReplicatedLog.Role.CATCHING_UP) {
+        Refusal refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+        List<Waiting> refused = List.copyOf(held);
+        replica
+            .loop()
+            .execute(() -> refused.forEach(each -> each.result().completeExceptionally(refusal)));
+      } else {
+        held.reversed().forEach(waiting::addFirst);
+      }
+      held.clear();
+      heldZones.clear();
+    }
+    proposeMore();
   }
 
   private void end(List<Waiting> batch, List<Object> results, @Nullable Throwable failure) {

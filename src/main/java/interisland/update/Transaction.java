@@ -4,8 +4,10 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.ledger.Draft;
 import java.util.ArrayList;
 import java.util.List;
+import org.xbill.DNS.Type;
 
 /**
  * One atomic change to a zone: the deletions, then the additions. It need not be exact. Deleting an
@@ -15,6 +17,20 @@ import java.util.List;
 public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds) {
   static Transaction read(ByteReader in) {
     return new Transaction(Name.fromWire(in.sized()), readList(in), readList(in));
+  }
+
+  /** Gathers its edits, which are yet to be applied. */
+  Change over(Draft draft) {
+    Change change = new Change(draft);
+    deletes.forEach(change::delete);
+    for (Rr record : adds) {
+      if (record.type() == Type.SOA) {
+        change.setSoa(record);
+      } else {
+        change.add(record);
+      }
+    }
+    return change;
   }
 
   void write(ByteWriter out) {

@@ -1,6 +1,7 @@
 package interisland.update;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.dns.Name;
 import interisland.state.Command;
 import java.util.List;
 
@@ -16,4 +17,18 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
     static final int TRANSACTIONS = 1;
     static final int DYNAMIC = 2;
   }
+
+  /**
+   * Opens the way for one large transaction. Gives its ID, or nothing while another has the way.
+   */
+  record Begin(Name zone, int bytes) implements UpdateCommand {}
+
+  /** The next of its bytes, or none. Gives whether the node that asks is ready to finish. */
+  record Part(long id, byte[] bytes) implements UpdateCommand {}
+
+  /** Commits it, and gives {@link Applied}. */
+  record Finish(long id) implements UpdateCommand {}
+
+  /** The leader's: drops it, unless it has been heard of since. */
+  record Abandon(long id, long steps) implements UpdateCommand {}
 }

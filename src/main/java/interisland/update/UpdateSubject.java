@@ -2,7 +2,6 @@ package interisland.update;
 
 import interisland.codec.ByteReader;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
@@ -19,19 +18,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.xbill.DNS.Rcode;
-import org.xbill.DNS.Type;
 
-/** Applies clients' updates through the ledger. The state loop owns it, and it stores nothing. */
+/** Applies clients' updates through the ledger. The state loop owns it. */
 public final class UpdateSubject implements Subject<UpdateCommand> {
   private final Replica replica;
   private final Ledger ledger;
   private final Predicate<Name> followsPrimary;
+  private final Staging staging;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
   public UpdateSubject(Replica replica, Ledger ledger, Predicate<Name> followsPrimary) {
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
+    staging = new Staging(replica, ledger, this::checkUpdatable);
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Staging staging() {
+    return staging;
+  }
+
+  @Override
+  public void reload() {
+    staging.reload();
+  }
+
+  @Override
+  public void lead() {
+    staging.lead();
   }
 
   @Override
@@ -46,9 +64,22 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
 
   @Override
   public Object apply(UpdateCommand command) {
+    return switch (command) {
+      case Requests requests -> apply(requests.requests());
+      case UpdateCommand.Begin begin -> staging.begin(begin.zone(), begin.bytes());
+      case UpdateCommand.Part part -> List.of(staging.add(part.id(), part.bytes()));
+      case UpdateCommand.Finish finish -> List.of(staging.finish(finish.id()));
+      case UpdateCommand.Abandon abandon -> {
+        staging.abandon(abandon.id(), abandon.steps());
+        yield List.of();
+      }
+    };
+  }
+
+  private List<Object> apply(List<byte[]> requests) {
     Map<Name, Draft> drafts = new LinkedHashMap<>();
     List<Object> results = new ArrayList<>();
-    for (byte[] request : ((Requests) command).requests()) {
+    for (byte[] request : requests) {
       ByteReader in = new ByteReader(request);
       results.add(
           in.u8() == Requests.DYNAMIC
@@ -66,16 +97,7 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
       for (; in.remaining() > 0; count++) {
         Transaction transaction = Transaction.read(in);
         Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
-        Change change = new Change(draft);
-        transaction.deletes().forEach(change::delete);
-        for (Rr record : transaction.adds()) {
-          if (record.type() == Type.SOA) {
-            change.setSoa(record);
-          } else {
-            change.add(record);
-          }
-        }
-        change.apply();
+        transaction.over(draft).apply();
         serials.put(transaction.zone(), Serials.of(draft.soa()));
       }
       return new Applied(count, serials, null);
@@ -97,6 +119,11 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
   }
 
   private Draft draft(Name apex) {
+    checkUpdatable(apex);
+    return ledger.draft(apex);
+  }
+
+  private void checkUpdatable(Name apex) {
     Zones zones = replica.zones().snapshot();
     Zone zone = zones.get(apex);
     if (zone == null) {
@@ -115,6 +142,5 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
           Refusal.Reason.FORBIDDEN,
           "the zone " + apex + " is copied from another server; update it there");
     }
-    return ledger.draft(apex);
   }
 }

@@ -1,6 +1,7 @@
 package interisland.update;
 
 import interisland.codec.ByteWriter;
+import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.state.Replica;
 import interisland.state.View;
@@ -8,10 +9,12 @@ import interisland.state.Views;
 import interisland.update.UpdateCommand.Requests;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 
@@ -20,28 +23,73 @@ import org.xbill.DNS.Rcode;
  * ends only once its changes are durable on a majority and every later lookup shows them.
  */
 public final class Updater {
+  /** The heap that a large transaction needs for each of its edits, on every node. */
+  private static final long HEAP_BYTES_AN_EDIT = 800;
+
+  /** Starts one request, which gives an {@link Applied}. */
+  private interface Request extends Supplier<CompletableFuture<Object>> {}
+
+  private final Replica replica;
   private final RequestQueue queue;
   private final Views views;
 
-  public Updater(Replica replica, Views views) {
-    this.queue = new RequestQueue(replica);
+  public Updater(UpdateSubject subject, Views views) {
+    this.replica = subject.replica();
+    this.queue = new RequestQueue(replica, subject.staging()::busyZone);
     this.views = views;
   }
 
   /** Applies any number of transactions in order, and stops at the first that is refused. */
   public CompletableFuture<Applied> apply(List<Transaction> transactions) {
-    Deque<byte[]> requests = new ArrayDeque<>();
-    ByteWriter out = new ByteWriter();
-    for (Iterator<Transaction> left = transactions.iterator(); left.hasNext(); out.clear()) {
-      out.u8(Requests.TRANSACTIONS);
-      while (left.hasNext() && out.size() < RequestQueue.COMMAND_BYTES) {
-        left.next().write(out);
+    Deque<Request> requests = new ArrayDeque<>();
+    ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
+    Set<Name> zones = new HashSet<>();
+    ByteWriter one = new ByteWriter();
+    for (Transaction transaction : transactions) {
+      one.clear();
+      transaction.write(one);
+      boolean large = one.size() >= LargeUpload.FROM_BYTES;
+      if (large || batch.size() >= RequestQueue.COMMAND_BYTES) {
+        close(batch, zones, requests);
       }
-      requests.add(out.toBytes());
+      if (large) {
+        requests.add(large(transaction, one.toBytes()));
+      } else {
+        batch.raw(one.toBytes());
+        zones.add(transaction.zone());
+      }
     }
+    close(batch, zones, requests);
     CompletableFuture<Applied> saved = new CompletableFuture<>();
     applyRest(requests, Applied.NONE, saved);
     return saved.thenCompose(this::shown);
+  }
+
+  private void close(ByteWriter batch, Set<Name> zones, Deque<Request> requests) {
+    if (!zones.isEmpty()) {
+      byte[] request = batch.toBytes();
+      Set<Name> touched = Set.copyOf(zones);
+      requests.add(() -> queue.submit(request, touched));
+      batch.clear();
+      batch.u8(Requests.TRANSACTIONS);
+      zones.clear();
+    }
+  }
+
+  /** Refuses one that no node like this could apply, as it would stop them all at every start. */
+  private Request large(Transaction transaction, byte[] bytes) {
+    long edits = (long) transaction.deletes().size() + transaction.adds().size();
+    long needed = edits * HEAP_BYTES_AN_EDIT + 2L * bytes.length;
+    long heap = Runtime.getRuntime().maxMemory();
+    if (needed > heap) {
+      Refusal refusal =
+          new Refusal(
+              Refusal.Reason.TOO_LARGE,
+              "a transaction of %d edits needs a heap of %d MiB, and this node has %d; split it"
+                  .formatted(edits, needed >> 20, heap >> 20));
+      return () -> CompletableFuture.failedFuture(refusal);
+    }
+    return new LargeUpload(replica, transaction.zone(), bytes)::start;
   }
 
   /**
@@ -54,22 +102,24 @@ public final class Updater {
       return CompletableFuture.completedFuture(rcode);
     }
     ByteWriter out = new ByteWriter().u8(Requests.DYNAMIC);
-    DynamicUpdate.of(message).write(out);
+    DynamicUpdate update = DynamicUpdate.of(message);
+    update.write(out);
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
-        .submit(out.toBytes())
+        .submit(out.toBytes(), Set.of(update.zone()))
         .thenCompose(result -> visible().thenApply(_ -> (Integer) result));
   }
 
   /** A request goes only after the one before it succeeded, so none can follow a refusal. */
-  private void applyRest(Deque<byte[]> requests, Applied soFar, CompletableFuture<Applied> saved) {
+  private void applyRest(Deque<Request> requests, Applied soFar, CompletableFuture<Applied> saved) {
     if (requests.isEmpty() || soFar.refusal() != null) {
       saved.complete(soFar);
       return;
     }
     var _ =
-        queue
-            .submit(requests.remove())
+        requests
+            .remove()
+            .get()
             .whenComplete(
                 (result, failure) ->
                     applyRest(

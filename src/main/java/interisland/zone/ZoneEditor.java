@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,12 @@ public interface ZoneEditor {
 
   /** Adds a zone that a builder finished, replacing any with its apex. */
   void install(Zone built, ZoneInfo info, Head head);
+
+  /**
+   * A copy of a version of a whole zone, with other records at these names, for {@link #install}.
+   * It costs in proportion to the zone, and any thread may call.
+   */
+  Zone revised(Zone version, Rr soa, Iterable<Name> owners, Function<Name, List<Rr>> records);
 
   /** Adds a partial replica that holds no names, replacing any zone with its apex. */
   void installPartial(Name apex, ZoneInfo info, Head head);

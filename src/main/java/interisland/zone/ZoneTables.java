@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,17 @@ public final class ZoneTables implements ZoneEditor {
   @Override
   public void install(Zone built, ZoneInfo info, Head head) {
     add(built.apex(), new Held(((TableZone) built).claimContents(), info, head, built.soa()));
+  }
+
+  @Override
+  public Zone revised(
+      Zone version, Rr soa, Iterable<Name> owners, Function<Name, List<Rr>> records) {
+    Contents contents = ((TableZone) version).claimContents();
+    owners.forEach(owner -> contents.put(owner, records.apply(owner)));
+    contents.writer().tighten();
+    TableZone zone = new TableZone(contents, version.info(), version.head(), soa);
+    zone.offer(contents);
+    return zone;
   }
 
   @Override

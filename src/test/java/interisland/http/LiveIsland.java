@@ -70,7 +70,7 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
     var node = new IslandState.Surroundings(loop, loop, MissionClock.SYSTEM, new Alarms());
     state = new IslandState("mars", store, zones, this, node, next -> view = next);
     ledger = new StoredLedger(store, zones);
-    state.add(new UpdateSubject(state, ledger, apex -> false));
+    var updates = state.add(new UpdateSubject(state, ledger, apex -> false));
     Partials partials = state.add(new Partials(state, ledger, this, this));
     tickets = state.add(new Tickets(state, ledger, partials));
     state.found(1, MissionClock.SYSTEM.now());
@@ -90,7 +90,7 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
             new Access(tokens, List.of(), networks),
             List.of(
                 new LookupRoutes(state, this, desk, new Counter(tickets, this), partials.usage()),
-                new UpdateRoutes(new Updater(state, this)),
+                new UpdateRoutes(new Updater(updates, this)),
                 new StatusRoutes(
                     "mars-1", state, this, tickets, partials, new StatusRoutes.Extras() {})));
   }

@@ -135,8 +135,9 @@ class TransfersTest {
   @Test
   void anUpdateNeverGivesSecondariesACnameBesideData() throws IOException {
     rig.create(1, List.of(A));
-    rig.replica.state.add(new UpdateSubject(rig.replica.state, rig.ledger, _ -> false));
-    rig.updater = new Updater(rig.replica.state, rig.replica)::update;
+    var updates =
+        rig.replica.state.add(new UpdateSubject(rig.replica.state, rig.ledger, _ -> false));
+    rig.updater = new Updater(updates, rig.replica)::update;
     Update update = new Update(EARTH.toDnsjava());
     update.add(record("a.earth.", Type.CNAME, "b.earth.").toDnsjava());
     update.add(B.toDnsjava());

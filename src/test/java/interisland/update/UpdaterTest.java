@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
+import interisland.ledger.Draft;
 import interisland.ledger.Ledger;
 import interisland.ledger.StoredLedger;
 import interisland.state.LocalReplica;
@@ -18,6 +19,7 @@ import interisland.zonefile.RecordText;
 import interisland.zonefile.ZoneFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -34,19 +37,22 @@ import org.xbill.DNS.Type;
 import org.xbill.DNS.Update;
 
 class UpdaterTest {
+  private static final int LARGE = 20_000;
   private static final Name EARTH = Name.of("earth.");
   private static final String WWW = "www.earth. 60 IN A 10.0.0.1";
   private static final String SECOND = "www.earth. 60 IN A 10.0.0.2";
   private static final String SERVER = "earth. 60 IN NS ns.earth.";
 
+  private final Scheduler scheduler = new Scheduler();
   private final ZoneTables tables = new ZoneTables();
-  private final LocalReplica replica = new LocalReplica("earth", tables, new Scheduler(), () -> 5);
+  private final LocalReplica replica = new LocalReplica("earth", tables, scheduler, () -> 5);
   private final Ledger ledger = new StoredLedger(replica.state.store(), tables);
-  private final Updater updater = new Updater(replica.state, replica);
+  private final UpdateSubject subject =
+      replica.state.add(new UpdateSubject(replica.state, ledger, Name.of("copy.")::equals));
+  private final Updater updater = new Updater(subject, replica);
 
   @BeforeEach
   void createZones() {
-    replica.state.add(new UpdateSubject(replica.state, ledger, Name.of("copy.")::equals));
     create("earth.", "earth", 1);
     create("wrap.", "earth", 0xffffffffL);
     create("copy.", "earth", 1);
@@ -216,6 +222,70 @@ class UpdaterTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Test
+  void aLargeTransactionTakesEffectAtOnceAndOnlyItsZoneWaits() {
+    var large = updater.apply(List.of(add(SECOND), large("a"), add("after.earth. 1 TXT x")));
+    awaitBusy();
+    assertThat(at("a0.earth.")).isEmpty();
+    var sameZone = updater.apply(List.of(edit(List.of("a0.earth. 60 A 10.0.0.1"), List.of())));
+    var second = updater.apply(List.of(large("b")));
+    Rr elsewhere = RecordText.parse("a.wrap. 1 TXT x");
+    assertThat(apply(new Transaction(Name.of("wrap."), List.of(), List.of(elsewhere))).count())
+        .isOne();
+    assertThat(large).isNotDone();
+    assertThat(sameZone).isNotDone();
+
+    assertThat(replica.await(large).count()).isEqualTo(3);
+    replica.await(sameZone);
+    assertThat(replica.await(second).count()).isOne();
+    assertThat(at("a0.earth.")).isEmpty();
+    assertThat(List.of("a1.earth.", "a19999.earth.", "b0.earth.", "after.earth."))
+        .allMatch(name -> at(name).size() == 1);
+    assertThat(zone().head().sequence()).isEqualTo(5);
+    assertThat(ledger.history(EARTH, 1, 1).getFirst().delta().adds()).hasSize(LARGE);
+    assertThat(Ledger.Copy.of(zone()).digest()).isEqualTo(zone().head().digest());
+  }
+
+  @Test
+  void aLargeTransactionSurvivesARestartAndAChangeThatSlipsIn(@TempDir Path folder) {
+    var large = updater.apply(List.of(large("a")));
+    awaitBusy();
+    replica.restart(folder);
+    replica.entry(
+        () -> {
+          Draft draft = ledger.draft(EARTH);
+          add(SECOND).over(draft).apply();
+          ledger.commit(draft);
+        });
+    assertThat(replica.await(large).serials()).containsEntry(EARTH, 3);
+    assertThat(at("www.earth.")).containsExactly(WWW, SECOND);
+    assertThat(at("a7.earth.")).hasSize(1);
+  }
+
+  @Test
+  void aBadLargeTransactionChangesNothingAndAnAbandonedOneGivesWay() {
+    Transaction bad = large("a");
+    bad.adds().add(RecordText.parse("a5.earth. 60 CNAME earth."));
+    assertThat(apply(bad, add(SECOND)).refusal()).hasMessageContaining("a5.earth.");
+    assertThat(zone().head().sequence()).isZero();
+
+    assertThat(replica.await(replica.state.propose(new UpdateCommand.Begin(EARTH, 1000))))
+        .hasSize(1);
+    assertThat(apply(large("b")).serials()).containsEntry(EARTH, 2);
+  }
+
+  private void awaitBusy() {
+    assertThat(scheduler.runUntil(() -> subject.staging().busyZone() != null, 10_000)).isTrue();
+  }
+
+  private static Transaction large(String prefix) {
+    List<Rr> adds = new ArrayList<>();
+    for (int i = 0; i < LARGE; i++) {
+      adds.add(RecordText.parse(prefix + i + ".earth. 60 A 10.0.0.1"));
+    }
+    return new Transaction(EARTH, List.of(), adds);
   }
 
   private Applied apply(Transaction... transactions) {
