@@ -35,3 +35,17 @@ The first comparison gave three Knots 167,000 lookups a second on six cores, aga
 CPU time showed only two cores busy: Knot binds its workers to the machine's first processors,
 whatever `taskset` gave it, so all three shared two. The harness now moves its threads back, and at
 full size the two peers are level (99,000 and 108,000 a core-second).
+
+## An idle link is not silent
+
+The first run waited 5 minutes to skip, although the backlog had left in 3 s. The link trickles spare
+repair at 0.2% of its rate, 500 bytes a second, which was exactly the guessed limit of "idle". Idle now
+means under 1% of the rate over a whole period, on each link.
+
+## The first full-size pass
+
+Commit ec14c93, at 20,000 lookups a second, on a 32-core machine with a load of 15 to 25 from other
+work (the generator sent 0.7% of its lookups late): worst-window p99 43 ms, p99.9 56 ms, survivors' p99
+19 ms, longest silence 32 ms. None of 1,719,346 lookups was unanswered, wrong or older, and all 20,226
+tickets were answered once. Catch-up took 67.9 s and 17.3 MB from Earth. A node peaked at 578 MiB and
+ended at 430 MiB. The killed node needed 22.9 s to rejoin.
