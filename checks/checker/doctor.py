@@ -48,7 +48,8 @@ class Forger:
         return self.take("update", lambda u: (u["way"], u["outcome"]) == (way, "saved") and u["add"])
 
     def invent_update(self) -> None:
-        self.record.events["update"].append(self.update("dns") | {"name": "never applied"})
+        invented = self.update("dns") | {"name": "never applied"}
+        self.record.events["update"].append(invented)
 
     def steps(self) -> list[Event]:
         def wanted(call: Event) -> object:

@@ -33,8 +33,8 @@ class Site:
             host, _, port = node["dns"].rpartition(":")
             self.dns[node["name"]] = socket.gethostbyname(host), int(port)
         self.tls = None
-        if lab.get("ca"):
-            self.tls = ssl.create_default_context(cafile=endpoints.parent / lab["ca"])
+        if lab.get("certificate"):
+            self.tls = ssl.create_default_context(cadata=lab["certificate"])
         self.started = time.monotonic()
         self.stop_asking = multiprocessing.RawValue("b", False)
         self.stop_watching = multiprocessing.RawValue("b", False)
