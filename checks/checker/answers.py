@@ -120,7 +120,11 @@ class Reader:
             return "refused"
         if reply.flags & dns.TRUNCATED:
             return "truncated"
-        if reply.rcode == dns.SERVFAIL and notes and not held_whole(self.islands[node], zone_of(name)):
+        if (
+            reply.rcode == dns.SERVFAIL
+            and notes
+            and not held_whole(self.islands[node], zone_of(name))
+        ):
             code, note = notes[0]
             if code in (NO_AUTHORITY, None) and (ticket := PENDING.fullmatch(note)):
                 self.missed(node, sent, "", name, kind, ticket[1])

@@ -32,7 +32,9 @@ class Forger:
         events[index] = copy.deepcopy(events[index])
         return events[index]
 
-    def reply(self, behind: int = 0, edit: Callable = list, soa: bool = True, rcode: int = 0) -> None:
+    def reply(
+        self, behind: int = 0, edit: Callable = list, soa: bool = True, rcode: int = 0
+    ) -> None:
         """Adds a reply after the run's end, from some steps behind the zone's last."""
         name, step = f"log.{ZONE}", self.zone.last_step - behind
         message = Message(name, dns.TYPES["TXT"])
@@ -45,7 +47,9 @@ class Forger:
         self.lookups.append((self.end, self.end, node, question, message.finish(ANSWER | rcode)))
 
     def update(self, way: str) -> Event:
-        return self.take("update", lambda u: (u["way"], u["outcome"]) == (way, "saved") and u["add"])
+        return self.take(
+            "update", lambda u: (u["way"], u["outcome"]) == (way, "saved") and u["add"]
+        )
 
     def invent_update(self) -> None:
         invented = self.update("dns") | {"name": "never applied"}

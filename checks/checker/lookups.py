@@ -88,7 +88,9 @@ class Asker:
         node = chance.choice(self.earth if draw > 1 - EARTH_SHARE else self.tharsis)
         question = dns.wire_name(name) + dns.TYPES[kind].to_bytes(2) + b"\0\1"
         self.asked += 1
-        via, number = self.sockets[self.asked % SOCKETS], (self.asked // SOCKETS % 65536).to_bytes(2)
+        via, number = self.sockets[self.asked % SOCKETS], (self.asked // SOCKETS % 65536).to_bytes(
+            2
+        )
         query = WITH_EDNS + question + OPT if self.asked % 3 else PLAIN + question
         self.waiting[via, number] = time.monotonic(), node, question
         via.sendto(number + query, self.addresses[node])

@@ -52,7 +52,9 @@ def browse(site: Site, events: Events, node: str, recent: deque[Event]) -> None:
         if recent and node in site.of("tharsis"):
             earlier = recent[-1 if count % 2 else chance.randrange(len(recent))]
             ticket, name = earlier["reply"]["ticket"], earlier["name"]
-            events.add("ticket", ticket=ticket, name=name, **web.call(node, f"/v1/tickets/{ticket}"))
+            events.add(
+                "ticket", ticket=ticket, name=name, **web.call(node, f"/v1/tickets/{ticket}")
+            )
             look_up(web, events, node, name, "A", earlier["requester"])
 
 

@@ -20,6 +20,16 @@ class DeliveryTest {
   private final Island earth = sea.found("earth");
   private final Island mars = sea.found("mars", "earth.", "*.earth.");
 
+  /** Runs for a while, and checks what lookups would see after every step. */
+  private void throughout(long millis, Runnable check) {
+    sea.scheduler.runUntil(
+        () -> {
+          check.run();
+          return false;
+        },
+        millis);
+  }
+
   @Test
   void fillsByACopyAndThenAppliesEverySerialThroughTheWrap() {
     earth.replica.entry(() -> earth.create("wrap.earth", 10, -3));
@@ -59,12 +69,22 @@ class DeliveryTest {
   void stagesATransactionLargerThanALetter() {
     sea.awaitEqual("earth", earth, mars);
 
+    List<Zone> versions = new ArrayList<>(List.of(earth.zone("earth")));
     earth.edit("earth", 1, 12_000, 250);
+    versions.add(earth.zone("earth"));
     Head middle = earth.zone("earth").head();
     earth.edit("earth");
+    versions.add(earth.zone("earth"));
     List<Head> seen = new ArrayList<>();
     mars.watch(zones -> seen.add(zones.get(Name.of("earth")).head()));
-    sea.run(5000);
+    throughout(
+        5000,
+        () -> {
+          Zone shown = mars.zone("earth");
+          assertThat(versions)
+              .as("no step shows a part of the transaction")
+              .anyMatch(zone -> zone.head().equals(shown.head()) && zone.size() == shown.size());
+        });
     assertThat(seen).containsExactly(middle, earth.zone("earth").head());
     assertThat(sea.network.sent)
         .filteredOn(letter -> letter.channel() == Post.Channel.COPY)
@@ -82,7 +102,9 @@ class DeliveryTest {
     sea.run(1000);
     assertThat(mars.ageMs("small.earth")).isGreaterThan(Archipelago.BOUND_MS);
     List<Zones> seen = new ArrayList<>();
+    List<Long> behind = new ArrayList<>();
     mars.watch(seen::add);
+    mars.watch(_ -> behind.add(mars.feeds.status().origins().getFirst().transactionsBehind()));
     sea.network.open = (from, to) -> true;
     sea.awaitEqual("earth", earth, mars);
     Zones early = seen.get(3);
@@ -90,6 +112,8 @@ class DeliveryTest {
     Zone large = early.get(Name.of("earth"));
     assertThat(small.head().sequence()).isEqualTo(1);
     assertThat(large.head().sequence()).isLessThan(1500);
+    assertThat(behind.get(3)).isEqualTo(3000 - large.head().sequence());
+    assertThat(mars.feeds.status().origins().getFirst().transactionsBehind()).isZero();
     assertThat(early.ageMs(small, sea.now())).isLessThan(1000);
     assertThat(early.ageMs(large, sea.now())).isGreaterThan(Archipelago.BOUND_MS);
     assertThat(mars.ageMs("earth")).isLessThan(2000);
@@ -213,6 +237,12 @@ class DeliveryTest {
     mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
     List<Zone> seen = new ArrayList<>();
     mars.watch(zones -> seen.add(zones.get(ahead.apex())));
+    throughout(
+        5000,
+        () -> {
+          Zone zone = mars.zone("earth");
+          assertThat(zone.info().withheld() || zone.head().sequence() == 5).isTrue();
+        });
     sea.awaitEqual("earth", earth, mars);
     assertThat(seen).extracting(zone -> zone.head().sequence()).containsExactly(0L, 5L);
     assertThat(seen.getLast().info().withheld()).as("until the transactions were in").isTrue();

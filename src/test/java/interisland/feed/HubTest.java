@@ -69,7 +69,10 @@ class HubTest {
     sea.network.open = (from, to) -> true;
     sea.awaitEqual("earth", earth, hub, ceres, vesta);
     assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
-    sea.run(75_000);
+    sea.run(15_000);
+    assertThat(earth.feeds.trace(Name.of("earth"), 61).confirmed()).hasSize(4);
+    // The old upstream is let go once a heartbeat shows that the new one is current.
+    sea.run(60_000);
     assertThat(hub.feeds.status().subscribers()).isEmpty();
     assertThat(earth.feeds.trace(Name.of("earth"), 61).confirmed()).hasSize(4);
   }

@@ -107,11 +107,14 @@ class PartialsTest {
   void anUnusedNameIsDroppedAndAUsedOneStays() {
     mars.ask("mail.earth");
     for (int day = 0; day < 50; day++) {
-      if (day == 31) {
-        assertThat(mars.lookUp("mail.earth").status()).as("pinned").isEqualTo(Status.OK);
-      }
       mars.partials.usage().accept(Name.of("www.earth").hash());
       world.settle();
+      if (day < 38 || day > 45) {
+        assertThat(mars.lookUp("mail.earth").status())
+            .as("on day %d", day)
+            .isEqualTo(day < 38 ? Status.OK : Status.MISS);
+      }
+      assertThat(mars.records("www.earth")).containsExactly(WWW);
       world.skippedMs += Holdings.DAY_MS;
     }
     world.settle();
