@@ -130,6 +130,10 @@ public final class Machine {
     life().threads().forEach(Scheduler.Host::resume);
   }
 
+  boolean isPaused() {
+ return paused;
+}
+
   public boolean isUp() {
     return running != null && running.life.isAlive();
   }

@@ -90,9 +90,9 @@ public final class Orbiter {
     return requireNonNull(running).relay;
   }
 
-  List<Alarms.Alarm> alarms() {
-    return running == null ? List.of() : running.alarms.active();
-  }
+  String describe() {
+ return name + (running == null ? " is down" : ": " + running.relay.parcels() + " parcels, " + running.relay.link().status() + running.alarms.active());
+}
 
   private Topology topology() {
     Map<String, List<String>> keys =

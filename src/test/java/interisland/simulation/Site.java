@@ -1,5 +1,9 @@
 package interisland.simulation;
 
+import interisland.trust.Keyring;
+import org.jspecify.annotations.Nullable;
+import interisland.federation.Party;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -32,6 +36,7 @@ public final class Site {
   private List<Member> voters;
   private long votersAt;
   private double fenceLoss;
+  private @Nullable Keyring keyring;
 
   Site(World world, Blueprint.Island blueprint) {
     this.world = world;
@@ -67,6 +72,7 @@ public final class Site {
   }
 
   void found(Genesis genesis, List<Genesis> seededWith) {
+    keyring = CheapCurves.keyring(name(), genesis.federation().parties().stream().map(Party::name).toList());
     Path first = genesis.found(machines.getFirst().disk, CheapCurves.INSTANCE, seededWith);
     machines.stream().skip(1).forEach(machine -> Founding.foundLike(machine.disk, first));
   }
@@ -106,6 +112,11 @@ public final class Site {
             machine ->
                 machine.isUp() && machine.gateway().cluster().role() == ReplicatedLog.Role.LEADER)
         .findFirst();
+  }
+
+  /** Opens what is sealed for this island. */
+  Keyring keyring() {
+    return requireNonNull(keyring);
   }
 
   List<Member> members() {

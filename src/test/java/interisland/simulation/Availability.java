@@ -1,0 +1,63 @@
+package interisland.simulation;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Knows when an island has no excuse for failing to answer its own names (P5). */
+final class Availability {
+  static final long DEADLINE_MS = 50;
+
+  /** How long a node is given, after its own trouble or its network's, to find its peers again. */
+  private static final long GRACE_MS = 2000;
+
+  private record Sound(Life life, long since) {}
+
+  private final Site site;
+  private final Map<Machine, Sound> sound = new HashMap<>();
+  private int networkFaults;
+  private long networkSoundSince;
+
+  Availability(Site site) {
+    this.site = site;
+    site.world.outside.repeat(DEADLINE_MS, this::look);
+  }
+
+  /** Counts faults of the island's network as they begin (1) and end (-1). */
+  void networkFault(int change) {
+    networkFaults += change;
+    networkSoundSince = site.world.millis();
+  }
+
+  /**
+   * Whether this node and a majority have long been sound. After a change of members, some old ones
+   * may still be needed, so then all must be.
+   */
+  boolean obliges(Machine machine) {
+    look();
+    List<Machine> voters = site.voters();
+    boolean unchanged = voters.size() == site.blueprint.nodes() && voters.size() == site.machines().size();
+    return networkFaults == 0
+        && site.world.millis() - networkSoundSince > GRACE_MS
+        && voters.contains(machine)
+        && isLongSound(machine)
+        && voters.stream().filter(this::isLongSound).count() > (unchanged ? voters.size() / 2 : voters.size() - 1);
+  }
+
+  private boolean isLongSound(Machine machine) {
+    Sound known = sound.get(machine);
+    return known != null && site.world.millis() - known.since > GRACE_MS;
+  }
+
+  private void look() {
+    List<Machine> voters = site.voters();
+    for (Machine machine : site.machines()) {
+      Sound known = sound.get(machine);
+      if (!machine.isUp() || machine.isPaused() || !voters.contains(machine) || !machine.gateway().cluster().joined().isDone()) {
+        sound.remove(machine);
+      } else if (known == null || !known.life.equals(machine.life())) {
+        sound.put(machine, new Sound(machine.life(), site.world.millis()));
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package interisland.simulation;
+
+import org.xbill.DNS.Type;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import interisland.dns.Name;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import interisland.dns.Rr;
+import java.util.Set;
+import interisland.dns.ZonePattern;
+
+import interisland.lookup.Answer;
+import interisland.ticket.Question;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+
+/** Once faults have stopped, waits for all that is owed: service, updates, deltas and answers. */
+final class Convergence {
+  private static final long POLL_MS = 500;
+
+  /** Alarms that are meant to outlast their cause. */
+  private static final Set<String> LINGERING = Set.of("bad-bundles");
+
+  private final Trial trial;
+  private final World world;
+  private final Model model;
+  private final long calmAt;
+  private final Set<ZoneModel> unwritten;
+
+  Convergence(Trial trial) {
+    this.trial = trial;
+    world = trial.world;
+    model = trial.layout.model;
+    calmAt = world.now();
+    unwritten = new LinkedHashSet<>(model.zones);
+  }
+
+  /** The limit is twice the longest pause that the post makes between its tries. */
+  void await() {
+    long end = world.millis() + Math.max(180_000, (long) (2 * World.HOUR / world.speed));
+    for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
+      if (world.millis() > end) {
+        throw owed;
+      }
+    }
+    for (Site site : world.sites()) {
+      compareWithModel(site.voters().getFirst());
+    }
+  }
+
+  private @Nullable Violation owed() {
+    for (Site site : world.sites()) {
+      for (Machine machine : site.voters()) {
+        if (!machine.serves()) {
+          return new Violation(Invariant.PROGRESS, machine + " does not serve");
+        }
+      }
+      trial.hosts(site).holders.collect(trial.layout.workload.pick(site.voters()));
+    }
+    for (ZoneModel zone : List.copyOf(unwritten)) {
+      trial.histories.write(trial.layout.workload.pick(world.site(zone.origin).voters()), zone, 0, () -> unwritten.remove(zone));
+    }
+    if (!unwritten.isEmpty()) {
+      return new Violation(Invariant.PROGRESS, unwritten.iterator().next().apex + " takes no update");
+    }
+    return world.sites().stream().flatMap(site -> site.voters().stream()).map(this::owed).flatMap(Optional::stream).findFirst().orElse(null);
+  }
+
+  private Optional<Violation> owed(Machine machine) {
+    var island = machine.gateway().island();
+    Zones zones = island.state().view().zones();
+    List<ZonePattern> patterns = island.feeds().status().patterns();
+    for (ZoneModel zone : model.zones) {
+      Zone held = zones.get(zone.apex);
+      boolean whole = zone.origin.equals(machine.site.name()) || ZonePattern.anyMatches(patterns, zone.apex);
+      if (!whole && (held == null || held.size() == 0)) {
+        continue;
+      }
+      if (held == null || (whole && !held.whole()) || held.info().withheld() || held.head().sequence() != zone.head().sequence) {
+        return Optional.of(new Violation(Invariant.P4_EVERY_SERIAL_IN_ORDER, machine + " never reaches " + zone.head() + (held == null ? "" : ": it has #" + held.head().sequence() + (held.whole() ? " whole, " : " in part, ") + held.info())));
+      }
+      if (world.now() - zones.ageMs(held, world.now()) < calmAt) {
+        return Optional.of(new Violation(Invariant.PROGRESS, zone.apex + (held.whole() ? " whole" : " in part") + " never becomes fresh on " + machine));
+      }
+    }
+    Optional<String> waiting = trial.hosts(machine.site).holders.anyWaiting();
+    if (waiting.isPresent() || island.tickets().open() > 0) {
+      return Optional.of(new Violation(Invariant.P6_TICKET_ANSWERED_ONCE, machine + " never answers " + waiting.orElse("a ticket that nobody holds")));
+    }
+    return machine.alarms().active().stream().filter(alarm -> !LINGERING.contains(alarm.kind())).findFirst().map(alarm -> new Violation(Invariant.NO_FALSE_ALARM, machine + " never clears " + alarm));
+  }
+
+  /** Every record of a whole zone, and every held name of a partial one. */
+  private void compareWithModel(Machine machine) {
+    Answers answers = trial.hosts(machine.site).answers;
+    Answers.Before before = answers.begin();
+    Zones zones = world.await(machine.gateway().fence().read()).zones();
+    for (Zone zone : zones.all()) {
+      Set<Rr> records = new HashSet<>();
+      for (Name name : zone.names()) {
+        if (zone.whole()) {
+          records.addAll(zone.at(name));
+        } else if (!name.equals(zone.apex())) {
+          Question question = new Question(name, Type.A, false);
+          answers.judge(machine, before, question, Reply.of(Hosts.lookUp(machine, zones, question)));
+        }
+      }
+      if (zone.whole() && !records.equals(model.zone(zone.apex()).version(zone.head().sequence()).records())) {
+        throw new Violation(Invariant.P1_ONE_COMPLETE_SERIAL, zone.apex() + " differs on " + machine);
+      }
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package interisland.simulation;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import java.util.stream.Stream;
+import interisland.dns.ZonePattern;
+import static java.util.Objects.requireNonNull;
+
+import interisland.store.MemoryDisk;
+import interisland.feed.FeedCommand;
+
+/** Strikes at random with the kinds of fault that a seed has drawn, and undoes each after a while. */
+final class Faults {
+  enum Kind {
+    CRASH, CRASH_IN_A_WRITE, POWER_CUT, POWER_CUT_AT_A_PROMISE, PAUSE, STALLED_THREAD, ONE_WAY_CUT, ISOLATION, NOISY_NETWORK,
+    CLOCK_JUMP, OLD_DISK, EMPTY_DISK, DAMAGED_DISK, FULL_DISK, MEMBER_CHANGE, LINK_OUTAGE, ISLAND_CUT_OFF, REPLAYED_BUNDLES,
+    RELAY_CRASH, RELAY_WIPE, RELAY_FULL, SUBSCRIPTION_CHANGE
+  }
+
+  private static final long ROOMY_BYTES = 1L << 40;
+
+  /** Longer than an order to change members lives. */
+  private static final long ORDER_MS = 40_000;
+
+  final List<Kind> kinds = new ArrayList<>();
+  long mostClockErrorMs;
+  int struck;
+  private final Trial trial;
+  private final World world;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final Set<Runnable> undos = new LinkedHashSet<>();
+  private final Map<Machine, MemoryDisk> copies = new HashMap<>();
+  private final Map<Site, Machine> forgetful = new HashMap<>();
+  private final Map<Site, Long> changingUntil = new HashMap<>();
+  private boolean cutAtNextPromise;
+
+  Faults(Trial trial) {
+    this.trial = trial;
+    world = trial.world;
+    workload = trial.layout.workload;
+    random = world.random;
+    double share = workload.pick(List.of(0.1, 0.25, 0.5, 1.0));
+    Stream.of(Kind.values()).filter(_ -> random.nextDouble() < share).forEach(kinds::add);
+  }
+
+  void strike() {
+    if (!kinds.isEmpty()) {
+      Site site = workload.pick(world.sites());
+      Machine any = workload.pick(site.machines());
+      strike(workload.pick(kinds), random.nextInt(3) == 0 ? site.leader().orElse(any) : any);
+    }
+  }
+
+  /** An island has just acknowledged an update or shown a ticket. */
+  void promised(Site site) {
+    if (cutAtNextPromise) {
+      cutAtNextPromise = false;
+      world.outside.execute(() -> strike(Kind.POWER_CUT, site.machines().getFirst()));
+    }
+  }
+
+  /** Ends every fault. */
+  void heal() {
+    cutAtNextPromise = false;
+    world.run(0);
+    List.copyOf(undos).forEach(Runnable::run);
+    undos.clear();
+  }
+
+  /** Whether an order to change members may still take effect. */
+  boolean isChangingMembers(Site site) {
+    return world.millis() < changingUntil.getOrDefault(site, 0L);
+  }
+
+  private void strike(Kind kind, Machine machine) {
+    Site site = machine.site;
+    trial.referee.note(kind + " at " + machine);
+    struck++;
+    switch (kind) {
+      case CRASH -> crash(machine);
+      case CRASH_IN_A_WRITE -> {
+        machine.killAtWrite(1 + random.nextInt(random.nextBoolean() ? 5 : 60));
+        undo(machine + " is started", () -> {
+          machine.killAtWrite(0);
+          machine.start();
+        });
+      }
+      case POWER_CUT -> site.machines().forEach(this::crash);
+      case POWER_CUT_AT_A_PROMISE -> cutAtNextPromise = true;
+      case PAUSE, STALLED_THREAD -> {
+        if (kind == Kind.PAUSE) {
+          machine.pause();
+        } else {
+          machine.stall(random);
+        }
+        undo(machine + " resumes", machine::resume);
+      }
+      case ONE_WAY_CUT -> disturb(site, () -> site.lan.cut(machine.member.address(), workload.pick(site.members()).address()), site.lan::heal);
+      case ISOLATION -> disturb(site, () -> site.members().forEach(other -> {
+        site.lan.cut(machine.member.address(), other.address());
+        site.lan.cut(other.address(), machine.member.address());
+      }), site.lan::heal);
+      case NOISY_NETWORK -> disturb(site, () -> site.setNoise(random.nextDouble(0.2), random.nextDouble(0.05), random.nextInt(2000)), () -> site.setNoise(0, 0, 0));
+      case CLOCK_JUMP -> jumpClock(machine);
+      case OLD_DISK, EMPTY_DISK, DAMAGED_DISK -> forget(kind, machine);
+      case FULL_DISK -> {
+        MemoryDisk disk = machine.disk;
+        disk.setFreeBytes(random.nextBoolean() ? 0 : 100 << 20);
+        undo(machine + " has room", () -> disk.setFreeBytes(ROOMY_BYTES));
+      }
+      case MEMBER_CHANGE -> changeMembers(machine);
+      case LINK_OUTAGE -> {
+        Space.Direction direction = workload.pick(world.space.directions());
+        direction.down = true;
+        undo(direction.from + " reaches " + direction.to, () -> direction.down = false);
+      }
+      case ISLAND_CUT_OFF -> {
+        world.space.cutOff(site.name(), true);
+        undo(site.name() + " has its links", 8000, () -> world.space.cutOff(site.name(), false));
+      }
+      case REPLAYED_BUNDLES -> {
+        Space.Direction direction = workload.pick(world.space.directions());
+        direction.replayed = 0.5;
+        undo("replays end", () -> direction.replayed = 0);
+      }
+      case RELAY_CRASH, RELAY_WIPE, RELAY_FULL -> strikeRelay(kind);
+      case SUBSCRIPTION_CHANGE -> changeSubscription(machine);
+    }
+  }
+
+  private void crash(Machine machine) {
+    machine.kill();
+    undo(machine + " is started", machine::start);
+  }
+
+  private void disturb(Site site, Runnable fault, Runnable cure) {
+    fault.run();
+    trial.hosts(site).availability.networkFault(1);
+    undo(site.name() + "'s network heals", () -> {
+      cure.run();
+      trial.hosts(site).availability.networkFault(-1);
+    });
+  }
+
+  private void jumpClock(Machine machine) {
+    long size = workload.pick(List.of(World.SECOND, World.MINUTE, World.HOUR, 20 * World.HOUR));
+    long error = random.nextLong(-size, size);
+    mostClockErrorMs = Math.max(mostClockErrorMs, Math.abs(error));
+    if (!world.relays().isEmpty() && random.nextInt(4) == 0) {
+      Orbiter relay = workload.pick(world.relays());
+      relay.clockErrorMs = error;
+      undo(relay + "'s clock was off by " + error, () -> relay.clockErrorMs = 0);
+    } else {
+      machine.clockErrorMs = error;
+      undo(machine + "'s clock was off by " + error, () -> machine.clockErrorMs = 0);
+    }
+  }
+
+  /** An island of three or more survives one lost disk at a time. */
+  private void forget(Kind kind, Machine machine) {
+    if (kind == Kind.OLD_DISK && !copies.containsKey(machine)) {
+      copies.put(machine, machine.disk.copy());
+    } else if (isSettled(machine.site) && machine.site.voters().size() >= 3) {
+      crash(machine);
+      switch (kind) {
+        case OLD_DISK -> machine.disk = requireNonNull(copies.remove(machine));
+        case EMPTY_DISK -> machine.disk = new MemoryDisk();
+        default -> machine.disk.damage(random);
+      }
+      forgetful.put(machine.site, machine);
+      trial.referee.note(machine + " loses its disk");
+    }
+  }
+
+  private boolean isSettled(Site site) {
+    Machine last = forgetful.get(site);
+    return !isChangingMembers(site) && (last == null || last.serves());
+  }
+
+  private void changeMembers(Machine through) {
+    Site site = through.site;
+    if (!through.serves() || !isSettled(site) || site.machines().size() >= 6) {
+      return;
+    }
+    forgetful.remove(site);
+    List<Machine> voters = site.voters();
+    String leaving = workload.pick(voters).member.name();
+    var cluster = through.gateway().cluster();
+    CompletableFuture<?> change;
+    if (voters.size() > 1 && random.nextInt(3) == 0) {
+      trial.referee.note("remove " + leaving);
+      change = cluster.remove(leaving);
+    } else {
+      Machine joining = site.machines().stream().filter(machine -> !voters.contains(machine)).findFirst().filter(_ -> random.nextBoolean()).orElseGet(site::addMachine);
+      joining.start();
+      boolean adds = random.nextBoolean();
+      trial.referee.note("add " + joining + (adds ? "" : " in place of " + leaving));
+      change = adds ? cluster.add(joining.member) : cluster.replace(leaving, joining.member);
+    }
+    changingUntil.put(site, world.millis() + ORDER_MS);
+    trial.referee.expect(through, change, _ -> changingUntil.remove(site));
+  }
+
+  private void strikeRelay(Kind kind) {
+    if (!world.relays().isEmpty()) {
+      Orbiter relay = workload.pick(world.relays());
+      switch (kind) {
+        case RELAY_CRASH -> relay.kill();
+        case RELAY_WIPE -> relay.wipe();
+        default -> relay.diskNearlyFull = true;
+      }
+      undo(relay + " is well", () -> {
+        relay.diskNearlyFull = false;
+        relay.start();
+      });
+    }
+  }
+
+  private void changeSubscription(Machine through) {
+    if (through.serves()) {
+      var island = through.gateway().island();
+      List<ZonePattern> held = island.feeds().status().patterns();
+      ZoneModel zone = workload.pick(trial.layout.model.zones);
+      FeedCommand order = switch (random.nextInt(6)) {
+        case 0 -> new FeedCommand.Refill(zone.apex);
+        case 1 -> new FeedCommand.Dismiss(zone.origin);
+        case 2, 3 -> new FeedCommand.Unsubscribe(held.isEmpty() ? held : List.of(workload.pick(held)));
+        default -> new FeedCommand.Subscribe(List.of(trial.layout.drawPattern()));
+      };
+      trial.referee.note(order.toString());
+      if (!(order instanceof FeedCommand.Subscribe)) {
+        trial.histories.copiesMaySkip = true;
+        trial.requests.namesMayGo = true;
+      }
+      trial.referee.expect(through, island.state().propose(order), _ -> {});
+    }
+  }
+
+  private void undo(String what, Runnable cure) {
+    undo(what, random.nextBoolean() ? 600 : 3500, cure);
+  }
+
+  /** A fault outlasts the interval at which {@link Availability} looks. */
+  private void undo(String what, int mostMs, Runnable cure) {
+    Runnable noted = () -> {
+      trial.referee.note(what);
+      cure.run();
+    };
+    undos.add(noted);
+    world.outside.schedule(random.nextLong(Availability.DEADLINE_MS + 1, mostMs), () -> {
+      if (undos.remove(noted)) {
+        noted.run();
+      }
+    });
+  }
+}

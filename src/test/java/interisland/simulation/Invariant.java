@@ -1,0 +1,17 @@
+package interisland.simulation;
+
+/** What every run must keep. */
+enum Invariant {
+  P1_ONE_COMPLETE_SERIAL,
+  P2_NEVER_OLDER,
+  P3_SAVED_STAYS_SAVED,
+  P4_EVERY_SERIAL_IN_ORDER,
+  P5_LOCAL_NAMES_AT_ONCE,
+  P6_TICKET_ANSWERED_ONCE,
+  P7_ONE_REQUEST,
+  P8_STALE_IS_MARKED,
+  PROGRESS,
+  EQUAL_STATE,
+  NO_FALSE_ALARM,
+  NO_CRASH
+}

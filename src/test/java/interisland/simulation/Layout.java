@@ -1,0 +1,142 @@
+package interisland.simulation;
+
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import interisland.dns.Name;
+import java.util.random.RandomGenerator;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import java.util.stream.Stream;
+import interisland.dns.ZonePattern;
+import static java.util.Objects.requireNonNull;
+
+import interisland.config.Scenario.Noise;
+import interisland.consensus.CheckpointPolicy;
+import interisland.gateway.Genesis.OwnZone;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.ZoneBuilder;
+import interisland.zonefile.RecordText;
+
+/** Draws a federation: its islands, zones, subscriptions, relays and contacts. */
+final class Layout {
+  /** Every plan ends by then. */
+  static final long PLAN_MS = 50 * World.DAY;
+
+  private static final List<String> NAMES = List.of("earth", "tharsis", "luna", "ceres");
+
+  final Blueprint blueprint = new Blueprint();
+  final Model model = new Model();
+  final Workload workload;
+
+  /** Whether some zones and transactions are too large for one letter or log entry. */
+  final boolean bulky;
+
+  private final RandomGenerator random;
+  private final List<String> islands;
+
+  Layout(RandomGenerator random) {
+    this.random = random;
+    workload = new Workload(model, random);
+    bulky = random.nextInt(40) == 0;
+    islands = NAMES.subList(0, workload.pick(List.of(2, 2, 2, 3, 3, 3, 4)));
+    blueprint.speed(random.nextInt(30) == 0 ? 1 : workload.pick(List.of(20, 60, 60, 200))).seeded(random.nextBoolean());
+    blueprint.checkpoints(workload.pick(List.of(CheckpointPolicy.DEFAULT, new CheckpointPolicy(4 << 10, 1000, 0), new CheckpointPolicy(16 << 10, 1000, 16 << 10), new CheckpointPolicy(8 << 10, 1000, 1 << 20))));
+    drawIslands();
+    drawLinks();
+  }
+
+  private void drawIslands() {
+    Map<Name, String> origins = new LinkedHashMap<>();
+    Map<String, Name> suffixes = new HashMap<>();
+    for (String island : islands) {
+      boolean nested = !origins.isEmpty() && random.nextInt(5) == 0;
+      Name suffix = Name.of(island + (nested ? ".earth." : "."));
+      suffixes.put(island, suffix);
+      origins.put(suffix, island);
+      if (random.nextInt(3) == 0) {
+        origins.put(Workload.below("kids", suffix), island);
+      }
+    }
+    List<Name> apexes = List.copyOf(origins.keySet());
+    origins.forEach((apex, island) -> model.zones.add(drawZone(island, apex, apexes)));
+    int large = 0;
+    for (String island : islands) {
+      Name empty = Name.of("void-" + island + ".");
+      model.emptySuffixes.add(empty);
+      int nodes = workload.pick(large < 2 ? List.of(1, 3, 3, 3, 3, 5) : List.of(1, 1, 1, 3));
+      large += nodes > 1 ? 1 : 0;
+      List<OwnZone> own = model.zones.stream().filter(zone -> zone.origin.equals(island)).map(Layout::build).toList();
+      List<ZonePattern> replicate = Stream.generate(this::drawPattern).limit(random.nextInt(4)).distinct().toList();
+      blueprint.island(new Blueprint.Island(island, nodes, List.of(requireNonNull(suffixes.get(island)), empty), own, replicate, random.nextInt(4) > 0));
+    }
+  }
+
+  ZonePattern drawPattern() {
+    Name apex = workload.pick(model.zones).apex;
+    return switch (random.nextInt(10)) {
+      case 0 -> ZonePattern.ALL;
+      case 1 -> new ZonePattern(Workload.below("*", apex));
+      default -> new ZonePattern(apex);
+    };
+  }
+
+  /** Half of all zones start just short of where a serial wraps, as a signed or unsigned number. */
+  private ZoneModel drawZone(String island, Name apex, List<Name> apexes) {
+    int serial = workload.pick(List.of(0, 0, Integer.MIN_VALUE, 1000, 2027010100)) - random.nextInt(1, 12);
+    Rr soa = Serials.with(RecordText.parse(apex + " 300 IN SOA ns.nowhere. root.nowhere. 1 60 60 60 300"), serial);
+    long staleAfterMs = random.nextInt(4) == 0 ? 2 * World.DAY : missionMs(2000, 8000);
+    return new ZoneModel(island, staleAfterMs, soa, workload.firstRecords(apex, apexes, bulky ? random.nextInt(1500) : 0));
+  }
+
+  private static OwnZone build(ZoneModel zone) {
+    ZoneBuilder builder = new ZoneBuilder(zone.apex);
+    builder.add(zone.firstSoa);
+    zone.head().records().stream().sorted().forEach(builder::add);
+    return new OwnZone(builder.finish(), zone.staleAfterMs);
+  }
+
+  /** A tree, so that some islands are hubs, and sometimes a second route. */
+  private void drawLinks() {
+    for (int i = 1; i < islands.size(); i++) {
+      connect(islands.get(random.nextInt(i)), islands.get(i), random.nextInt(3) == 0);
+    }
+    if (random.nextInt(3) == 0) {
+      connect(islands.getFirst(), islands.getLast(), true);
+    }
+  }
+
+  private void connect(String one, String other, boolean byRelay) {
+    if (byRelay) {
+      String relay = "relay-" + (blueprint.relays.size() + 1);
+      blueprint.relay(relay);
+      link(one, relay);
+      link(relay, other);
+    } else {
+      link(one, other);
+    }
+  }
+
+  private void link(String one, String other) {
+    long every = missionMs(1500, 4000);
+    long start = random.nextLong(every);
+    Hours hours = random.nextBoolean() ? new Hours(0, PLAN_MS, 0, PLAN_MS) : new Hours(start, start + random.nextLong(every / 3, every * 3 / 4), every, PLAN_MS);
+    Noise noise = random.nextBoolean() ? Noise.NONE : new Noise(random.nextDouble(0.25), random.nextInt(1, 6), random.nextDouble(0.1), random.nextDouble(0.2));
+    long bitsPerSecond = (long) (random.nextInt(500_000, 3_000_000) / blueprint.speed);
+    blueprint.link(one, other, hours, bitsPerSecond, random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900), noise);
+  }
+
+  /** Mission time that takes between so many milliseconds of the nodes' timers. */
+  private long missionMs(int least, int most) {
+    return (long) (random.nextInt(least, most) * blueprint.speed);
+  }
+
+  @Override
+  public String toString() {
+    return "speed " + blueprint.speed + (blueprint.seeded ? ", seeded, " : ", unseeded, ") + (bulky ? "bulky, " : "") + blueprint.checkpoints
+        + blueprint.islands.stream().map(each -> "\n  " + each.name() + ": " + each.nodes() + " nodes" + (each.repeating() ? "" : " with no station") + ", zones " + each.zones().stream().map(zone -> zone.built().apex()).toList() + ", replicates " + each.replicate()).collect(Collectors.joining())
+        + blueprint.contacts.stream().map(each -> "\n  " + each).collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,154 @@
+package interisland.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import interisland.health.Refusal;
+import java.util.Set;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
+
+import interisland.lookup.Answer;
+import interisland.ticket.Counter;
+import interisland.ticket.Question;
+import interisland.ticket.Requester;
+import interisland.ticket.Tickets;
+import interisland.zone.Zones;
+import java.net.InetAddress;
+
+/** Keeps every ticket that one island has shown, and reads the inboxes (P6). */
+final class TicketHolders {
+  static final List<Requester> REQUESTERS = List.of(
+      new Requester(InetAddress.ofLiteral("10.0.0.1"), null),
+      new Requester(InetAddress.ofLiteral("10.0.0.2"), null),
+      new Requester(InetAddress.ofLiteral("10.0.0.2"), "a secret"));
+
+  private record Asked(Requester requester, Question question) {}
+
+  private record Place(Requester requester, long seq) {}
+
+  private record Held(Asked asked, long since) {}
+
+  /** Runs as soon as a ticket has been shown. */
+  Runnable shown = () -> {};
+
+  private final Site site;
+  private final Answers answers;
+  private final Referee referee;
+  private final Map<String, Held> issued = new HashMap<>();
+  private final List<String> ids = new ArrayList<>();
+  private final Map<Asked, String> latest = new HashMap<>();
+  private final Map<Place, String> inboxes = new HashMap<>();
+  private final Map<String, Place> places = new HashMap<>();
+  private final Map<Requester, Long> readTo = new HashMap<>();
+
+  /** Tickets whose holder has not yet had both the inbox entry and the records. */
+  private final Set<String> waiting = new LinkedHashSet<>();
+
+  TicketHolders(Site site, Answers answers, Referee referee) {
+    this.site = site;
+    this.answers = answers;
+    this.referee = referee;
+  }
+
+  int count() {
+    return ids.size();
+  }
+
+  Optional<String> anyWaiting() {
+    return waiting.stream().findFirst().map(id -> id + " for " + issued.get(id) + " at " + places.get(id));
+  }
+
+  void issued(Requester requester, Question question, String id) {
+    Asked asked = new Asked(requester, question);
+    Held known = issued.putIfAbsent(id, new Held(asked, site.world.now()));
+    if (known != null) {
+      require(known.asked.equals(asked), () -> id + " was given for both " + known + " and " + asked);
+      return;
+    }
+    ids.add(id);
+    waiting.add(id);
+    String earlier = latest.put(asked, id);
+    if (earlier != null && !places.containsKey(earlier)) {
+      site.leader().ifPresent(leader -> requireOneAnswered(leader, earlier, id));
+    }
+    shown.run();
+  }
+
+  /** Replies may cross, so either ticket may be the older. */
+  private void requireOneAnswered(Machine machine, String one, String other) {
+    Counter counter = machine.gateway().counter();
+    referee.expect(machine, counter.ticket(one).thenCombine(counter.ticket(other), (a, b) -> a.slips().getFirst().seq() + b.slips().getFirst().seq()),
+        seqs -> require(seqs > 0, () -> one + " and " + other + " are both pending for " + issued.get(one)));
+  }
+
+  void fetchAny(Machine machine) {
+    if (!ids.isEmpty()) {
+      fetch(machine, ids.get(ids.size() - 1 - site.world.random.nextInt(Math.min(ids.size(), 30))));
+    }
+  }
+
+  /** Reads every inbox, and fetches what was answered but could not yet be shown. */
+  void collect(Machine machine) {
+    REQUESTERS.forEach(requester -> readInbox(machine, requester));
+    waiting.stream().filter(places::containsKey).toList().forEach(id -> fetch(machine, id));
+  }
+
+  private void fetch(Machine machine, String id) {
+    Answers.Before before = answers.begin();
+    Held held = requireNonNull(issued.get(id));
+    boolean wasAnswered = places.containsKey(id);
+    referee.expect(machine, machine.gateway().counter().ticket(id), collected -> {
+      Counter.Slip slip = collected.slips().getFirst();
+      require(slip.seq() > 0 || !wasAnswered, () -> id + " is pending again on " + machine);
+      take(machine, before, held.asked.requester, slip, collected.zones(), false);
+    }, refusal -> {
+      if (refusal.reason() == Refusal.Reason.NOT_FOUND) {
+        require(wasAnswered && site.world.now() - held.since > Tickets.KEEP_ANSWERED_MS - World.DAY, () -> machine + " has lost " + id + " for " + held);
+        waiting.remove(id);
+      }
+    });
+  }
+
+  void readInbox(Machine machine, Requester requester) {
+    Answers.Before before = answers.begin();
+    long known = readTo.getOrDefault(requester, 0L);
+    long after = site.world.now() - World.START < Tickets.KEEP_ANSWERED_MS / 2 ? Math.max(0, known - site.world.random.nextInt(3)) : known;
+    long waitMs = site.world.random.nextInt(4) == 0 ? 300 : 0;
+    referee.expect(machine, machine.gateway().counter().inbox(requester, after, waitMs), collected -> {
+      long seq = after;
+      for (Counter.Slip slip : collected.slips()) {
+        require(slip.seq() == ++seq, () -> "the inbox on " + machine + " has a gap before " + slip);
+        take(machine, before, requester, slip, collected.zones(), true);
+      }
+      require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
+      readTo.merge(requester, seq, Math::max);
+    });
+  }
+
+  private void take(Machine machine, Answers.Before before, Requester requester, Counter.Slip slip, Zones zones, boolean fromInbox) {
+    Held held = issued.get(slip.id());
+    require(held == null || held.asked.equals(new Asked(requester, slip.question())), () -> slip + " came to " + requester + ", but is " + held);
+    if (slip.seq() == 0) {
+      return;
+    }
+    Place place = new Place(requester, slip.seq());
+    require(places.computeIfAbsent(slip.id(), _ -> place).equals(place), () -> slip + " was answered before, as " + places.get(slip.id()));
+    require(inboxes.computeIfAbsent(place, _ -> slip.id()).equals(slip.id()), () -> slip + " took the place of " + inboxes.get(place));
+    Answer answer = Hosts.lookUp(machine, zones, slip.question());
+    answers.judge(machine, before, slip.question(), Reply.of(answer));
+    boolean missing = answer.status() == Answer.Status.MISS;
+    if (missing && !slip.homeless()) {
+      referee.expect(machine, machine.gateway().counter().expectedAt(slip), _ -> {});
+    } else if (fromInbox || slip.seq() <= readTo.getOrDefault(requester, 0L)) {
+      waiting.remove(slip.id());
+    }
+  }
+
+  private void require(boolean holds, Supplier<String> otherwise) {
+    referee.require(holds, Invariant.P6_TICKET_ANSWERED_ONCE, otherwise);
+  }
+}

@@ -1,0 +1,130 @@
+package interisland.simulation;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+import static java.util.Objects.requireNonNull;
+
+/** One seed's run: a drawn federation under load and faults, then calm until all has converged. */
+final class Trial {
+  /** How much a run did, so that one which checks nothing shows. */
+  record Tally(long trace, long millis, long faults, long answers, long stale, long timed, long updates, long tickets, long requests) {}
+
+  final Layout layout;
+  final World world;
+  final Referee referee;
+  final Histories histories;
+  final Requests requests;
+  final Faults faults;
+  private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
+  private final List<Agreement> agreements = new ArrayList<>();
+  private final RandomGenerator random;
+  private int bulkLeft;
+  private boolean loaded;
+
+  Trial(long seed, Consumer<String> log) {
+    layout = new Layout(new SplittableRandom(~seed));
+    world = new World(layout.blueprint, seed);
+    random = world.random;
+    referee = new Referee(world, log);
+    histories = new Histories(world, layout, referee);
+    requests = new Requests(world, layout.model, referee);
+    faults = new Faults(this);
+    bulkLeft = layout.bulky ? 2 : 0;
+    for (Site site : world.sites()) {
+      Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
+      its.holders.shown = () -> faults.promised(site);
+      hosts.put(site, its);
+      agreements.add(new Agreement(site, referee));
+    }
+    world.starting = histories::watch;
+    histories.saved = (site, version) -> {
+      hosts(site).answers.saved(version);
+      faults.promised(site);
+    };
+    histories.applied = (site, zone) -> {
+      if (loaded && random.nextInt(8) == 0) {
+        hosts(site).race(zone);
+      }
+    };
+    log.accept(layout + "\n  faults " + faults.kinds);
+  }
+
+  Hosts hosts(Site site) {
+    return requireNonNull(hosts.get(site));
+  }
+
+  /** Throws the first violation. */
+  Tally play() {
+    try {
+      world.start();
+      load(random.nextInt(4000, 10_000), true);
+      faults.heal();
+      referee.note("the faults have ended");
+      new Convergence(this).await();
+      agreements.forEach(Agreement::compareStores);
+      world.run(0);
+    } catch (Violation violation) {
+      throw violation;
+    } catch (RuntimeException | AssertionError e) {
+      throw new Violation(e);
+    }
+    return new Tally(world.trace(), world.millis(), faults.struck, sum(each -> each.answers.judged), sum(each -> each.answers.stale), sum(each -> each.timed), histories.acknowledged, sum(each -> each.holders.count()), requests.names);
+  }
+
+  /** Clients come in bursts, so that requests share log entries and meet faults together. */
+  void load(long millis, boolean withFaults) {
+    loaded = true;
+    List<Hosts> all = List.copyOf(hosts.values());
+    int faultOdds = layout.workload.pick(List.of(8, 20, 40));
+    for (long end = world.millis() + millis; world.millis() < end; world.run(random.nextBoolean() ? random.nextInt(3) : random.nextInt(70))) {
+      layout.workload.pick(all).act();
+      if (random.nextInt(7) == 0) {
+        write();
+      }
+      if (withFaults && random.nextInt(faultOdds) == 0) {
+        faults.strike();
+      }
+    }
+    loaded = false;
+  }
+
+  private void write() {
+    ZoneModel zone = layout.workload.pick(layout.model.zones);
+    Machine machine = layout.workload.pick(world.site(zone.origin).machines());
+    int bulk = random.nextInt(30) == 0 ? random.nextInt(150) : 0;
+    if (bulkLeft > 0 && random.nextInt(20) == 0) {
+      bulkLeft--;
+      bulk = random.nextInt(3000, 9000);
+    }
+    if (machine.isUp()) {
+      histories.write(machine, zone, bulk, () -> {});
+    }
+  }
+
+  private long sum(java.util.function.ToLongFunction<Hosts> count) {
+    return hosts.values().stream().mapToLong(count).sum();
+  }
+
+  /** Each node's own account of itself, for whoever studies a failure. */
+  String describe() {
+    StringBuilder out = new StringBuilder("at " + world.millis() + " ms, mission time " + world.now());
+    for (Machine machine : world.machines().filter(Machine::isUp).toList()) {
+      out.append("\n").append(machine).append(": ").append(machine.gateway().cluster().status()).append(machine.alarms().active());
+    }
+    for (Site site : world.sites()) {
+      site.leader().map(leader -> leader.gateway().island()).ifPresent(island -> {
+        var post = island.post().status();
+        out.append("\n").append(site.name()).append(": ").append(island.feeds().status());
+        world.run(0);
+        out.append("\n  ").append(post.isDone() ? post.join() : "");
+      });
+    }
+    world.relays().forEach(relay -> out.append("\n").append(relay.describe()));
+    return out.toString();
+  }
+}

@@ -1,0 +1,16 @@
+package interisland.simulation;
+
+/** A broken invariant. */
+final class Violation extends AssertionError {
+  final Invariant invariant;
+
+  Violation(Invariant invariant, String what) {
+    super(invariant + ": " + what);
+    this.invariant = invariant;
+  }
+
+  Violation(Throwable crash) {
+    super(Invariant.NO_CRASH + ": " + crash, crash);
+    invariant = Invariant.NO_CRASH;
+  }
+}
