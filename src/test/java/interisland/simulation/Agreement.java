@@ -1,33 +1,33 @@
 package interisland.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.health.Alarms;
+import interisland.state.IslandState;
+import interisland.state.View;
+import interisland.store.Folders;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-
-import interisland.state.IslandState;
-import interisland.state.View;
-import interisland.store.Folders;
-import interisland.store.MemoryDisk;
-import interisland.zone.Zone;
-import interisland.zone.Zones;
-import java.util.HexFormat;
 
 /** Checks that an island's nodes hold equal state at equal positions, and raise no false alarm. */
 final class Agreement {
   /** No simulated fault can give cause for these. */
-  private static final Set<String> NEVER = Set.of("forked-history", "bad-letter", "foreign-cluster", "peer-protocol", "old-epoch");
+  private static final Set<String> NEVER =
+      Set.of("forked-history", "bad-letter", "peer-protocol", "old-epoch");
 
   private final Site site;
   private final Referee referee;
-  private final Map<Long, List<Object>> views = new HashMap<>();
+  private final Map<List<Long>, List<Object>> views = new HashMap<>();
   private final Map<Machine, Long> seen = new HashMap<>();
 
   Agreement(Site site, Referee referee) {
@@ -42,13 +42,29 @@ final class Agreement {
         continue;
       }
       View view = machine.gateway().island().state().view();
-      if (!Objects.equals(seen.put(machine, view.position()), view.position()) && view.position() > 0) {
+      if (!Objects.equals(seen.put(machine, view.position()), view.position())
+          && view.position() > 0) {
         List<Object> outline = outline(view);
-        List<Object> first = views.computeIfAbsent(view.position(), _ -> outline);
-        referee.require(first.equals(outline), Invariant.EQUAL_STATE, () -> machine + " has " + outline + " at " + view.position() + ", and another had " + first);
+        List<Object> first =
+            views.computeIfAbsent(
+                List.of(machine.gateway().island().state().epoch(), view.position()), _ -> outline);
+        referee.require(
+            first.equals(outline),
+            Invariant.EQUAL_STATE,
+            () ->
+                machine
+                    + " has "
+                    + outline
+                    + " at "
+                    + view.position()
+                    + ", and another had "
+                    + first);
       }
       for (Alarms.Alarm alarm : machine.alarms().active()) {
-        referee.require(!NEVER.contains(alarm.kind()), Invariant.NO_FALSE_ALARM, () -> machine + " raised " + alarm);
+        referee.require(
+            !NEVER.contains(alarm.kind()),
+            Invariant.NO_FALSE_ALARM,
+            () -> machine + " raised " + alarm);
       }
     }
   }
@@ -57,24 +73,53 @@ final class Agreement {
     Zones zones = view.zones();
     List<Object> outline = new ArrayList<>(view.voters());
     for (Zone zone : zones.all()) {
-      outline.add(List.of(zone.apex(), zone.info(), zone.head(), zone.whole(), zone.size(), zones.ageMs(zone, Long.MAX_VALUE - 1)));
+      outline.add(
+          List.of(
+              zone.apex(),
+              zone.info(),
+              zone.head(),
+              zone.whole(),
+              zone.size(),
+              zones.ageMs(zone, Long.MAX_VALUE - 1)));
     }
     return outline;
   }
 
-  /** Waits for the members to stand at one position, and compares all that they would checkpoint. */
+  /**
+   * Waits for the members to stand at one position, and compares all that they would checkpoint.
+   */
   void compareStores() {
     List<Machine> voters = site.voters();
-    BooleanSupplier level = () -> voters.stream().map(machine -> machine.gateway().island().state().position()).distinct().count() == 1;
+    BooleanSupplier level =
+        () ->
+            voters.stream()
+                    .map(machine -> machine.gateway().island().state().position())
+                    .distinct()
+                    .count()
+                == 1;
     if (!site.world.scheduler.runUntil(level, 10_000)) {
       throw new Violation(Invariant.PROGRESS, "the nodes of " + site.name() + " never stand level");
     }
     Map<String, Object> first = contents(voters.getFirst());
     for (Machine machine : voters.subList(1, voters.size())) {
       Map<String, Object> other = contents(machine);
-      Stream.concat(first.keySet().stream(), other.keySet().stream()).filter(key -> !Objects.equals(first.get(key), other.get(key))).findFirst().ifPresent(key -> {
-        throw new Violation(Invariant.EQUAL_STATE, key + " is " + other.get(key) + " on " + machine + ", but " + first.get(key) + " on " + voters.getFirst());
-      });
+      Stream.concat(first.keySet().stream(), other.keySet().stream())
+          .filter(key -> !Objects.equals(first.get(key), other.get(key)))
+          .findFirst()
+          .ifPresent(
+              key -> {
+                throw new Violation(
+                    Invariant.EQUAL_STATE,
+                    key
+                        + " is "
+                        + other.get(key)
+                        + " on "
+                        + machine
+                        + ", but "
+                        + first.get(key)
+                        + " on "
+                        + voters.getFirst());
+              });
     }
   }
 
@@ -83,9 +128,18 @@ final class Agreement {
     state.checkpoint(Folders.create(machine.disk.root().resolve("compared"))).run();
     Map<String, Object> contents = new LinkedHashMap<>();
     HexFormat hex = HexFormat.of();
-    state.store().scan(new byte[0], new byte[] {-1}, (key, value) -> contents.put("key " + hex.formatHex(key), hex.formatHex(value)) == null);
+    state
+        .store()
+        .scan(
+            new byte[0],
+            new byte[] {-1},
+            (key, value) ->
+                contents.put("key " + hex.formatHex(key), hex.formatHex(value)) == null);
     for (Zone zone : state.view().zones().all()) {
-      zone.names().forEach(name -> contents.put(name + " in " + zone.apex(), requireNonNull(zone.verdict(name))));
+      zone.names()
+          .forEach(
+              name ->
+                  contents.put(name + " in " + zone.apex(), requireNonNull(zone.verdict(name))));
     }
     return contents;
   }

@@ -36,12 +36,14 @@ final class Availability {
   boolean obliges(Machine machine) {
     look();
     List<Machine> voters = site.voters();
-    boolean unchanged = voters.size() == site.blueprint.nodes() && voters.size() == site.machines().size();
+    boolean unchanged =
+        voters.size() == site.blueprint.nodes() && voters.size() == site.machines().size();
     return networkFaults == 0
         && site.world.millis() - networkSoundSince > GRACE_MS
         && voters.contains(machine)
         && isLongSound(machine)
-        && voters.stream().filter(this::isLongSound).count() > (unchanged ? voters.size() / 2 : voters.size() - 1);
+        && voters.stream().filter(this::isLongSound).count()
+            > (unchanged ? voters.size() / 2 : voters.size() - 1);
   }
 
   private boolean isLongSound(Machine machine) {
@@ -53,7 +55,10 @@ final class Availability {
     List<Machine> voters = site.voters();
     for (Machine machine : site.machines()) {
       Sound known = sound.get(machine);
-      if (!machine.isUp() || machine.isPaused() || !voters.contains(machine) || !machine.gateway().cluster().joined().isDone()) {
+      if (!machine.isUp()
+          || machine.isPaused()
+          || !voters.contains(machine)
+          || !machine.gateway().cluster().joined().isDone()) {
         sound.remove(machine);
       } else if (known == null || !known.life.equals(machine.life())) {
         sound.put(machine, new Sound(machine.life(), site.world.millis()));

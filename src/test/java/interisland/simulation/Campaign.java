@@ -1,17 +1,14 @@
 package interisland.simulation;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
-import java.io.PrintStream;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs a range of seeds on several threads, or tells the story of one. See bin/simulate. */
 public final class Campaign {
@@ -26,9 +23,16 @@ public final class Campaign {
     }
     long started = System.nanoTime();
     Campaign campaign = new Campaign();
-    campaign.run(first, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), System.out::println);
-    System.out.println(campaign.totals + " in " + (System.nanoTime() - started) / 1_000_000_000 + " s");
-    System.out.println("failed: " + campaign.failures.values().stream().collect(Collectors.groupingBy(each -> each.invariant, TreeMap::new, Collectors.counting())));
+    campaign.run(
+        first, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), System.out::println);
+    System.out.println(
+        campaign.totals + " in " + (System.nanoTime() - started) / 1_000_000_000 + " s");
+    System.out.println(
+        "failed: "
+            + campaign.failures.values().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        each -> each.invariant, TreeMap::new, Collectors.counting())));
     System.exit(campaign.failures.isEmpty() ? 0 : 1);
   }
 
@@ -47,18 +51,22 @@ public final class Campaign {
   /** Reports each failure with its seed. */
   void run(long first, long count, int threads, Consumer<String> report) {
     AtomicLong next = new AtomicLong(first);
-    Runnable worker = () -> {
-      for (long seed; (seed = next.getAndIncrement()) < first + count; ) {
-        try {
-          add(new Trial(seed, _ -> {}).play());
-        } catch (Violation violation) {
-          fail(seed, violation, report);
-        } catch (RuntimeException e) {
-          fail(seed, new Violation(e), report);
-        }
-      }
-    };
-    Stream.generate(() -> CompletableFuture.runAsync(worker, task -> new Thread(task).start())).limit(threads).toList().forEach(CompletableFuture::join);
+    Runnable worker =
+        () -> {
+          for (long seed; (seed = next.getAndIncrement()) < first + count; ) {
+            try {
+              add(new Trial(seed, _ -> {}).play());
+            } catch (Violation violation) {
+              fail(seed, violation, report);
+            } catch (RuntimeException e) {
+              fail(seed, new Violation(e), report);
+            }
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(worker, task -> new Thread(task).start()))
+        .limit(threads)
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   /** The sum over the seeds that passed. */

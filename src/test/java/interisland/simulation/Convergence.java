@@ -1,20 +1,18 @@
 package interisland.simulation;
 
-import org.xbill.DNS.Type;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
 import interisland.dns.Name;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import interisland.dns.Rr;
-import java.util.Set;
 import interisland.dns.ZonePattern;
-
-import interisland.lookup.Answer;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Once faults have stopped, waits for all that is owed: service, updates, deltas and answers. */
 final class Convergence {
@@ -37,9 +35,9 @@ final class Convergence {
     unwritten = new LinkedHashSet<>(model.zones);
   }
 
-  /** The limit is twice the longest pause that the post makes between its tries. */
+  /** Allows a quarter of an hour of mission time, and in a fast world many contacts. */
   void await() {
-    long end = world.millis() + Math.max(180_000, (long) (2 * World.HOUR / world.speed));
+    long end = world.millis() + Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
     for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {
         throw owed;
@@ -60,12 +58,22 @@ final class Convergence {
       trial.hosts(site).holders.collect(trial.layout.workload.pick(site.voters()));
     }
     for (ZoneModel zone : List.copyOf(unwritten)) {
-      trial.histories.write(trial.layout.workload.pick(world.site(zone.origin).voters()), zone, 0, () -> unwritten.remove(zone));
+      trial.histories.write(
+          trial.layout.workload.pick(world.site(zone.origin).voters()),
+          zone,
+          0,
+          () -> unwritten.remove(zone));
     }
     if (!unwritten.isEmpty()) {
-      return new Violation(Invariant.PROGRESS, unwritten.iterator().next().apex + " takes no update");
+      return new Violation(
+          Invariant.PROGRESS, unwritten.iterator().next().apex + " takes no update");
     }
-    return world.sites().stream().flatMap(site -> site.voters().stream()).map(this::owed).flatMap(Optional::stream).findFirst().orElse(null);
+    return world.sites().stream()
+        .flatMap(site -> site.voters().stream())
+        .map(this::owed)
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElse(null);
   }
 
   private Optional<Violation> owed(Machine machine) {
@@ -74,22 +82,49 @@ final class Convergence {
     List<ZonePattern> patterns = island.feeds().status().patterns();
     for (ZoneModel zone : model.zones) {
       Zone held = zones.get(zone.apex);
-      boolean whole = zone.origin.equals(machine.site.name()) || ZonePattern.anyMatches(patterns, zone.apex);
+      boolean whole =
+          zone.origin.equals(machine.site.name()) || ZonePattern.anyMatches(patterns, zone.apex);
       if (!whole && (held == null || held.size() == 0)) {
         continue;
       }
-      if (held == null || (whole && !held.whole()) || held.info().withheld() || held.head().sequence() != zone.head().sequence) {
-        return Optional.of(new Violation(Invariant.P4_EVERY_SERIAL_IN_ORDER, machine + " never reaches " + zone.head() + (held == null ? "" : ": it has #" + held.head().sequence() + (held.whole() ? " whole, " : " in part, ") + held.info())));
+      if (held == null
+          || (whole && !held.whole())
+          || held.info().withheld()
+          || !zone.head().equals(zone.version(held.head().epoch(), held.head().sequence()))) {
+        return Optional.of(
+            new Violation(
+                Invariant.P4_EVERY_SERIAL_IN_ORDER,
+                machine
+                    + " never reaches "
+                    + zone.head()
+                    + (held == null
+                        ? ""
+                        : ": it has #"
+                            + held.head().sequence()
+                            + (held.whole() ? " whole, " : " in part, ")
+                            + held.info())));
       }
       if (world.now() - zones.ageMs(held, world.now()) < calmAt) {
-        return Optional.of(new Violation(Invariant.PROGRESS, zone.apex + (held.whole() ? " whole" : " in part") + " never becomes fresh on " + machine));
+        return Optional.of(
+            new Violation(
+                Invariant.PROGRESS,
+                zone.apex
+                    + (held.whole() ? " whole" : " in part")
+                    + " never becomes fresh on "
+                    + machine));
       }
     }
     Optional<String> waiting = trial.hosts(machine.site).holders.anyWaiting();
     if (waiting.isPresent() || island.tickets().open() > 0) {
-      return Optional.of(new Violation(Invariant.P6_TICKET_ANSWERED_ONCE, machine + " never answers " + waiting.orElse("a ticket that nobody holds")));
+      return Optional.of(
+          new Violation(
+              Invariant.P6_TICKET_ANSWERED_ONCE,
+              machine + " never answers " + waiting.orElse("a ticket that nobody holds")));
     }
-    return machine.alarms().active().stream().filter(alarm -> !LINGERING.contains(alarm.kind())).findFirst().map(alarm -> new Violation(Invariant.NO_FALSE_ALARM, machine + " never clears " + alarm));
+    return machine.alarms().active().stream()
+        .filter(alarm -> !LINGERING.contains(alarm.kind()))
+        .findFirst()
+        .map(alarm -> new Violation(Invariant.NO_FALSE_ALARM, machine + " never clears " + alarm));
   }
 
   /** Every record of a whole zone, and every held name of a partial one. */
@@ -104,11 +139,13 @@ final class Convergence {
           records.addAll(zone.at(name));
         } else if (!name.equals(zone.apex())) {
           Question question = new Question(name, Type.A, false);
-          answers.judge(machine, before, question, Reply.of(Hosts.lookUp(machine, zones, question)));
+          answers.judge(
+              machine, before, question, Reply.of(Hosts.lookUp(machine, zones, question)));
         }
       }
-      if (zone.whole() && !records.equals(model.zone(zone.apex()).version(zone.head().sequence()).records())) {
-        throw new Violation(Invariant.P1_ONE_COMPLETE_SERIAL, zone.apex() + " differs on " + machine);
+      if (zone.whole() && !records.equals(model.zone(zone.apex()).head().records())) {
+        throw new Violation(
+            Invariant.P1_ONE_COMPLETE_SERIAL, zone.apex() + " differs on " + machine);
       }
     }
   }

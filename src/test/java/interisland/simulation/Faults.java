@@ -1,26 +1,46 @@
 package interisland.simulation;
 
+import static java.util.Objects.requireNonNull;
+
+import interisland.store.MemoryDisk;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import interisland.dns.ZonePattern;
-import static java.util.Objects.requireNonNull;
 
-import interisland.store.MemoryDisk;
-import interisland.feed.FeedCommand;
-
-/** Strikes at random with the kinds of fault that a seed has drawn, and undoes each after a while. */
+/**
+ * Strikes at random with the kinds of fault that a seed has drawn, and undoes each after a while.
+ */
 final class Faults {
   enum Kind {
-    CRASH, CRASH_IN_A_WRITE, POWER_CUT, POWER_CUT_AT_A_PROMISE, PAUSE, STALLED_THREAD, ONE_WAY_CUT, ISOLATION, NOISY_NETWORK,
-    CLOCK_JUMP, OLD_DISK, EMPTY_DISK, DAMAGED_DISK, FULL_DISK, MEMBER_CHANGE, LINK_OUTAGE, ISLAND_CUT_OFF, REPLAYED_BUNDLES,
-    RELAY_CRASH, RELAY_WIPE, RELAY_FULL, SUBSCRIPTION_CHANGE
+    CRASH,
+    CRASH_IN_A_WRITE,
+    POWER_CUT,
+    POWER_CUT_AT_A_PROMISE,
+    PAUSE,
+    STALLED_THREAD,
+    ONE_WAY_CUT,
+    ISOLATION,
+    NOISY_NETWORK,
+    CLOCK_JUMP,
+    OLD_DISK,
+    EMPTY_DISK,
+    DAMAGED_DISK,
+    FULL_DISK,
+    MEMBER_CHANGE,
+    LINK_OUTAGE,
+    ISLAND_CUT_OFF,
+    REPLAYED_BUNDLES,
+    RELAY_CRASH,
+    RELAY_WIPE,
+    RELAY_FULL,
+    SUBSCRIPTION_CHANGE,
+    RESTORE
   }
 
   private static final long ROOMY_BYTES = 1L << 40;
@@ -87,10 +107,12 @@ final class Faults {
       case CRASH -> crash(machine);
       case CRASH_IN_A_WRITE -> {
         machine.killAtWrite(1 + random.nextInt(random.nextBoolean() ? 5 : 60));
-        undo(machine + " is started", () -> {
-          machine.killAtWrite(0);
-          machine.start();
-        });
+        undo(
+            machine + " is started",
+            () -> {
+              machine.killAtWrite(0);
+              machine.start();
+            });
       }
       case POWER_CUT -> site.machines().forEach(this::crash);
       case POWER_CUT_AT_A_PROMISE -> cutAtNextPromise = true;
@@ -102,12 +124,29 @@ final class Faults {
         }
         undo(machine + " resumes", machine::resume);
       }
-      case ONE_WAY_CUT -> disturb(site, () -> site.lan.cut(machine.member.address(), workload.pick(site.members()).address()), site.lan::heal);
-      case ISOLATION -> disturb(site, () -> site.members().forEach(other -> {
-        site.lan.cut(machine.member.address(), other.address());
-        site.lan.cut(other.address(), machine.member.address());
-      }), site.lan::heal);
-      case NOISY_NETWORK -> disturb(site, () -> site.setNoise(random.nextDouble(0.2), random.nextDouble(0.05), random.nextInt(2000)), () -> site.setNoise(0, 0, 0));
+      case ONE_WAY_CUT ->
+          disturb(
+              site,
+              () -> site.lan.cut(machine.member.address(), workload.pick(site.members()).address()),
+              site.lan::heal);
+      case ISOLATION ->
+          disturb(
+              site,
+              () ->
+                  site.members()
+                      .forEach(
+                          other -> {
+                            site.lan.cut(machine.member.address(), other.address());
+                            site.lan.cut(other.address(), machine.member.address());
+                          }),
+              site.lan::heal);
+      case NOISY_NETWORK ->
+          disturb(
+              site,
+              () ->
+                  site.setNoise(
+                      random.nextDouble(0.2), random.nextDouble(0.05), random.nextInt(2000)),
+              () -> site.setNoise(0, 0, 0));
       case CLOCK_JUMP -> jumpClock(machine);
       case OLD_DISK, EMPTY_DISK, DAMAGED_DISK -> forget(kind, machine);
       case FULL_DISK -> {
@@ -131,7 +170,15 @@ final class Faults {
         undo("replays end", () -> direction.replayed = 0);
       }
       case RELAY_CRASH, RELAY_WIPE, RELAY_FULL -> strikeRelay(kind);
-      case SUBSCRIPTION_CHANGE -> changeSubscription(machine);
+      case SUBSCRIPTION_CHANGE -> trial.operator.changeSubscription(machine);
+      case RESTORE -> {
+        // A restored island trusts the clocks to tell it when its replicas are current.
+        if (!kinds.contains(Kind.CLOCK_JUMP) && trial.operator.backUpOrRestore(machine)) {
+          site.machines().forEach(copies::remove);
+          forgetful.remove(site);
+          changingUntil.remove(site);
+        }
+      }
     }
   }
 
@@ -143,10 +190,12 @@ final class Faults {
   private void disturb(Site site, Runnable fault, Runnable cure) {
     fault.run();
     trial.hosts(site).availability.networkFault(1);
-    undo(site.name() + "'s network heals", () -> {
-      cure.run();
-      trial.hosts(site).availability.networkFault(-1);
-    });
+    undo(
+        site.name() + "'s network heals",
+        () -> {
+          cure.run();
+          trial.hosts(site).availability.networkFault(-1);
+        });
   }
 
   private void jumpClock(Machine machine) {
@@ -198,7 +247,12 @@ final class Faults {
       trial.referee.note("remove " + leaving);
       change = cluster.remove(leaving);
     } else {
-      Machine joining = site.machines().stream().filter(machine -> !voters.contains(machine)).findFirst().filter(_ -> random.nextBoolean()).orElseGet(site::addMachine);
+      Machine joining =
+          site.machines().stream()
+              .filter(machine -> !voters.contains(machine))
+              .findFirst()
+              .filter(_ -> random.nextBoolean())
+              .orElseGet(site::addMachine);
       joining.start();
       boolean adds = random.nextBoolean();
       trial.referee.note("add " + joining + (adds ? "" : " in place of " + leaving));
@@ -216,30 +270,12 @@ final class Faults {
         case RELAY_WIPE -> relay.wipe();
         default -> relay.diskNearlyFull = true;
       }
-      undo(relay + " is well", () -> {
-        relay.diskNearlyFull = false;
-        relay.start();
-      });
-    }
-  }
-
-  private void changeSubscription(Machine through) {
-    if (through.serves()) {
-      var island = through.gateway().island();
-      List<ZonePattern> held = island.feeds().status().patterns();
-      ZoneModel zone = workload.pick(trial.layout.model.zones);
-      FeedCommand order = switch (random.nextInt(6)) {
-        case 0 -> new FeedCommand.Refill(zone.apex);
-        case 1 -> new FeedCommand.Dismiss(zone.origin);
-        case 2, 3 -> new FeedCommand.Unsubscribe(held.isEmpty() ? held : List.of(workload.pick(held)));
-        default -> new FeedCommand.Subscribe(List.of(trial.layout.drawPattern()));
-      };
-      trial.referee.note(order.toString());
-      if (!(order instanceof FeedCommand.Subscribe)) {
-        trial.histories.copiesMaySkip = true;
-        trial.requests.namesMayGo = true;
-      }
-      trial.referee.expect(through, island.state().propose(order), _ -> {});
+      undo(
+          relay + " is well",
+          () -> {
+            relay.diskNearlyFull = false;
+            relay.start();
+          });
     }
   }
 
@@ -249,15 +285,18 @@ final class Faults {
 
   /** A fault outlasts the interval at which {@link Availability} looks. */
   private void undo(String what, int mostMs, Runnable cure) {
-    Runnable noted = () -> {
-      trial.referee.note(what);
-      cure.run();
-    };
+    Runnable noted =
+        () -> {
+          trial.referee.note(what);
+          cure.run();
+        };
     undos.add(noted);
-    world.outside.schedule(random.nextLong(Availability.DEADLINE_MS + 1, mostMs), () -> {
-      if (undos.remove(noted)) {
-        noted.run();
-      }
-    });
+    world.outside.schedule(
+        random.nextLong(Availability.DEADLINE_MS + 1, mostMs),
+        () -> {
+          if (undos.remove(noted)) {
+            noted.run();
+          }
+        });
   }
 }

@@ -1,21 +1,8 @@
 package interisland.simulation;
 
-import org.xbill.DNS.Type;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
 import interisland.dns.Delta;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import interisland.dns.Name;
-import java.util.Objects;
 import interisland.health.Refusal;
-import interisland.dns.Rr;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;
-
 import interisland.ledger.Ledger;
 import interisland.ledger.Step;
 import interisland.simulation.ZoneModel.Version;
@@ -23,6 +10,14 @@ import interisland.update.Applied;
 import interisland.update.Transaction;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Makes updates, and watches every node's ledger (P3, P4). The model learns only the order of the
@@ -63,22 +58,35 @@ final class Histories {
       written.add(workload.transaction(zone, written.size(), count == 1 ? bulk : 0));
     }
     List<Transaction> batch = List.copyOf(written.subList(first, written.size()));
-    referee.expect(machine, machine.gateway().updater().apply(batch), result -> {
-      acknowledge(machine, zone, first, result);
-      if (result.refusal() == null) {
-        referee.require(result.count() == batch.size(), Invariant.P3_SAVED_STAYS_SAVED, () -> machine + " gave no reason for " + result);
-        whenSaved.run();
-      }
-    });
+    referee.expect(
+        machine,
+        machine.gateway().updater().apply(batch),
+        result -> {
+          acknowledge(machine, zone, first, result);
+          if (result.refusal() == null) {
+            referee.require(
+                result.count() == batch.size(),
+                Invariant.P3_SAVED_STAYS_SAVED,
+                () -> machine + " gave no reason for " + result);
+            whenSaved.run();
+          }
+        });
   }
 
   private void acknowledge(Machine machine, ZoneModel zone, int first, Applied result) {
     Refusal refusal = result.refusal();
-    referee.require(refusal == null || refusal.reason() == Refusal.Reason.UNAVAILABLE || refusal.reason() == Refusal.Reason.DISK_FULL, Invariant.PROGRESS, () -> machine + " refused a valid update: " + refusal);
+    referee.require(
+        refusal == null
+            || refusal.reason() == Refusal.Reason.UNAVAILABLE
+            || refusal.reason() == Refusal.Reason.DISK_FULL,
+        Invariant.PROGRESS,
+        () -> machine + " refused a valid update: " + refusal);
     if (result.count() > 0) {
       Version last = outcomes.get(first + result.count() - 1);
       if (last == null || !Objects.equals(result.serials().get(zone.apex), last.serial)) {
-        throw new Violation(Invariant.P3_SAVED_STAYS_SAVED, machine + " acknowledged " + result + ", but applied " + last);
+        throw new Violation(
+            Invariant.P3_SAVED_STAYS_SAVED,
+            machine + " acknowledged " + result + ", but applied " + last);
       }
       acknowledged += result.count();
       if (refusal == null) {
@@ -89,46 +97,81 @@ final class Histories {
 
   void watch(Machine machine) {
     var island = machine.gateway().island();
-    island.ledger().listen(new Ledger.Listener() {
-      @Override
-      public void committed(Name apex, Head before, Set<Name> owners) {
-        referee.guard(() -> {
-          long sequence = before.sequence();
-          for (Step step : island.ledger().history(apex, sequence, Integer.MAX_VALUE)) {
-            check(machine, model.zone(apex), ++sequence, step);
-          }
-          reached.merge(new Replica(machine.site.name(), apex), sequence, Math::max);
-          world.outside.execute(() -> applied.accept(machine.site, model.zone(apex)));
-        });
-      }
+    island
+        .ledger()
+        .listen(
+            new Ledger.Listener() {
+              @Override
+              public void committed(Name apex, Head before, Set<Name> owners) {
+                referee.guard(
+                    () -> {
+                      long sequence = before.sequence();
+                      for (Step step : island.ledger().history(apex, sequence, Integer.MAX_VALUE)) {
+                        check(machine, model.zone(apex), before.epoch(), ++sequence, step);
+                      }
+                      reached.merge(new Replica(machine.site.name(), apex), sequence, Math::max);
+                      world.outside.execute(() -> applied.accept(machine.site, model.zone(apex)));
+                    });
+              }
 
-      @Override
-      public void replaced(Name apex) {
-        Zone copy = island.state().zones().snapshot().get(apex);
-        if (copy != null && copy.whole()) {
-          long sequence = copy.head().sequence();
-          Replica replica = new Replica(machine.site.name(), apex);
-          long held = reached.getOrDefault(replica, sequence);
-          referee.require(sequence <= held || copiesMaySkip, Invariant.P4_EVERY_SERIAL_IN_ORDER, () -> machine + " skipped from #" + held + " to #" + sequence + " of " + apex + " by a full copy");
-          reached.merge(replica, sequence, Math::max);
-        }
-      }
-    });
+              @Override
+              public void replaced(Name apex) {
+                Zone copy = island.state().zones().snapshot().get(apex);
+                if (copy != null && copy.whole()) {
+                  long sequence = copy.head().sequence();
+                  Replica replica = new Replica(machine.site.name(), apex);
+                  long held = reached.getOrDefault(replica, sequence);
+                  referee.require(
+                      sequence <= held || copiesMaySkip,
+                      Invariant.P4_EVERY_SERIAL_IN_ORDER,
+                      () ->
+                          machine
+                              + " skipped from #"
+                              + held
+                              + " to #"
+                              + sequence
+                              + " of "
+                              + apex
+                              + " by a full copy");
+                  reached.merge(replica, sequence, Math::max);
+                }
+              }
+            });
   }
 
-  private void check(Machine machine, ZoneModel zone, long sequence, Step step) {
+  private void check(Machine machine, ZoneModel zone, long epoch, long sequence, Step step) {
     boolean atOrigin = zone.origin.equals(machine.site.name());
-    Invariant invariant = atOrigin ? Invariant.P3_SAVED_STAYS_SAVED : Invariant.P4_EVERY_SERIAL_IN_ORDER;
+    Invariant invariant =
+        atOrigin ? Invariant.P3_SAVED_STAYS_SAVED : Invariant.P4_EVERY_SERIAL_IN_ORDER;
     Delta delta = step.delta();
     int number = Workload.number(delta.adds());
-    if (atOrigin && sequence == zone.head().sequence + 1 && number >= 0 && !outcomes.containsKey(number)) {
+    if (atOrigin
+        && sequence == zone.head().sequence + 1
+        && number >= 0
+        && !outcomes.containsKey(number)) {
       zone.apply(number, written.get(number), world.now());
       outcomes.put(number, zone.head());
     }
-    Version version = sequence <= zone.head().sequence ? zone.version(sequence) : null;
-    if (version == null || step.sequence() != sequence || version.transaction != number || version.serial != delta.serial()
-        || !version.deleted.equals(new HashSet<>(delta.deletes())) || !version.added.equals(new HashSet<>(delta.adds()))) {
-      throw new Violation(invariant, machine + " applied transaction " + number + " as #" + sequence + " of " + zone.apex + " with serial " + Integer.toUnsignedString(delta.serial()) + ", where the history has " + (version == null ? "none" : version.transaction + " as " + version));
+    Version version = zone.version(epoch, sequence);
+    if (version == null
+        || step.sequence() != sequence
+        || version.transaction != number
+        || version.serial != delta.serial()
+        || !version.deleted.equals(new HashSet<>(delta.deletes()))
+        || !version.added.equals(new HashSet<>(delta.adds()))) {
+      throw new Violation(
+          invariant,
+          machine
+              + " applied transaction "
+              + number
+              + " as #"
+              + sequence
+              + " of "
+              + zone.apex
+              + " with serial "
+              + Integer.toUnsignedString(delta.serial())
+              + ", where the history has "
+              + (version == null ? "none" : version.transaction + " as " + version));
     }
   }
 }

@@ -1,22 +1,21 @@
 package interisland.simulation;
 
-import org.xbill.DNS.Type;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
-
+import interisland.gateway.Gateway;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
-import interisland.gateway.Gateway;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
 import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
 
 /** One island's clients. They ask any of its machines, over DNS or as the HTTP interface does. */
 final class Hosts {
@@ -52,8 +51,20 @@ final class Hosts {
       case 0, 1 -> askLocal(machine);
       case 2 -> holders.readInbox(machine, workload.pick(TicketHolders.REQUESTERS));
       case 3 -> holders.fetchAny(machine);
-      case 4 -> ask(machine, new Question(Workload.below(Workload.UNSURE, workload.pick(model.zones).apex), Type.A, true), 0);
-      default -> ask(machine, new Question(workload.anyName(), workload.pick(List.of(Type.A, Type.A, Type.A, Type.TXT, Type.CNAME)), false), random.nextInt(3));
+      case 4 ->
+          ask(
+              machine,
+              new Question(
+                  Workload.below(Workload.UNSURE, workload.pick(model.zones).apex), Type.A, true),
+              0);
+      default ->
+          ask(
+              machine,
+              new Question(
+                  workload.anyName(),
+                  workload.pick(List.of(Type.A, Type.A, Type.A, Type.TXT, Type.CNAME)),
+                  false),
+              random.nextInt(3));
     }
   }
 
@@ -70,22 +81,28 @@ final class Hosts {
     Question question = new Question(workload.host(workload.pick(own).apex), Type.A, false);
     List<Reply> got = new ArrayList<>();
     askDns(machine, question, got::add);
-    site.world.outside.schedule(Availability.DEADLINE_MS, () -> {
-      if (availability.obliges(machine)) {
-        timed++;
-        referee.require(!got.isEmpty() && got.getFirst().status() != Answer.Status.MISS, Invariant.P5_LOCAL_NAMES_AT_ONCE, () -> machine + " did not answer " + question + " in time");
-      }
-    });
+    site.world.outside.schedule(
+        Availability.DEADLINE_MS,
+        () -> {
+          if (availability.obliges(machine)) {
+            timed++;
+            referee.require(
+                !got.isEmpty() && got.getFirst().status() != Answer.Status.MISS,
+                Invariant.P5_LOCAL_NAMES_AT_ONCE,
+                () -> machine + " did not answer " + question + " in time");
+          }
+        });
   }
 
   /** An answer is followed at once by the same question to another machine, so many times. */
   private void ask(Machine machine, Question question, int again) {
-    Consumer<Reply> then = _ -> {
-      Machine next = workload.pick(site.machines());
-      if (again > 0 && next.isUp()) {
-        ask(next, question, again - 1);
-      }
-    };
+    Consumer<Reply> then =
+        _ -> {
+          Machine next = workload.pick(site.machines());
+          if (again > 0 && next.isUp()) {
+            ask(next, question, again - 1);
+          }
+        };
     if (question.confirm() || random.nextBoolean()) {
       askHttp(machine, question, then);
     } else {
@@ -96,37 +113,62 @@ final class Hosts {
   private void askDns(Machine machine, Question question, Consumer<Reply> then) {
     Message query = new Message(1);
     query.getHeader().setFlag(org.xbill.DNS.Flags.RD);
-    query.addRecord(org.xbill.DNS.Record.newRecord(question.name().toDnsjava(), question.type(), DClass.IN), Section.QUESTION);
+    query.addRecord(
+        org.xbill.DNS.Record.newRecord(question.name().toDnsjava(), question.type(), DClass.IN),
+        Section.QUESTION);
     query.addRecord(new OPTRecord(1232, 0, 0), Section.ADDITIONAL);
     Requester requester = new Requester(workload.pick(TicketHolders.REQUESTERS).address(), null);
     Answers.Before before = answers.begin();
-    var wire = machine.gateway().answerer().answer(query.toWire(), requester.address(), random.nextInt(4) == 0);
-    referee.expect(machine, wire, bytes -> Reply.ofDns(bytes).ifPresent(reply -> {
-      answers.judge(machine, before, question, reply);
-      if (reply.status() == Answer.Status.MISS) {
-        holders.issued(requester, question, reply.ticket());
-      }
-      then.accept(reply);
-    }));
+    var wire =
+        machine
+            .gateway()
+            .answerer()
+            .answer(query.toWire(), requester.address(), random.nextInt(4) == 0);
+    referee.expect(
+        machine,
+        wire,
+        bytes ->
+            Reply.ofDns(bytes)
+                .ifPresent(
+                    reply -> {
+                      answers.judge(machine, before, question, reply);
+                      if (reply.status() == Answer.Status.MISS) {
+                        holders.issued(requester, question, reply.ticket());
+                      }
+                      then.accept(reply);
+                    }));
   }
 
   private void askHttp(Machine machine, Question question, Consumer<Reply> then) {
     Gateway gateway = machine.gateway();
     Answers.Before before = answers.begin();
-    referee.expect(machine, gateway.fence().read(), view -> {
-      Answer answer = lookUp(machine, view.zones(), question);
-      if (question.isMissedBy(answer, site.name())) {
-        Requester requester = workload.pick(TicketHolders.REQUESTERS);
-        referee.expect(machine, gateway.desk().issue(requester, question.name(), question.type(), question.confirm()), pending -> holders.issued(requester, question, pending.id()));
-      } else {
-        answers.judge(machine, before, question, Reply.of(answer));
-      }
-      then.accept(Reply.of(answer));
-    });
+    referee.expect(
+        machine,
+        gateway.fence().read(),
+        view -> {
+          Answer answer = lookUp(machine, view.zones(), question);
+          if (question.isMissedBy(answer, site.name())) {
+            Requester requester = workload.pick(TicketHolders.REQUESTERS);
+            referee.expect(
+                machine,
+                gateway
+                    .desk()
+                    .issue(requester, question.name(), question.type(), question.confirm()),
+                pending -> holders.issued(requester, question, pending.id()));
+          } else {
+            answers.judge(machine, before, question, Reply.of(answer));
+          }
+          then.accept(Reply.of(answer));
+        });
   }
 
   static Answer lookUp(Machine machine, Zones zones, Question question) {
     var island = machine.gateway().island();
-    return Lookup.answer(zones, question.name(), question.type(), island.state().clock().now(), island.partials().usage());
+    return Lookup.answer(
+        zones,
+        question.name(),
+        question.type(),
+        island.state().clock().now(),
+        island.partials().usage());
   }
 }

@@ -1,24 +1,24 @@
 package interisland.simulation;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import interisland.dns.Name;
-import java.util.random.RandomGenerator;
-import interisland.dns.Rr;
-import interisland.dns.Serials;
-import java.util.stream.Stream;
-import interisland.dns.ZonePattern;
 import static java.util.Objects.requireNonNull;
 
 import interisland.config.Scenario.Noise;
 import interisland.consensus.CheckpointPolicy;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
 import interisland.gateway.Genesis.OwnZone;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.ZoneBuilder;
 import interisland.zonefile.RecordText;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Draws a federation: its islands, zones, subscriptions, relays and contacts. */
 final class Layout {
@@ -42,8 +42,16 @@ final class Layout {
     workload = new Workload(model, random);
     bulky = random.nextInt(40) == 0;
     islands = NAMES.subList(0, workload.pick(List.of(2, 2, 2, 3, 3, 3, 4)));
-    blueprint.speed(random.nextInt(30) == 0 ? 1 : workload.pick(List.of(20, 60, 60, 200))).seeded(random.nextBoolean());
-    blueprint.checkpoints(workload.pick(List.of(CheckpointPolicy.DEFAULT, new CheckpointPolicy(4 << 10, 1000, 0), new CheckpointPolicy(16 << 10, 1000, 16 << 10), new CheckpointPolicy(8 << 10, 1000, 1 << 20))));
+    blueprint
+        .speed(random.nextInt(30) == 0 ? 1 : workload.pick(List.of(20, 60, 60, 200)))
+        .seeded(random.nextBoolean());
+    blueprint.checkpoints(
+        workload.pick(
+            List.of(
+                CheckpointPolicy.DEFAULT,
+                new CheckpointPolicy(4 << 10, 1000, 0),
+                new CheckpointPolicy(16 << 10, 1000, 16 << 10),
+                new CheckpointPolicy(8 << 10, 1000, 1 << 20))));
     drawIslands();
     drawLinks();
   }
@@ -68,9 +76,21 @@ final class Layout {
       model.emptySuffixes.add(empty);
       int nodes = workload.pick(large < 2 ? List.of(1, 3, 3, 3, 3, 5) : List.of(1, 1, 1, 3));
       large += nodes > 1 ? 1 : 0;
-      List<OwnZone> own = model.zones.stream().filter(zone -> zone.origin.equals(island)).map(Layout::build).toList();
-      List<ZonePattern> replicate = Stream.generate(this::drawPattern).limit(random.nextInt(4)).distinct().toList();
-      blueprint.island(new Blueprint.Island(island, nodes, List.of(requireNonNull(suffixes.get(island)), empty), own, replicate, random.nextInt(4) > 0));
+      List<OwnZone> own =
+          model.zones.stream()
+              .filter(zone -> zone.origin.equals(island))
+              .map(Layout::build)
+              .toList();
+      List<ZonePattern> replicate =
+          Stream.generate(this::drawPattern).limit(random.nextInt(4)).distinct().toList();
+      blueprint.island(
+          new Blueprint.Island(
+              island,
+              nodes,
+              List.of(requireNonNull(suffixes.get(island)), empty),
+              own,
+              replicate,
+              random.nextInt(4) > 0));
     }
   }
 
@@ -85,10 +105,18 @@ final class Layout {
 
   /** Half of all zones start just short of where a serial wraps, as a signed or unsigned number. */
   private ZoneModel drawZone(String island, Name apex, List<Name> apexes) {
-    int serial = workload.pick(List.of(0, 0, Integer.MIN_VALUE, 1000, 2027010100)) - random.nextInt(1, 12);
-    Rr soa = Serials.with(RecordText.parse(apex + " 300 IN SOA ns.nowhere. root.nowhere. 1 60 60 60 300"), serial);
+    int serial =
+        workload.pick(List.of(0, 0, Integer.MIN_VALUE, 1000, 2027010100)) - random.nextInt(1, 12);
+    Rr soa =
+        Serials.with(
+            RecordText.parse(apex + " 300 IN SOA ns.nowhere. root.nowhere. 1 60 60 60 300"),
+            serial);
     long staleAfterMs = random.nextInt(4) == 0 ? 2 * World.DAY : missionMs(2000, 8000);
-    return new ZoneModel(island, staleAfterMs, soa, workload.firstRecords(apex, apexes, bulky ? random.nextInt(1500) : 0));
+    return new ZoneModel(
+        island,
+        staleAfterMs,
+        soa,
+        workload.firstRecords(apex, apexes, bulky ? random.nextInt(1500) : 0));
   }
 
   private static OwnZone build(ZoneModel zone) {
@@ -122,10 +150,26 @@ final class Layout {
   private void link(String one, String other) {
     long every = missionMs(1500, 4000);
     long start = random.nextLong(every);
-    Hours hours = random.nextBoolean() ? new Hours(0, PLAN_MS, 0, PLAN_MS) : new Hours(start, start + random.nextLong(every / 3, every * 3 / 4), every, PLAN_MS);
-    Noise noise = random.nextBoolean() ? Noise.NONE : new Noise(random.nextDouble(0.25), random.nextInt(1, 6), random.nextDouble(0.1), random.nextDouble(0.2));
+    Hours hours =
+        random.nextBoolean()
+            ? new Hours(0, PLAN_MS, 0, PLAN_MS)
+            : new Hours(start, start + random.nextLong(every / 3, every * 3 / 4), every, PLAN_MS);
+    Noise noise =
+        random.nextBoolean()
+            ? Noise.NONE
+            : new Noise(
+                random.nextDouble(0.25),
+                random.nextInt(1, 6),
+                random.nextDouble(0.1),
+                random.nextDouble(0.2));
     long bitsPerSecond = (long) (random.nextInt(500_000, 3_000_000) / blueprint.speed);
-    blueprint.link(one, other, hours, bitsPerSecond, random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900), noise);
+    blueprint.link(
+        one,
+        other,
+        hours,
+        bitsPerSecond,
+        random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900),
+        noise);
   }
 
   /** Mission time that takes between so many milliseconds of the nodes' timers. */
@@ -135,8 +179,25 @@ final class Layout {
 
   @Override
   public String toString() {
-    return "speed " + blueprint.speed + (blueprint.seeded ? ", seeded, " : ", unseeded, ") + (bulky ? "bulky, " : "") + blueprint.checkpoints
-        + blueprint.islands.stream().map(each -> "\n  " + each.name() + ": " + each.nodes() + " nodes" + (each.repeating() ? "" : " with no station") + ", zones " + each.zones().stream().map(zone -> zone.built().apex()).toList() + ", replicates " + each.replicate()).collect(Collectors.joining())
+    return "speed "
+        + blueprint.speed
+        + (blueprint.seeded ? ", seeded, " : ", unseeded, ")
+        + (bulky ? "bulky, " : "")
+        + blueprint.checkpoints
+        + blueprint.islands.stream()
+            .map(
+                each ->
+                    "\n  "
+                        + each.name()
+                        + ": "
+                        + each.nodes()
+                        + " nodes"
+                        + (each.repeating() ? "" : " with no station")
+                        + ", zones "
+                        + each.zones().stream().map(zone -> zone.built().apex()).toList()
+                        + ", replicates "
+                        + each.replicate())
+            .collect(Collectors.joining())
         + blueprint.contacts.stream().map(each -> "\n  " + each).collect(Collectors.joining());
   }
 }

@@ -131,8 +131,8 @@ public final class Machine {
   }
 
   boolean isPaused() {
- return paused;
-}
+    return paused;
+  }
 
   public boolean isUp() {
     return running != null && running.life.isAlive();

@@ -1,19 +1,18 @@
 package interisland.simulation;
 
-import org.xbill.DNS.Type;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.lookup.Answer.Status;
+import interisland.simulation.ZoneModel.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import interisland.dns.Name;
 import java.util.Optional;
-import interisland.dns.Rr;
 import java.util.Set;
-
-import interisland.lookup.Answer.Status;
-import interisland.simulation.ZoneModel.Version;
+import java.util.function.Function;
+import org.xbill.DNS.Type;
 
 /** The zones of a whole federation, and what a lookup of them must give. */
 final class Model {
@@ -30,7 +29,9 @@ final class Model {
   }
 
   Optional<ZoneModel> enclosing(Name name) {
-    return zones.stream().filter(zone -> name.isWithin(zone.apex)).max(Comparator.comparingInt(zone -> zone.apex.length()));
+    return zones.stream()
+        .filter(zone -> name.isWithin(zone.apex))
+        .max(Comparator.comparingInt(zone -> zone.apex.length()));
   }
 
   /** Follows aliases through the versions that the function gives. */
@@ -82,6 +83,9 @@ final class Model {
   }
 
   private static List<Rr> set(Version version, Name source, int type, Name owner) {
-    return version.at(source).stream().filter(record -> record.type() == type).map(record -> new Rr(owner, type, record.ttl(), record.data())).toList();
+    return version.at(source).stream()
+        .filter(record -> record.type() == type)
+        .map(record -> new Rr(owner, type, record.ttl(), record.data()))
+        .toList();
   }
 }

@@ -91,8 +91,15 @@ public final class Orbiter {
   }
 
   String describe() {
- return name + (running == null ? " is down" : ": " + running.relay.parcels() + " parcels, " + running.relay.link().status() + running.alarms.active());
-}
+    return name
+        + (running == null
+            ? " is down"
+            : ": "
+                + running.relay.parcels()
+                + " parcels, "
+                + running.relay.link().status()
+                + running.alarms.active());
+  }
 
   private Topology topology() {
     Map<String, List<String>> keys =

@@ -1,11 +1,10 @@
 package interisland.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import interisland.health.Refusal;
-import java.util.function.Supplier;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Carries a violation out of whatever code noticed it, which might swallow an exception. */
 final class Referee {
@@ -28,9 +27,10 @@ final class Referee {
   }
 
   void fail(Violation violation) {
-    world.outside.execute(() -> {
-      throw violation;
-    });
+    world.outside.execute(
+        () -> {
+          throw violation;
+        });
   }
 
   /** Runs a check inside production code. */
@@ -45,21 +45,28 @@ final class Referee {
   }
 
   /** Hears a gateway's reply, unless its process dies first. Only a refusal may fail a request. */
-  <T> void expect(Machine machine, CompletableFuture<T> reply, Consumer<T> answered, Consumer<Refusal> refused) {
+  <T> void expect(
+      Machine machine,
+      CompletableFuture<T> reply,
+      Consumer<T> answered,
+      Consumer<Refusal> refused) {
     Life life = machine.life();
-    var _ = reply.whenComplete((value, failure) -> {
-      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-      if (!life.isAlive()) {
-        return;
-      }
-      if (cause == null) {
-        guard(() -> answered.accept(value));
-      } else if (cause instanceof Refusal refusal) {
-        guard(() -> refused.accept(refusal));
-      } else {
-        fail(new Violation(cause));
-      }
-    });
+    var _ =
+        reply.whenComplete(
+            (value, failure) -> {
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              if (!life.isAlive()) {
+                return;
+              }
+              if (cause == null) {
+                guard(() -> answered.accept(value));
+              } else if (cause instanceof Refusal refusal) {
+                guard(() -> refused.accept(refusal));
+              } else {
+                fail(new Violation(cause));
+              }
+            });
   }
 
   <T> void expect(Machine machine, CompletableFuture<T> reply, Consumer<T> answered) {

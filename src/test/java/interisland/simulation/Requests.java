@@ -1,26 +1,26 @@
 package interisland.simulation;
 
-import java.util.Arrays;
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import interisland.dns.Name;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import interisland.bundle.Bundle;
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
 import interisland.link.Parcel;
 import interisland.trust.Keyring;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Reads the requests that leave each island, off the wire and by the documented formats (P7). A
  * piece that the link or the post repeats is the same request.
  */
 final class Requests {
-  private record Stream(String from, String to, long epoch) {}
+  private record Stream(String from, String to, long epoch, long renewedFor) {}
 
   private record Asked(Stream stream, Name name) {}
 
@@ -29,6 +29,7 @@ final class Requests {
   private static final int REQUEST = 2;
   private static final int REPLY = 3;
   private static final int LAST_PIECE = 0x08;
+  private static final int RENEWED = 0x10;
 
   /** Set once held names may have been dropped. A name must then only wait for a reply. */
   boolean namesMayGo;
@@ -62,21 +63,30 @@ final class Requests {
     frame.varint();
     Parcel parcel = Parcel.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES));
     String to = party(parcel.destination());
-    byte[] plain = party(parcel.source()).equals(sender) ? world.site(to).keyring().open(sender, SHEET_CONTEXT, parcel.sealed()).orElse(null) : null;
+    byte[] plain =
+        party(parcel.source()).equals(sender)
+            ? world.site(to).keyring().open(sender, SHEET_CONTEXT, parcel.sealed()).orElse(null)
+            : null;
     if (plain == null) {
       return;
     }
     ByteReader sheet = new ByteReader(plain);
-    Stream stream = new Stream(sender, to, sheet.varint());
-    sheet.varint();
+    long epoch = sheet.varint();
+    long theirEpoch = sheet.varint();
     int kind = sheet.u8();
+    Stream stream = new Stream(sender, to, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
     if ((kind & 7) == REPLY) {
       replies.merge(List.of(sender, to), 1L, Long::sum);
     } else if ((kind & 7) == REQUEST) {
       long number = sheet.varint();
-      byte[] piece = new ByteWriter().u8(kind & LAST_PIECE).raw(sheet.raw(sheet.remaining())).toBytes();
-      byte[] earlier = pieces.computeIfAbsent(stream, _ -> new TreeMap<>()).putIfAbsent(number, piece);
-      referee.require(earlier == null || Arrays.equals(earlier, piece), Invariant.P7_ONE_REQUEST, () -> stream + " has two pieces numbered " + number);
+      byte[] piece =
+          new ByteWriter().u8(kind & LAST_PIECE).raw(sheet.raw(sheet.remaining())).toBytes();
+      byte[] earlier =
+          pieces.computeIfAbsent(stream, _ -> new TreeMap<>()).putIfAbsent(number, piece);
+      referee.require(
+          earlier == null || Arrays.equals(earlier, piece),
+          Invariant.P7_ONE_REQUEST,
+          () -> stream + " has two pieces numbered " + number);
       assemble(stream);
     }
   }
@@ -85,7 +95,10 @@ final class Requests {
     var known = requireNonNull(pieces.get(stream));
     for (byte[] piece; (piece = known.get(nextPiece.getOrDefault(stream, 0L))) != null; ) {
       nextPiece.merge(stream, 1L, Long::sum);
-      ByteWriter letter = letters.computeIfAbsent(stream, _ -> new ByteWriter()).raw(Arrays.copyOfRange(piece, 1, piece.length));
+      ByteWriter letter =
+          letters
+              .computeIfAbsent(stream, _ -> new ByteWriter())
+              .raw(Arrays.copyOfRange(piece, 1, piece.length));
       if (piece[0] == LAST_PIECE) {
         letters.remove(stream);
         readLetter(stream, new ByteReader(letter.toBytes()));
@@ -105,8 +118,14 @@ final class Requests {
       names++;
       long replied = replies.getOrDefault(List.of(stream.to, stream.from), 0L);
       Long before = asked.put(new Asked(stream, name), replied);
-      boolean mayRepeat = namesMayGo || name.toString().startsWith(Workload.UNSURE) || model.enclosing(name).isEmpty();
-      referee.require(before == null || (mayRepeat && replied > 0), Invariant.P7_ONE_REQUEST, () -> stream.from + " asked " + stream.to + " for " + name + " again");
+      boolean mayRepeat =
+          namesMayGo
+              || name.toString().startsWith(Workload.UNSURE)
+              || model.enclosing(name).isEmpty();
+      referee.require(
+          before == null || (mayRepeat && replied > before),
+          Invariant.P7_ONE_REQUEST,
+          () -> stream.from + " asked " + stream.to + " for " + name + " again");
     }
   }
 

@@ -1,9 +1,5 @@
 package interisland.simulation;
 
-import interisland.trust.Keyring;
-import org.jspecify.annotations.Nullable;
-import interisland.federation.Party;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,11 +7,13 @@ import interisland.consensus.Founding;
 import interisland.consensus.Member;
 import interisland.consensus.ReplicatedLog;
 import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.gateway.Genesis;
 import interisland.peer.MemoryNetwork;
 import interisland.state.View;
 import interisland.ticket.Tickets;
 import interisland.trust.CheapCurves;
+import interisland.trust.Keyring;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One island of a {@link World}: its machines and the network between them. */
 public final class Site {
@@ -72,9 +71,17 @@ public final class Site {
   }
 
   void found(Genesis genesis, List<Genesis> seededWith) {
-    keyring = CheapCurves.keyring(name(), genesis.federation().parties().stream().map(Party::name).toList());
+    keyring =
+        CheapCurves.keyring(
+            name(), genesis.federation().parties().stream().map(Party::name).toList());
     Path first = genesis.found(machines.getFirst().disk, CheapCurves.INSTANCE, seededWith);
     machines.stream().skip(1).forEach(machine -> Founding.foundLike(machine.disk, first));
+  }
+
+  /** Notes that these machines' disks now hold a new cluster. */
+  void refounded(List<Member> founders) {
+    voters = founders;
+    votersAt = 0;
   }
 
   public String name() {

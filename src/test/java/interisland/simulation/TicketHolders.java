@@ -1,16 +1,8 @@
 package interisland.simulation;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import interisland.health.Refusal;
-import java.util.Set;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import interisland.health.Refusal;
 import interisland.lookup.Answer;
 import interisland.ticket.Counter;
 import interisland.ticket.Question;
@@ -18,13 +10,24 @@ import interisland.ticket.Requester;
 import interisland.ticket.Tickets;
 import interisland.zone.Zones;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Keeps every ticket that one island has shown, and reads the inboxes (P6). */
 final class TicketHolders {
-  static final List<Requester> REQUESTERS = List.of(
-      new Requester(InetAddress.ofLiteral("10.0.0.1"), null),
-      new Requester(InetAddress.ofLiteral("10.0.0.2"), null),
-      new Requester(InetAddress.ofLiteral("10.0.0.2"), "a secret"));
+  static final List<Requester> REQUESTERS =
+      List.of(
+          new Requester(InetAddress.ofLiteral("10.0.0.1"), null),
+          new Requester(InetAddress.ofLiteral("10.0.0.2"), null),
+          new Requester(InetAddress.ofLiteral("10.0.0.2"), "a secret"));
 
   private record Asked(Requester requester, Question question) {}
 
@@ -55,18 +58,27 @@ final class TicketHolders {
   }
 
   int count() {
-    return ids.size();
+    return issued.size();
+  }
+
+  /** A restore loses tickets and renumbers inboxes, but must give no ID to another question. */
+  void restored() {
+    Stream.of(ids, waiting).forEach(Collection::clear);
+    Stream.of(latest, inboxes, places, readTo).forEach(Map::clear);
   }
 
   Optional<String> anyWaiting() {
-    return waiting.stream().findFirst().map(id -> id + " for " + issued.get(id) + " at " + places.get(id));
+    return waiting.stream()
+        .findFirst()
+        .map(id -> id + " for " + issued.get(id) + " at " + places.get(id));
   }
 
   void issued(Requester requester, Question question, String id) {
     Asked asked = new Asked(requester, question);
     Held known = issued.putIfAbsent(id, new Held(asked, site.world.now()));
     if (known != null) {
-      require(known.asked.equals(asked), () -> id + " was given for both " + known + " and " + asked);
+      require(
+          known.asked.equals(asked), () -> id + " was given for both " + known + " and " + asked);
       return;
     }
     ids.add(id);
@@ -81,8 +93,17 @@ final class TicketHolders {
   /** Replies may cross, so either ticket may be the older. */
   private void requireOneAnswered(Machine machine, String one, String other) {
     Counter counter = machine.gateway().counter();
-    referee.expect(machine, counter.ticket(one).thenCombine(counter.ticket(other), (a, b) -> a.slips().getFirst().seq() + b.slips().getFirst().seq()),
-        seqs -> require(seqs > 0, () -> one + " and " + other + " are both pending for " + issued.get(one)));
+    referee.expect(
+        machine,
+        counter
+            .ticket(one)
+            .thenCombine(
+                counter.ticket(other),
+                (a, b) -> a.slips().getFirst().seq() + b.slips().getFirst().seq()),
+        seqs ->
+            require(
+                seqs > 0,
+                () -> one + " and " + other + " are both pending for " + issued.get(one)));
   }
 
   void fetchAny(Machine machine) {
@@ -101,43 +122,68 @@ final class TicketHolders {
     Answers.Before before = answers.begin();
     Held held = requireNonNull(issued.get(id));
     boolean wasAnswered = places.containsKey(id);
-    referee.expect(machine, machine.gateway().counter().ticket(id), collected -> {
-      Counter.Slip slip = collected.slips().getFirst();
-      require(slip.seq() > 0 || !wasAnswered, () -> id + " is pending again on " + machine);
-      take(machine, before, held.asked.requester, slip, collected.zones(), false);
-    }, refusal -> {
-      if (refusal.reason() == Refusal.Reason.NOT_FOUND) {
-        require(wasAnswered && site.world.now() - held.since > Tickets.KEEP_ANSWERED_MS - World.DAY, () -> machine + " has lost " + id + " for " + held);
-        waiting.remove(id);
-      }
-    });
+    referee.expect(
+        machine,
+        machine.gateway().counter().ticket(id),
+        collected -> {
+          Counter.Slip slip = collected.slips().getFirst();
+          require(slip.seq() > 0 || !wasAnswered, () -> id + " is pending again on " + machine);
+          take(machine, before, held.asked.requester, slip, collected.zones(), false);
+        },
+        refusal -> {
+          if (refusal.reason() == Refusal.Reason.NOT_FOUND) {
+            require(
+                wasAnswered && site.world.now() - held.since > Tickets.KEEP_ANSWERED_MS - World.DAY,
+                () -> machine + " has lost " + id + " for " + held);
+            waiting.remove(id);
+          }
+        });
   }
 
   void readInbox(Machine machine, Requester requester) {
     Answers.Before before = answers.begin();
     long known = readTo.getOrDefault(requester, 0L);
-    long after = site.world.now() - World.START < Tickets.KEEP_ANSWERED_MS / 2 ? Math.max(0, known - site.world.random.nextInt(3)) : known;
+    long after =
+        site.world.now() - World.START < Tickets.KEEP_ANSWERED_MS / 2
+            ? Math.max(0, known - site.world.random.nextInt(3))
+            : known;
     long waitMs = site.world.random.nextInt(4) == 0 ? 300 : 0;
-    referee.expect(machine, machine.gateway().counter().inbox(requester, after, waitMs), collected -> {
-      long seq = after;
-      for (Counter.Slip slip : collected.slips()) {
-        require(slip.seq() == ++seq, () -> "the inbox on " + machine + " has a gap before " + slip);
-        take(machine, before, requester, slip, collected.zones(), true);
-      }
-      require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
-      readTo.merge(requester, seq, Math::max);
-    });
+    referee.expect(
+        machine,
+        machine.gateway().counter().inbox(requester, after, waitMs),
+        collected -> {
+          long seq = after;
+          for (Counter.Slip slip : collected.slips()) {
+            require(
+                slip.seq() == ++seq, () -> "the inbox on " + machine + " has a gap before " + slip);
+            take(machine, before, requester, slip, collected.zones(), true);
+          }
+          require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
+          readTo.merge(requester, seq, Math::max);
+        });
   }
 
-  private void take(Machine machine, Answers.Before before, Requester requester, Counter.Slip slip, Zones zones, boolean fromInbox) {
+  private void take(
+      Machine machine,
+      Answers.Before before,
+      Requester requester,
+      Counter.Slip slip,
+      Zones zones,
+      boolean fromInbox) {
     Held held = issued.get(slip.id());
-    require(held == null || held.asked.equals(new Asked(requester, slip.question())), () -> slip + " came to " + requester + ", but is " + held);
+    require(
+        held == null || held.asked.equals(new Asked(requester, slip.question())),
+        () -> slip + " came to " + requester + ", but is " + held);
     if (slip.seq() == 0) {
       return;
     }
     Place place = new Place(requester, slip.seq());
-    require(places.computeIfAbsent(slip.id(), _ -> place).equals(place), () -> slip + " was answered before, as " + places.get(slip.id()));
-    require(inboxes.computeIfAbsent(place, _ -> slip.id()).equals(slip.id()), () -> slip + " took the place of " + inboxes.get(place));
+    require(
+        places.computeIfAbsent(slip.id(), _ -> place).equals(place),
+        () -> slip + " was answered before, as " + places.get(slip.id()));
+    require(
+        inboxes.computeIfAbsent(place, _ -> slip.id()).equals(slip.id()),
+        () -> slip + " took the place of " + inboxes.get(place));
     Answer answer = Hosts.lookUp(machine, zones, slip.question());
     answers.judge(machine, before, slip.question(), Reply.of(answer));
     boolean missing = answer.status() == Answer.Status.MISS;

@@ -1,18 +1,28 @@
 package interisland.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** One seed's run: a drawn federation under load and faults, then calm until all has converged. */
 final class Trial {
   /** How much a run did, so that one which checks nothing shows. */
-  record Tally(long trace, long millis, long faults, long answers, long stale, long timed, long updates, long tickets, long requests) {}
+  record Tally(
+      long trace,
+      long millis,
+      long faults,
+      long answers,
+      long stale,
+      long timed,
+      long updates,
+      long tickets,
+      long requests) {}
 
   final Layout layout;
   final World world;
@@ -20,6 +30,7 @@ final class Trial {
   final Histories histories;
   final Requests requests;
   final Faults faults;
+  final Operator operator;
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
   private final List<Agreement> agreements = new ArrayList<>();
   private final RandomGenerator random;
@@ -34,6 +45,7 @@ final class Trial {
     histories = new Histories(world, layout, referee);
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
+    operator = new Operator(this);
     bulkLeft = layout.bulky ? 2 : 0;
     for (Site site : world.sites()) {
       Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
@@ -42,15 +54,17 @@ final class Trial {
       agreements.add(new Agreement(site, referee));
     }
     world.starting = histories::watch;
-    histories.saved = (site, version) -> {
-      hosts(site).answers.saved(version);
-      faults.promised(site);
-    };
-    histories.applied = (site, zone) -> {
-      if (loaded && random.nextInt(8) == 0) {
-        hosts(site).race(zone);
-      }
-    };
+    histories.saved =
+        (site, version) -> {
+          hosts(site).answers.saved(version);
+          faults.promised(site);
+        };
+    histories.applied =
+        (site, zone) -> {
+          if (loaded && random.nextInt(8) == 0) {
+            hosts(site).race(zone);
+          }
+        };
     log.accept(layout + "\n  faults " + faults.kinds);
   }
 
@@ -73,7 +87,16 @@ final class Trial {
     } catch (RuntimeException | AssertionError e) {
       throw new Violation(e);
     }
-    return new Tally(world.trace(), world.millis(), faults.struck, sum(each -> each.answers.judged), sum(each -> each.answers.stale), sum(each -> each.timed), histories.acknowledged, sum(each -> each.holders.count()), requests.names);
+    return new Tally(
+        world.trace(),
+        world.millis(),
+        faults.struck,
+        sum(each -> each.answers.judged),
+        sum(each -> each.answers.stale),
+        sum(each -> each.timed),
+        histories.acknowledged,
+        sum(each -> each.holders.count()),
+        requests.names);
   }
 
   /** Clients come in bursts, so that requests share log entries and meet faults together. */
@@ -81,7 +104,9 @@ final class Trial {
     loaded = true;
     List<Hosts> all = List.copyOf(hosts.values());
     int faultOdds = layout.workload.pick(List.of(8, 20, 40));
-    for (long end = world.millis() + millis; world.millis() < end; world.run(random.nextBoolean() ? random.nextInt(3) : random.nextInt(70))) {
+    for (long end = world.millis() + millis;
+        world.millis() < end;
+        world.run(random.nextBoolean() ? random.nextInt(3) : random.nextInt(70))) {
       layout.workload.pick(all).act();
       if (random.nextInt(7) == 0) {
         write();
@@ -112,17 +137,25 @@ final class Trial {
 
   /** Each node's own account of itself, for whoever studies a failure. */
   String describe() {
-    StringBuilder out = new StringBuilder("at " + world.millis() + " ms, mission time " + world.now());
+    StringBuilder out =
+        new StringBuilder("at " + world.millis() + " ms, mission time " + world.now());
     for (Machine machine : world.machines().filter(Machine::isUp).toList()) {
-      out.append("\n").append(machine).append(": ").append(machine.gateway().cluster().status()).append(machine.alarms().active());
+      out.append("\n")
+          .append(machine)
+          .append(": ")
+          .append(machine.gateway().cluster().status())
+          .append(machine.alarms().active());
     }
     for (Site site : world.sites()) {
-      site.leader().map(leader -> leader.gateway().island()).ifPresent(island -> {
-        var post = island.post().status();
-        out.append("\n").append(site.name()).append(": ").append(island.feeds().status());
-        world.run(0);
-        out.append("\n  ").append(post.isDone() ? post.join() : "");
-      });
+      site.leader()
+          .map(leader -> leader.gateway().island())
+          .ifPresent(
+              island -> {
+                var post = island.post().status();
+                out.append("\n").append(site.name()).append(": ").append(island.feeds().status());
+                world.run(0);
+                out.append("\n  ").append(post.isDone() ? post.join() : "");
+              });
     }
     world.relays().forEach(relay -> out.append("\n").append(relay.describe()));
     return out.toString();

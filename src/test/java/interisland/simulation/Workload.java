@@ -1,25 +1,23 @@
 package interisland.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
-
-import org.xbill.DNS.Type;
-import java.util.ArrayList;
 import interisland.codec.ByteWriter;
-import java.util.Collection;
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
 import interisland.dns.Name;
-import java.util.random.RandomGenerator;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import java.util.Set;
-
 import interisland.update.Transaction;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.xbill.DNS.Type;
 
 /**
  * The names that clients ask for and the edits that they make. A label keeps its kind of record, so
@@ -31,9 +29,31 @@ final class Workload {
   /** Only this label is asked for with {@code confirm}, which may rightly repeat a request. */
   static final String UNSURE = "unsure";
 
-  private static final List<String> HOSTS = List.of("h0", "h1", "h2", "h3", "x.y.deep", "*.wild", "own.wild", "in.cut", UNSURE);
+  private static final List<String> HOSTS =
+      List.of("h0", "h1", "h2", "h3", "x.y.deep", "*.wild", "own.wild", "in.cut", UNSURE);
   private static final List<String> ALIASES = List.of("a0", "a1", "a2", "*.any");
-  private static final List<String> ASKED = List.of("h0", "h1", "h2", "h3", "a0", "a1", "a2", "a0", "a1", "x.y.deep", "y.deep", "p.wild", "q.r.wild", "own.wild", "s.own.wild", "t.any", "in.cut", "cut", "absent", "mark");
+  private static final List<String> ASKED =
+      List.of(
+          "h0",
+          "h1",
+          "h2",
+          "h3",
+          "a0",
+          "a1",
+          "a2",
+          "a0",
+          "a1",
+          "x.y.deep",
+          "y.deep",
+          "p.wild",
+          "q.r.wild",
+          "own.wild",
+          "s.own.wild",
+          "t.any",
+          "in.cut",
+          "cut",
+          "absent",
+          "mark");
   private static final String MARK = "mark";
   private static final Name NOWHERE = Name.of("www.nowhere.");
 
@@ -57,13 +77,23 @@ final class Workload {
 
   /** The number of the transaction that added these records. */
   static int number(Collection<Rr> added) {
-    return added.stream().filter(record -> record.type() == Type.TXT).mapToInt(record -> ByteBuffer.wrap(record.data()).getInt(1)).findFirst().orElse(-1);
+    return added.stream()
+        .filter(record -> record.type() == Type.TXT)
+        .mapToInt(record -> ByteBuffer.wrap(record.data()).getInt(1))
+        .findFirst()
+        .orElse(-1);
   }
 
   List<Rr> firstRecords(Name apex, List<Name> apexes, int bulk) {
     List<Rr> records = new ArrayList<>(List.of(new Rr(apex, Type.NS, TTL, NOWHERE.wire())));
-    HOSTS.stream().filter(_ -> random.nextInt(4) > 0).forEach(label -> records.add(address(below(label, apex))));
-    ALIASES.forEach(label -> records.add(new Rr(below(label, apex), Type.CNAME, TTL, below(pick(ASKED), pick(apexes)).wire())));
+    HOSTS.stream()
+        .filter(_ -> random.nextInt(4) > 0)
+        .forEach(label -> records.add(address(below(label, apex))));
+    ALIASES.forEach(
+        label ->
+            records.add(
+                new Rr(
+                    below(label, apex), Type.CNAME, TTL, below(pick(ASKED), pick(apexes)).wire())));
     IntStream.range(0, bulk).forEach(number -> records.add(address(bulkName(number, apex))));
     bulkNames = Math.max(bulkNames, bulk);
     return records;
@@ -86,16 +116,22 @@ final class Workload {
     };
   }
 
-/** A few edits, and so many bulk names rewritten. */
+  /** A few edits, and so many bulk names rewritten. */
   Transaction transaction(ZoneModel zone, int number, int bulk) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
     Set<Name> owners = new HashSet<>();
-    Consumer<Rr> replace = record -> {
-      deletes.addAll(zone.head().at(record.owner()));
-      adds.add(record);
-    };
-    replace.accept(new Rr(below(MARK, zone.apex), Type.TXT, TTL, ByteBuffer.allocate(5).put((byte) 4).putInt(number).array()));
+    Consumer<Rr> replace =
+        record -> {
+          deletes.addAll(zone.head().at(record.owner()));
+          adds.add(record);
+        };
+    replace.accept(
+        new Rr(
+            below(MARK, zone.apex),
+            Type.TXT,
+            TTL,
+            ByteBuffer.allocate(5).put((byte) 4).putInt(number).array()));
     for (int edits = 1 + random.nextInt(4); edits > 0; edits--) {
       int kind = random.nextInt(12);
       Name owner = below(kind < 8 ? pick(HOSTS) : kind < 11 ? pick(ALIASES) : "cut", zone.apex);
@@ -116,14 +152,23 @@ final class Workload {
     IntStream.range(0, bulk).forEach(index -> replace.accept(address(bulkName(index, zone.apex))));
     bulkNames = Math.max(bulkNames, bulk);
     if (random.nextInt(25) == 0) {
-      adds.add(Serials.with(zone.firstSoa, zone.head().serial + random.nextInt(1 << 20, Integer.MAX_VALUE)));
+      adds.add(
+          Serials.with(
+              zone.firstSoa, zone.head().serial + random.nextInt(1 << 20, Integer.MAX_VALUE)));
     }
     return new Transaction(zone.apex, deletes, adds);
   }
 
   /** Every alias that a name may ever have. A transaction deletes all, as it may be overtaken. */
   private List<Rr> aliasesAt(ZoneModel zone, Name owner) {
-    return aliases.computeIfAbsent(owner, _ -> Stream.concat(zone.version(0).at(owner).stream(), Stream.generate(() -> new Rr(owner, Type.CNAME, TTL, anyName().wire())).limit(5)).toList());
+    return aliases.computeIfAbsent(
+        owner,
+        _ ->
+            Stream.concat(
+                    zone.first().at(owner).stream(),
+                    Stream.generate(() -> new Rr(owner, Type.CNAME, TTL, anyName().wire()))
+                        .limit(5))
+                .toList());
   }
 
   private static Name bulkName(int number, Name apex) {

@@ -1,28 +1,32 @@
 package interisland.simulation;
 
-import org.xbill.DNS.Type;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.update.Transaction;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import interisland.dns.Name;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import interisland.dns.Rr;
-import interisland.dns.Serials;
 import java.util.Set;
 import java.util.TreeMap;
-
-import interisland.update.Transaction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Every version of one zone, kept in plain collections and by none of the product's code. */
 final class ZoneModel {
   /** The zone after so many transactions. */
   static final class Version {
     final ZoneModel zone;
+
+    /** Its place among all of the zone's versions, those of earlier epochs included. */
+    final int rank;
+
+    final long epoch;
     final int sequence;
     final int serial;
 
@@ -35,26 +39,31 @@ final class ZoneModel {
     /** The true mission time at which its origin applied the next transaction. */
     long supersededAt = Long.MAX_VALUE;
 
-    private Version(ZoneModel zone, int sequence, int serial, int transaction) {
+    private Version(ZoneModel zone, int serial, int transaction) {
       this.zone = zone;
-      this.sequence = sequence;
+      this.rank = zone.versions.size();
+      this.epoch = zone.epochs.lastKey();
+      this.sequence = rank - zone.epochs.lastEntry().getValue();
       this.serial = serial;
       this.transaction = transaction;
     }
 
     Set<Rr> at(Name owner) {
       NavigableMap<Integer, Set<Rr>> past = zone.owners.get(owner);
-      Map.Entry<Integer, Set<Rr>> then = past == null ? null : past.floorEntry(sequence);
+      Map.Entry<Integer, Set<Rr>> then = past == null ? null : past.floorEntry(rank);
       return then == null ? Set.of() : then.getValue();
     }
 
     /** Whether the name, or one below it, owns records. */
     boolean exists(Name name) {
-      return zone.subtrees.getOrDefault(name, List.of()).stream().anyMatch(owner -> !at(owner).isEmpty());
+      return zone.subtrees.getOrDefault(name, List.of()).stream()
+          .anyMatch(owner -> !at(owner).isEmpty());
     }
 
     Set<Rr> records() {
-      return zone.owners.keySet().stream().flatMap(owner -> at(owner).stream()).collect(Collectors.toSet());
+      return zone.owners.keySet().stream()
+          .flatMap(owner -> at(owner).stream())
+          .collect(Collectors.toSet());
     }
 
     @Override
@@ -68,6 +77,10 @@ final class ZoneModel {
   final long staleAfterMs;
   final Rr firstSoa;
   private final List<Version> versions = new ArrayList<>();
+
+  /** The rank at which each epoch begins. */
+  private final NavigableMap<Long, Integer> epochs = new TreeMap<>(Map.of(World.START, 0));
+
   private final Map<Integer, Version> bySerial = new HashMap<>();
   private final Map<Name, NavigableMap<Integer, Set<Rr>>> owners = new HashMap<>();
   private final Map<Name, List<Name>> subtrees = new HashMap<>();
@@ -84,8 +97,26 @@ final class ZoneModel {
     return versions.getLast();
   }
 
-  Version version(long sequence) {
-    return versions.get((int) sequence);
+  Version first() {
+    return versions.getFirst();
+  }
+
+  @Nullable Version version(long epoch, long sequence) {
+    long rank = epochs.getOrDefault(epoch, versions.size()) + sequence;
+    return rank < versions.size() && versions.get((int) rank).epoch == epoch
+        ? versions.get((int) rank)
+        : null;
+  }
+
+  /** Begins an epoch with an old version's records under a new serial. */
+  void restore(long epoch, Version backup, int serial) {
+    head().supersededAt = epoch;
+    epochs.put(epoch, versions.size());
+    append(
+        serial,
+        -1,
+        head().records().stream().sorted().toList(),
+        backup.records().stream().sorted().toList());
   }
 
   @Nullable Version withSerial(int serial) {
@@ -108,7 +139,7 @@ final class ZoneModel {
   }
 
   private void append(int serial, int transaction, List<Rr> deletes, List<Rr> adds) {
-    Version version = new Version(this, versions.size(), serial, transaction);
+    Version version = new Version(this, serial, transaction);
     for (Rr record : deletes) {
       if (edit(version, record.owner()).remove(record)) {
         version.deleted.add(record);
@@ -130,6 +161,8 @@ final class ZoneModel {
       }
     }
     Set<Rr> before = version.at(owner);
-    return owners.computeIfAbsent(owner, _ -> new TreeMap<>()).computeIfAbsent(version.sequence, _ -> new LinkedHashSet<>(before));
+    return owners
+        .computeIfAbsent(owner, _ -> new TreeMap<>())
+        .computeIfAbsent(version.rank, _ -> new LinkedHashSet<>(before));
   }
 }
