@@ -61,10 +61,7 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void add(Call call) throws IOException {
     Name apex = Orders.zone(call);
-    long bound =
-        call.parameter("stale_after_s").isPresent()
-            ? bound(call)
-            : ZoneSource.DEFAULT_STALE_AFTER_MS;
+    long bound = boundOrUsual(call);
     requireRoom();
     Zone zone = ZoneUpload.read(call, apex);
     long upload = random.nextLong();
@@ -173,6 +170,12 @@ public final class ZoneRoutes implements RouteGroup {
           Refusal.Reason.DISK_FULL,
           "the disk is nearly full, so zones are not taken until space is freed");
     }
+  }
+
+  static long boundOrUsual(Call call) {
+    return call.parameter("stale_after_s").isPresent()
+        ? bound(call)
+        : ZoneSource.DEFAULT_STALE_AFTER_MS;
   }
 
   private static long bound(Call call) {

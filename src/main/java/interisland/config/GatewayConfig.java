@@ -5,6 +5,7 @@ import interisland.access.Network;
 import interisland.consensus.Member;
 import interisland.dns.ZonePattern;
 import interisland.peer.PeerCredentials;
+import interisland.state.Command;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Set;
  *
  * @param peer where this node listens for its peers, on TCP and UDP
  * @param replicate patterns of the remote zones that are pushed here whole
+ * @param orders what it says of primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
  * @param islandSecret the root of the keys of the read fence and of tickets
@@ -31,6 +33,7 @@ public record GatewayConfig(
     List<Member> members,
     List<ZoneSource> zones,
     List<ZonePattern> replicate,
+    List<Command<?>> orders,
     Access access,
     int workers,
     Optional<Integer> ticketsPerAddress,
@@ -66,6 +69,7 @@ public record GatewayConfig(
         members,
         ZoneSource.readAll(top),
         readReplicate(top).stream().map(ZonePattern::of).toList(),
+        ExistingDns.read(top, secrets.tsigKeys()),
         top.key("secrets")
             .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),

@@ -94,7 +94,7 @@ public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
     return rights;
   }
 
-  private static List<ZonePattern> zones(Section section) {
+  static List<ZonePattern> zones(Section section) {
     return section
         .optional("zones")
         .map(zones -> zones.list(item -> item.parsed(ZonePattern::of)))

@@ -23,7 +23,7 @@ public record ZoneSource(Path path, long staleAfterMs) {
                 : new ZoneSource(item.path(), usual));
   }
 
-  private static long staleAfter(Section section, long otherwise) {
+  static long staleAfter(Section section, long otherwise) {
     return section.optional("stale_after_s").map(Section.Value::millis).orElse(otherwise);
   }
 }

@@ -12,6 +12,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.feed.Feeds;
 import interisland.health.Refusal;
+import interisland.state.Command;
 import interisland.store.Disk;
 import interisland.trust.Curves;
 import interisland.trust.PartyKey;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
  * @param epoch the mission time of the founding
  * @param replicate the remote zones to be pushed here whole
  * @param secret the root of the ticket IDs
+ * @param orders an operator's first commands
  */
 public record Genesis(
     String island,
@@ -42,7 +44,31 @@ public record Genesis(
     List<OwnZone> zones,
     List<ZonePattern> replicate,
     byte[] secret,
-    long ticketsPerAddress) {
+    long ticketsPerAddress,
+    List<Command<?>> orders) {
+  /** An island that starts with no orders. */
+  public Genesis(
+      String island,
+      long epoch,
+      List<Member> voters,
+      Federation federation,
+      List<PartyKey> keys,
+      List<OwnZone> zones,
+      List<ZonePattern> replicate,
+      byte[] secret,
+      long ticketsPerAddress) {
+    this(
+        island,
+        epoch,
+        voters,
+        federation,
+        keys,
+        zones,
+        replicate,
+        secret,
+        ticketsPerAddress,
+        List.of());
+  }
 
   /** A zone that the island is the origin of. */
   public record OwnZone(Zone built, long staleAfterMs) {}
@@ -75,6 +101,7 @@ public record Genesis(
           } else {
             seed(made.feeds(), seededWith);
           }
+          orders.forEach(made.state()::applyAtFounding);
           made.state().finishEntry();
           made.state().checkpoint(folder).run();
           return digest(made.state().zones().snapshot());
@@ -115,6 +142,7 @@ public record Genesis(
             .sized(secret)
             .u64(ticketsPerAddress);
     keys.forEach(key -> input.text(key.privateText()));
+    orders.forEach(order -> input.sized(Cbor.encode(order)));
     replicate.forEach(pattern -> input.text(pattern.toString()));
     zones.forEach(
         zone ->

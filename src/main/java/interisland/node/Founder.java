@@ -100,6 +100,7 @@ public final class Founder {
         zones,
         gateway.replicate(),
         gateway.islandSecret(),
-        gateway.ticketsPerAddress().map(Long::valueOf).orElse(Tickets.DEFAULT_LIMIT_PER_ADDRESS));
+        gateway.ticketsPerAddress().map(Long::valueOf).orElse(Tickets.DEFAULT_LIMIT_PER_ADDRESS),
+        gateway.orders());
   }
 }

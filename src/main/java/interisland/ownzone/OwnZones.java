@@ -236,7 +236,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     return own(apex);
   }
 
-  private static void checkBound(long staleAfterMs) {
+  public static void checkBound(long staleAfterMs) {
     if (staleAfterMs < MIN_STALE_AFTER_MS || staleAfterMs > MAX_STALE_AFTER_MS) {
       throw new Refusal(
           Refusal.Reason.INVALID, "a staleness bound must be from 1 second to 100 years");

@@ -108,14 +108,20 @@ public final class IslandState implements Machine, Replica {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
   public <R> CompletableFuture<R> propose(Command<R> command) {
+    return (CompletableFuture<R>) log.propose(encode(command));
+  }
+
+  /** Applies a command before any log runs. */
+  public void applyAtFounding(Command<?> command) {
+    apply(position, time, encode(command));
+  }
+
+  private byte[] encode(Command<?> command) {
     for (Subject<?> subject : subjects) {
       if (subject.commands().isInstance(command)) {
-        byte[] bytes =
-            new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
-        @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
-        CompletableFuture<R> result = (CompletableFuture<R>) log.propose(bytes);
-        return result;
+        return new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
       }
     }
     throw new IllegalArgumentException("no subject takes " + command.getClass());

@@ -2,12 +2,17 @@ package interisland.transfer;
 
 import interisland.access.Access;
 import interisland.access.Exchange;
+import interisland.access.Notifications;
 import interisland.access.Right;
+import interisland.access.TsigKey;
+import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.time.Loop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Clock;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -36,6 +41,7 @@ public final class KeyedExchange implements Exchange {
   private final Access access;
   private final Function<Message, CompletableFuture<Integer>> updater;
   private final Transfers transfers;
+  private final Notifications notifications;
   private final Loop loop;
   private final Clock clock;
   private final AtomicLong busyBytes = new AtomicLong();
@@ -52,6 +58,18 @@ public final class KeyedExchange implements Exchange {
       Transfers transfers,
       Loop loop,
       Clock clock) {
+    this(access, updater, transfers, Notifications.NONE, loop, clock);
+  }
+
+  /** The same for an island that may follow primaries. */
+  public KeyedExchange(
+      Access access,
+      Function<Message, CompletableFuture<Integer>> updater,
+      Transfers transfers,
+      Notifications notifications,
+      Loop loop,
+      Clock clock) {
+    this.notifications = notifications;
     this.access = access;
     this.updater = updater;
     this.transfers = transfers;
@@ -97,7 +115,10 @@ public final class KeyedExchange implements Exchange {
         || count(message, Type.OPT) != (message.getOPT() == null ? 0 : 1)) {
       return replies.send(bareReply(bytes, Rcode.FORMERR));
     }
-    Signer signer = message.getTSIG() == null ? null : new Signer(message, bytes, access, clock);
+    Signer signer =
+        message.getTSIG() == null
+            ? null
+            : new Signer(message, bytes, name -> key(name, message), clock);
     Request request = new Request(message, signer, replies);
     if (signer != null && signer.error != Rcode.NOERROR) {
       return request.reply(signer.error == Rcode.FORMERR ? Rcode.FORMERR : Rcode.NOTAUTH);
@@ -112,13 +133,35 @@ public final class KeyedExchange implements Exchange {
     }
   }
 
+  /** A primary signs its NOTIFY with the key of its transfers, which has no rights here. */
+  private Optional<TsigKey> key(Name name, Message message) {
+    Optional<TsigKey> primarys =
+        message.getHeader().getOpcode() == Opcode.NOTIFY
+            ? notifications.key(Name.of(message.getQuestion().getName()))
+            : Optional.empty();
+    return primarys.filter(key -> key.name().equals(name)).or(() -> access.key(name));
+  }
+
+  private CompletableFuture<?> notified(Request request) {
+    if (request.message().getQuestion().getType() != Type.SOA) {
+      return request.reply(Rcode.NOTIMP);
+    }
+    notifications.take(request.apex(), request.replies().client());
+    Message reply = request.newReply(Rcode.NOERROR, List.of());
+    reply.getHeader().setFlag(Flags.AA);
+    return request.send(reply.toWire());
+  }
+
   private CompletableFuture<?> dispatch(Request request) {
     int opcode = request.message().getHeader().getOpcode();
-    if (opcode != Opcode.UPDATE && opcode != Opcode.QUERY) {
+    if (opcode != Opcode.UPDATE && opcode != Opcode.QUERY && opcode != Opcode.NOTIFY) {
       return request.reply(Rcode.NOTIMP);
     }
     if (request.message().getQuestion().getDClass() != DClass.IN) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "only zones of class IN are held");
+    }
+    if (opcode == Opcode.NOTIFY) {
+      return notified(request);
     }
     if (opcode == Opcode.QUERY) {
       request.require(Right.TRANSFER);

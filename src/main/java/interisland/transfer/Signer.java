@@ -1,12 +1,12 @@
 package interisland.transfer;
 
-import interisland.access.Access;
 import interisland.access.Grant;
 import interisland.access.TsigKey;
 import interisland.dns.Name;
 import java.nio.ByteBuffer;
 import java.time.Clock;
 import java.util.Optional;
+import java.util.function.Function;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
@@ -35,14 +35,13 @@ final class Signer {
   /** NOERROR, FORMERR, or the TSIG error that goes with NOTAUTH. */
   final int error;
 
-  Signer(Message request, byte[] bytes, Access access, Clock clock) {
+  Signer(Message request, byte[] bytes, Function<Name, Optional<TsigKey>> keys, Clock clock) {
     this.request = request;
     this.clock = clock;
     last = request.getTSIG();
     Name algorithm = Name.of(last.getAlgorithm());
     key =
-        access
-            .key(Name.of(last.getName()))
+        keys.apply(Name.of(last.getName()))
             .filter(k -> k.algorithm().equals(algorithm))
             .orElse(null);
     tsig =

@@ -177,10 +177,10 @@ class KeyedExchangeTest {
   }
 
   @Test
-  void notifyIsNotImplemented() throws IOException {
+  void aNotifyOfAZoneThatFollowsNoPrimaryIsNotAuthoritative() throws IOException {
     Message notify = query("earth.", Type.SOA);
     notify.getHeader().setOpcode(Opcode.NOTIFY);
-    assertThat(rig.ask(notify.toWire()).getRcode()).isEqualTo(Rcode.NOTIMP);
+    assertThat(rig.ask(notify.toWire()).getRcode()).isEqualTo(Rcode.NOTAUTH);
   }
 
   @Test

@@ -1,0 +1,259 @@
+package interisland.upstream;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import interisland.codec.ByteWriter;
+import interisland.delta.CopyCodec;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.health.Refusal;
+import interisland.ownzone.ZoneDifference;
+import interisland.state.Replica;
+import interisland.upstream.TransferReader.Deltas;
+import interisland.upstream.TransferReader.NothingNewer;
+import interisland.upstream.TransferReader.Result;
+import interisland.upstream.TransferReader.Whole;
+import interisland.zone.Zone;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * One attempt to bring a zone or a catalog up to date: the SOA, then IXFR, then AXFR if that did
+ * not do. Its steps run on the state loop, apart from reading, comparing and encoding whole zones.
+ */
+final class Check {
+  private static final Logger LOG = LoggerFactory.getLogger(Check.class);
+
+  /**
+   * A command takes deltas up to this many edits, and a catalog's changes up to this many zones.
+   */
+  private static final int EDITS_A_COMMAND = 500;
+
+  private static final int MEMBERS_A_COMMAND = 200;
+
+  /** The primary's serial is not one that may follow ours. */
+  static final class Behind extends RuntimeException {
+    Behind(String cause) {
+      super(cause, null, false, false);
+    }
+  }
+
+  private final Replica replica;
+  private final Upstream upstream;
+  private final DnsClient client;
+  private final Source source;
+  private final Name apex;
+
+  /** Whatever the primary says was true at this time or later. */
+  final long beganAt;
+
+  Check(Replica replica, Upstream upstream, DnsClient client, Source source) {
+    this.replica = replica;
+    this.upstream = upstream;
+    this.client = client;
+    this.source = source;
+    apex = source.apex();
+    beganAt = replica.clock().now();
+  }
+
+  /**
+   * Gives true if the primary merely confirmed the SOA, which the caller must then record.
+   *
+   * @param held null if the zone has yet to be copied whole
+   */
+  CompletableFuture<Boolean> run(@Nullable Rr held) {
+    if (held == null) {
+      return takeWhole();
+    }
+    return client
+        .ask(source.primary(), client.newQuery(apex, Type.SOA))
+        .thenComposeAsync(
+            reply -> {
+              if (isSame(serialIn(reply), Serials.of(held))) {
+                return completedFuture(true);
+              }
+              return source.catalog() ? takeWhole() : takeChanges(held);
+            },
+            replica.loop());
+  }
+
+  private int serialIn(Message reply) {
+    for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
+      if (record instanceof org.xbill.DNS.SOARecord soa
+          && Name.of(soa.getName()).equals(apex)
+          && reply.getHeader().getFlag(Flags.AA)) {
+        return (int) soa.getSerial();
+      }
+    }
+    throw DnsClient.unsound("it is not authoritative for the zone");
+  }
+
+  /** False if theirs is newer. */
+  private static boolean isSame(int theirs, int ours) {
+    if (theirs != ours && !Serials.isNewer(theirs, ours)) {
+      throw new Behind(
+          "its serial, %s, is not newer than ours, %s. Raise it there"
+              .formatted(Integer.toUnsignedString(theirs), Integer.toUnsignedString(ours)));
+    }
+    return theirs == ours;
+  }
+
+  private CompletableFuture<Boolean> takeChanges(Rr held) {
+    int ours = Serials.of(held);
+    Message query = client.newQuery(apex, Type.IXFR);
+    query.addRecord(held.toDnsjava(), Section.AUTHORITY);
+    return transfer(query, OptionalInt.of(ours))
+        .thenComposeAsync(
+            result ->
+                switch (result) {
+                  case NothingNewer _ ->
+                      throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
+                  case Whole whole -> adopt(whole.zone());
+                  case Deltas deltas -> advance(ours, deltas.deltas());
+                },
+            replica.loop())
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (DnsClient.cause(failure) instanceof Refusal refusal
+                  && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+                return CompletableFuture.failedFuture(refusal);
+              }
+              LOG.info(
+                  "IXFR of {} from {} failed, so trying AXFR: {}",
+                  apex,
+                  source.primary(),
+                  DnsClient.explain(failure));
+              return takeWhole();
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<Boolean> takeWhole() {
+    return transfer(client.newQuery(apex, Type.AXFR), OptionalInt.empty())
+        .thenComposeAsync(result -> adopt(((Whole) result).zone()), replica.loop());
+  }
+
+  private CompletableFuture<Result> transfer(Message query, OptionalInt from) {
+    TransferReader reader = new TransferReader(apex, from);
+    return client.stream(source.primary(), query, reader::read).thenApply(_ -> reader.result());
+  }
+
+  private CompletableFuture<Boolean> adopt(Zone theirs) {
+    if (source.catalog()) {
+      return inBackground(() -> CatalogZone.members(theirs, source))
+          .thenComposeAsync(
+              members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
+    }
+    Zone ours = upstream.zone(apex);
+    return inBackground(() -> ours == null ? install(theirs) : replace(ours, theirs))
+        .thenCompose(replica::propose)
+        .thenApply(_ -> false);
+  }
+
+  private UpstreamCommand install(Zone theirs) {
+    List<byte[]> parts = new ArrayList<>();
+    CopyCodec.encode(theirs).forEachRemaining(parts::add);
+    return new UpstreamCommand.Install(source, parts, beganAt);
+  }
+
+  private UpstreamCommand replace(Zone ours, Zone theirs) {
+    Rr soa = requireNonNull(ours.soa());
+    boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
+    Optional<Delta> delta = ZoneDifference.between(ours, theirs, false);
+    ByteWriter encoded = new ByteWriter();
+    if (same && delta.isPresent()) {
+      throw new Behind("its records differ from ours at the same serial. Raise the serial there");
+    }
+    delta.ifPresent(change -> change.write(encoded));
+    return new UpstreamCommand.Advance(source, Serials.of(soa), encoded.toBytes(), beganAt);
+  }
+
+  /** Commits a few deltas at a time, so that other commands pass between them. */
+  private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
+    return inBackground(
+            () -> {
+              Deque<UpstreamCommand> commands = new ArrayDeque<>();
+              int serial = from;
+              for (int next = 0; next < deltas.size(); serial = deltas.get(next - 1).serial()) {
+                ByteWriter encoded = new ByteWriter();
+                for (int edits = 0; edits < EDITS_A_COMMAND && next < deltas.size(); next++) {
+                  Delta delta = deltas.get(next);
+                  delta.write(encoded);
+                  edits += 1 + delta.deletes().size() + delta.adds().size();
+                }
+                commands.add(
+                    new UpstreamCommand.Advance(
+                        source, serial, encoded.toBytes(), next == deltas.size() ? beganAt : 0));
+              }
+              return commands;
+            })
+        .thenCompose(this::proposeInTurn);
+  }
+
+  private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
+    List<Name> removed = new ArrayList<>();
+    for (Source old : upstream.sources()) {
+      Source now = members.get(old.apex());
+      if (old.equals(now)) {
+        members.remove(old.apex());
+      } else if (old.isMemberOf(apex)
+          && (now == null || !Objects.equals(now.member(), old.member()))) {
+        removed.add(old.apex());
+      }
+    }
+    List<Source> added = new ArrayList<>();
+    List<String> obstacles = new ArrayList<>();
+    for (Source member : members.values()) {
+      String obstacle = upstream.obstacle(member);
+      if (obstacle == null) {
+        added.add(member);
+      } else {
+        obstacles.add(obstacle);
+      }
+    }
+    Deque<UpstreamCommand> commands = new ArrayDeque<>();
+    removed.stream()
+        .gather(java.util.stream.Gatherers.windowFixed(MEMBERS_A_COMMAND))
+        .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, some, List.of())));
+    added.stream()
+        .gather(java.util.stream.Gatherers.windowFixed(MEMBERS_A_COMMAND))
+        .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, List.of(), some)));
+    String ignored =
+        obstacles.isEmpty()
+            ? ""
+            : "%d of its members cannot be followed, the first because %s"
+                .formatted(obstacles.size(), obstacles.getFirst());
+    commands.add(new UpstreamCommand.Catalogued(source, soa, beganAt, ignored));
+    return proposeInTurn(commands);
+  }
+
+  private CompletableFuture<Boolean> proposeInTurn(Deque<UpstreamCommand> commands) {
+    CompletableFuture<Boolean> done = completedFuture(false);
+    for (UpstreamCommand command : commands) {
+      done = done.thenComposeAsync(_ -> replica.propose(command), replica.loop());
+    }
+    return done.thenApply(_ -> false);
+  }
+
+  private <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, replica.background());
+  }
+}

@@ -1,0 +1,421 @@
+package interisland.upstream;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.delta.CopyCodec;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.federation.Federation;
+import interisland.health.Refusal;
+import interisland.ledger.Draft;
+import interisland.ledger.Ledger;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.store.Store;
+import interisland.upstream.UpstreamCommand.AddSecondary;
+import interisland.upstream.UpstreamCommand.Advance;
+import interisland.upstream.UpstreamCommand.Catalogued;
+import interisland.upstream.UpstreamCommand.Confirmed;
+import interisland.upstream.UpstreamCommand.Enrol;
+import interisland.upstream.UpstreamCommand.Failed;
+import interisland.upstream.UpstreamCommand.Follow;
+import interisland.upstream.UpstreamCommand.Install;
+import interisland.upstream.UpstreamCommand.Notified;
+import interisland.upstream.UpstreamCommand.RemoveSecondary;
+import interisland.upstream.UpstreamCommand.Report;
+import interisland.upstream.UpstreamCommand.Unfollow;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated side of an island's dealings with ordinary servers: which zones follow which
+ * primary, and which secondaries hear of changes. The state loop owns it.
+ */
+public final class Upstream implements Subject<UpstreamCommand> {
+  public static final int MAX_SOURCES = 1_000_000;
+  public static final int MAX_SECONDARIES = 100;
+  private static final String IGNORED_ALARM = "catalog-member-ignored";
+
+  /**
+   * How a source stands.
+   *
+   * @param soa null until it has been copied whole from this primary
+   */
+  public record Standing(
+      Source source, @Nullable Rr soa, long confirmedAt, @Nullable Trouble trouble) {}
+
+  private record Catalog(Rr soa, long confirmedAt, String ignored) {}
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Supplier<Federation> federation;
+  private final Rows<Name, Source> sources;
+
+  /**
+   * Zones that were here before their primary was, and have not yet been compared with its copy.
+   */
+  private final Rows<Name, Boolean> unchecked;
+
+  private final Rows<Name, Catalog> catalogs;
+  private final Rows<String, Secondary> secondaries;
+  private final Troubles troubles;
+  private final Consumer<Name> infoChanged;
+  private int sourceCount;
+  private Consumer<Source> due = _ -> {};
+
+  /** Rises each time that the state is replaced. */
+  private long reloads;
+
+  /** {@code infoChanged} hears when a zone's age or bound changes. */
+  public Upstream(
+      Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
+    this.replica = replica;
+    this.ledger = ledger;
+    this.federation = federation;
+    this.infoChanged = infoChanged;
+    Store store = replica.store();
+    sources = new Rows<>(store, keyspace().key(0), Name.class, Source.class);
+    unchecked = new Rows<>(store, keyspace().key(1), Name.class, Boolean.class);
+    catalogs = new Rows<>(store, keyspace().key(2), Name.class, Catalog.class);
+    secondaries = new Rows<>(store, keyspace().key(3), String.class, Secondary.class);
+    troubles = new Troubles(replica, keyspace().key(4));
+  }
+
+  /**
+   * Whether the zone is copied from a primary, and so takes no changes here. Any thread may call.
+   */
+  public boolean follows(Name apex) {
+    Source source = sources.get(apex);
+    return source != null && !source.catalog();
+  }
+
+  /** Any thread may call. */
+  @Nullable Source source(Name apex) {
+    return sources.get(apex);
+  }
+
+  public Collection<Source> sources() {
+    return sources.all().values();
+  }
+
+  public Collection<Secondary> secondaries() {
+    return secondaries.all().values();
+  }
+
+  /** Any thread may call, with a snapshot of the zones. */
+  public Standing standing(Source source, Zones zones) {
+    Name apex = source.apex();
+    Catalog catalog = catalogs.get(apex);
+    Zone zone = source.catalog() || unchecked.get(apex) != null ? null : zones.get(apex);
+    return catalog != null
+        ? new Standing(source, catalog.soa, catalog.confirmedAt, troubles.of(apex))
+        : new Standing(
+            source,
+            zone == null ? null : zone.soa(),
+            zone == null ? 0 : zone.info().confirmedAt(),
+            troubles.of(apex));
+  }
+
+  /** The listener hears of each source that should be checked at once. */
+  void onDue(Consumer<Source> listener) {
+    due = listener;
+  }
+
+  void makeDue(Name apex) {
+    Source source = sources.get(apex);
+    if (source != null) {
+      due.accept(source);
+    }
+  }
+
+  long reloads() {
+    return reloads;
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.UPSTREAM;
+  }
+
+  @Override
+  public Class<UpstreamCommand> commands() {
+    return UpstreamCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    catalogs.all().keySet().forEach(apex -> showIgnored(apex, ""));
+    List.of(sources, unchecked, catalogs, secondaries).forEach(Rows::reload);
+    troubles.reload();
+    catalogs.all().forEach((apex, catalog) -> showIgnored(apex, catalog.ignored));
+    sourceCount = sources.all().size();
+    reloads++;
+  }
+
+  @Override
+  public Object apply(UpstreamCommand command) {
+    switch (command) {
+      case Follow follow -> {
+        requireUncatalogued(follow.source().apex());
+        follow(follow.source());
+      }
+      case Unfollow unfollow -> {
+        requireUncatalogued(unfollow.apex());
+        unfollow(unfollow.apex(), unfollow.drop());
+      }
+      case AddSecondary add -> addSecondary(add.secondary());
+      case RemoveSecondary remove -> {
+        if (secondaries.put(remove.address(), null) == null) {
+          throw new Refusal(
+              Refusal.Reason.NOT_FOUND, remove.address() + " is not a secondary of this island");
+        }
+      }
+      case Notified notified -> notified.zones().forEach(this::makeDue);
+      case Install install -> install(install);
+      case Advance advance -> advance(advance);
+      case Enrol enrol -> enrol(enrol);
+      case Catalogued done -> {
+        requireCurrent(done.catalog());
+        catalogs.put(
+            done.catalog().apex(), new Catalog(done.soa(), done.confirmedAt(), done.ignored()));
+        showIgnored(done.catalog().apex(), done.ignored());
+        troubles.set(done.catalog(), null);
+      }
+      case Report report -> {
+        report.confirmed().forEach(this::confirm);
+        report.failed().forEach(this::fail);
+      }
+    }
+    return true;
+  }
+
+  private void follow(Source source) {
+    Name apex = source.apex();
+    Source old = sources.get(apex);
+    Zone zone = source.catalog() ? null : zone(apex);
+    if (!source.catalog()) {
+      federation.get().requireOrigin(apex, replica.island());
+    }
+    if ((old != null && old.catalog() != source.catalog()) || (zone != null && !zone.whole())) {
+      throw new Refusal(Refusal.Reason.CONFLICT, apex + " is in other use here; remove that first");
+    }
+    if (old == null && sourceCount >= MAX_SOURCES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY, "an island follows at most " + MAX_SOURCES + " zones");
+    }
+    sources.put(apex, source);
+    sourceCount += old == null ? 1 : 0;
+    forgetCatalog(apex);
+    troubles.set(source, null);
+    if (zone != null) {
+      if (old == null || !old.primary().socket().equals(source.primary().socket())) {
+        unchecked.put(apex, true);
+      }
+      long confirmedAt = old == null ? replica.time() : zone.info().confirmedAt();
+      setInfo(apex, info(source, confirmedAt));
+    }
+    due.accept(source);
+  }
+
+  private void unfollow(Name apex, boolean drop) {
+    Source old = sources.put(apex, null);
+    if (old == null) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " follows no primary here");
+    }
+    sourceCount--;
+    unchecked.put(apex, null);
+    forgetCatalog(apex);
+    troubles.set(old, null);
+    Zone zone = old.catalog() ? null : zone(apex);
+    if (zone != null && drop) {
+      replica
+          .store()
+          .put(endingKey(apex), new ByteWriter().varint(zone.head().sequence()).toBytes());
+      ledger.remove(apex);
+    } else if (zone != null) {
+      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
+    }
+  }
+
+  private void addSecondary(Secondary secondary) {
+    String address = secondary.server().toString();
+    if (secondaries.get(address) == null && secondaries.all().size() >= MAX_SECONDARIES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "an island notifies at most " + MAX_SECONDARIES + " secondaries");
+    }
+    secondaries.put(address, secondary);
+  }
+
+  private void install(Install install) {
+    Source source = install.source();
+    requireCurrent(source);
+    federation.get().requireOrigin(source.apex(), replica.island());
+    if (zone(source.apex()) != null) {
+      throw overtaken();
+    }
+    ZoneEditor.Builder builder = replica.zones().newBuilder(source.apex());
+    install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
+    Zone built = builder.finish();
+    ZoneInfo info = info(source, install.confirmedAt());
+    ledger.create(built, info, replica.epoch());
+    byte[] ending = replica.store().get(endingKey(source.apex()));
+    if (ending != null) {
+      // Other islands hold back a copy whose sequence is below one that they have shown.
+      Head first = requireNonNull(zone(source.apex())).head();
+      ledger.install(
+          built,
+          info,
+          new Head(
+              first.epoch(), new ByteReader(ending).varint() + 1, first.chain(), first.digest()));
+      replica.store().delete(endingKey(source.apex()));
+    }
+    unchecked.put(source.apex(), null);
+    troubles.set(source, null);
+  }
+
+  private void advance(Advance advance) {
+    Name apex = advance.source().apex();
+    requireCurrent(advance.source());
+    Draft draft = ledger.draft(apex);
+    if (zone(apex) == null || Serials.of(draft.soa()) != advance.serial()) {
+      throw overtaken();
+    }
+    for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
+      draft.apply(Delta.read(in));
+    }
+    ledger.commit(draft);
+    unchecked.put(apex, null);
+    if (advance.confirmedAt() != 0) {
+      confirm(new Confirmed(apex, Serials.of(draft.soa()), advance.confirmedAt()));
+    }
+  }
+
+  /** Why a catalog may not add this zone, or null if it may. */
+  @Nullable String obstacle(Source member) {
+    Source old = sources.get(member.apex());
+    if (old != null
+        ? !old.isMemberOf(requireNonNull(member.member()).catalog())
+        : zone(member.apex()) != null) {
+      return "the zone " + member.apex() + " is here already";
+    }
+    if (old == null && sourceCount >= MAX_SOURCES) {
+      return "an island follows at most " + MAX_SOURCES + " zones";
+    }
+    try {
+      federation.get().requireOrigin(member.apex(), replica.island());
+      return null;
+    } catch (Refusal foreign) {
+      return foreign.getMessage();
+    }
+  }
+
+  private void enrol(Enrol enrol) {
+    requireCurrent(enrol.catalog());
+    for (Name apex : enrol.removed()) {
+      Source member = sources.get(apex);
+      if (member != null && member.isMemberOf(enrol.catalog().apex())) {
+        unfollow(apex, true);
+      }
+    }
+    for (Source member : enrol.added()) {
+      if (obstacle(member) == null) {
+        follow(member);
+      }
+    }
+  }
+
+  private void confirm(Confirmed confirmed) {
+    Name apex = confirmed.apex();
+    Source source = sources.get(apex);
+    Standing standing = source == null ? null : standing(source, replica.zones().snapshot());
+    if (standing == null
+        || standing.soa == null
+        || Serials.of(standing.soa) != confirmed.serial()) {
+      return;
+    }
+    long at = Math.max(standing.confirmedAt, confirmed.at());
+    Catalog catalog = catalogs.get(apex);
+    if (catalog != null) {
+      catalogs.put(apex, new Catalog(catalog.soa, at, catalog.ignored));
+    } else {
+      setInfo(apex, requireNonNull(zone(apex)).info().withConfirmedAt(at));
+    }
+    troubles.set(standing.source, null);
+  }
+
+  /** A report may be overtaken by a later check that made a command of its own. */
+  private void fail(Failed failed) {
+    Source source = sources.get(failed.apex());
+    if (source != null && standing(source, replica.zones().snapshot()).confirmedAt <= failed.at()) {
+      troubles.set(source, failed.trouble());
+    }
+  }
+
+  /** The island's own zone at an apex. */
+  @Nullable Zone zone(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    return zone != null && zone.info().origin().equals(replica.island()) ? zone : null;
+  }
+
+  private ZoneInfo info(Source source, long confirmedAt) {
+    return new ZoneInfo(replica.island(), source.staleAfterMs(), confirmedAt, false);
+  }
+
+  private void setInfo(Name apex, ZoneInfo info) {
+    replica.zones().setInfo(apex, info);
+    infoChanged.accept(apex);
+  }
+
+  private byte[] endingKey(Name apex) {
+    return keyspace().key(5).raw(apex.wire()).toBytes();
+  }
+
+  private void forgetCatalog(Name apex) {
+    if (catalogs.put(apex, null) != null) {
+      showIgnored(apex, "");
+    }
+  }
+
+  private void showIgnored(Name catalog, String ignored) {
+    if (ignored.isEmpty()) {
+      replica.alarms().clear(IGNORED_ALARM, catalog.toString());
+    } else {
+      replica.alarms().raise(IGNORED_ALARM, catalog.toString(), ignored);
+    }
+  }
+
+  private void requireUncatalogued(Name apex) {
+    Source source = sources.get(apex);
+    Source.Membership member = source == null ? null : source.member();
+    if (member != null && sources.get(member.catalog()) != null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          apex + " is a member of the catalog " + member.catalog() + "; change it there");
+    }
+  }
+
+  private void requireCurrent(Source source) {
+    if (!source.equals(sources.get(source.apex()))) {
+      throw overtaken();
+    }
+  }
+
+  private static Refusal overtaken() {
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE, "the zone or its primary changed during the transfer");
+  }
+}
