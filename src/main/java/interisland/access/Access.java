@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Who may do what on this node. It never changes, and any thread may use it. */
+/** Who may do what on this node. Any thread may use it. */
 public final class Access {
   /** Loopback, private, shared and link-local addresses: who may look up unless configured. */
   public static final List<Network> PRIVATE_NETWORKS =
@@ -30,9 +30,9 @@ public final class Access {
           .map(Network::of)
           .toList();
 
-  private final List<Token> tokens;
-  private final Map<Name, TsigKey> keys = new LinkedHashMap<>();
-  private final Network[] lookupNetworks;
+  private volatile List<Token> tokens;
+  private volatile Map<Name, TsigKey> keys;
+  private volatile Network[] lookupNetworks;
 
   public Access(List<Token> tokens, List<TsigKey> keys, List<Network> lookupNetworks) {
     this.tokens = List.copyOf(tokens);
@@ -43,11 +43,20 @@ public final class Access {
         throw new Refusal(Refusal.Reason.INVALID, token + " has the same secret as another");
       }
     }
+    Map<Name, TsigKey> byName = new LinkedHashMap<>();
+    this.keys = byName;
     for (TsigKey key : keys) {
-      if (this.keys.put(key.name(), key) != null) {
+      if (byName.put(key.name(), key) != null) {
         throw new Refusal(Refusal.Reason.INVALID, key + " is given twice");
       }
     }
+  }
+
+  /** Takes on another's tokens, keys and networks, as when a config is read again. */
+  public void use(Access next) {
+    tokens = next.tokens;
+    keys = next.keys;
+    lookupNetworks = next.lookupNetworks;
   }
 
   /** The grant of a bearer token. The time taken tells nothing about the true secrets. */

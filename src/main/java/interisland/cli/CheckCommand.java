@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.config.FederationFile;
 import interisland.config.NodeConfig;
+import interisland.config.PlanFile;
 import interisland.config.Scenario;
 import interisland.config.Secrets;
 import interisland.config.Section;
@@ -18,14 +19,17 @@ import interisland.time.MissionClock;
 import interisland.zone.Zone;
 import interisland.zonefile.ZoneFiles;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code interisland check}. */
@@ -39,14 +43,17 @@ final class CheckCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
-      description = "A *.toml file, a zone file, or a folder of *.zone.")
+      description = "A *.toml file, an ION or HDTN plan, a zone file, or a folder of *.zone.")
   private List<Path> files = new ArrayList<>();
+
+  @Option(names = "--start", paramLabel = "TIME", description = PlanCommand.START)
+  private @Nullable Instant start;
 
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() {
-    List<Report> reports = files.stream().map(CheckCommand::check).toList();
+    List<Report> reports = files.stream().map(this::check).toList();
     output.result(
         reports,
         () -> reports.stream().map(CheckCommand::describe).collect(Collectors.joining("\n")));
@@ -61,12 +68,17 @@ final class CheckCommand implements Callable<Integer> {
             .collect(Collectors.joining());
   }
 
-  private static Report check(Path file) {
+  private Report check(Path file) {
     List<String> warnings = new ArrayList<>();
     try {
       boolean isToml = file.toString().toLowerCase(Locale.ROOT).endsWith(".toml");
       return new Report(
-          file.toString(), true, isToml ? toml(file, warnings) : zones(file), warnings);
+          file.toString(),
+          true,
+          isToml
+              ? toml(file, warnings)
+              : PlanFile.isForeign(file) ? plan(file, warnings) : zones(file),
+          warnings);
     } catch (Refusal fault) {
       return new Report(
           file.toString(),
@@ -78,13 +90,13 @@ final class CheckCommand implements Callable<Integer> {
     }
   }
 
-  private static String toml(Path file, List<String> warnings) {
+  private String toml(Path file, List<String> warnings) {
     Set<String> keys = Section.topKeys(file);
     if (keys.contains("party") || keys.contains("node")) {
       return node(NodeConfig.read(file), warnings);
     }
     if (keys.contains("parties")) {
-      Federation federation = FederationFile.read(file);
+      Federation federation = FederationFile.read(file, warnings);
       List<String> islands =
           federation.parties().stream()
               .filter(p -> p.kind() == Party.Kind.ISLAND)
@@ -94,11 +106,22 @@ final class CheckCommand implements Callable<Integer> {
       return "a federation of %d parties and %d contacts"
           .formatted(federation.parties().size(), federation.contacts().size());
     }
+    if (!keys.contains("islands") && (keys.contains("contacts") || keys.contains("plans"))) {
+      return plan(file, warnings);
+    }
     if (keys.contains("party_keys")) {
       Secrets.read(file).island().ifPresent(island -> island.peerTls().context());
       return "a party's secrets";
     }
     return scenario(Scenario.read(file), warnings);
+  }
+
+  private String plan(Path file, List<String> warnings) {
+    PlanFile plan =
+        PlanFile.read(
+            file, new PlanFile.Context(null, start == null ? null : start.toEpochMilli()));
+    warnings.addAll(plan.warnings());
+    return "a plan in %s's format, of %d contacts".formatted(plan.format(), plan.contacts().size());
   }
 
   private static String node(NodeConfig config, List<String> warnings) {

@@ -9,26 +9,36 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.tomlj.MutableTomlTable;
 
 /** The file that all sites share: the parties, and the contact plan in absolute times. */
 public final class FederationFile {
   public static final long MAX_NUMBER = 0xffff_fffeL;
 
+  private static final long MAX_VERSION = 1L << 53;
+
   private FederationFile() {}
 
   public static Federation read(Path file) {
-    return Section.read(file, FederationFile::read);
+    return read(file, new ArrayList<>());
   }
 
-  private static Federation read(Section top) {
+  /** As above, and says what the plans that it names hold that is left out. */
+  public static Federation read(Path file, List<String> warnings) {
+    return Section.read(file, top -> read(top, warnings));
+  }
+
+  private static Federation read(Section top, List<String> warnings) {
     Suffixes suffixes = new Suffixes();
     Map<Long, String> numbers = new HashMap<>();
     List<Party> parties =
@@ -39,12 +49,34 @@ public final class FederationFile {
     if (parties.isEmpty()) {
       throw top.fault("a federation needs at least one [parties.NAME] table");
     }
-    PlanKeys plan = PlanKeys.absolute(new TreeSet<>(numbers.values()));
-    return new Federation(
-        parties,
-        Blackout.cut(
-            PlanKeys.all(top, "contacts", plan::contacts),
-            PlanKeys.all(top, "blackouts", plan::blackouts)));
+    Map<String, Long> versions = new TreeMap<>();
+    top.entries("versions", entry -> Map.entry(entry.key(), entry.whole(0, MAX_VERSION)))
+        .forEach(entry -> versions.put(entry.getKey(), entry.getValue()));
+    return new Federation(parties, plan(top, parties, warnings), versions);
+  }
+
+  /** A table's contacts, and those of the ION and HDTN files that it names, less its blackouts. */
+  static List<Contact> plan(Section top, @Nullable List<Party> parties, List<String> warnings) {
+    PlanKeys keys =
+        PlanKeys.absolute(
+            parties == null ? null : new TreeSet<>(parties.stream().map(Party::name).toList()));
+    List<Contact> contacts = new ArrayList<>(PlanKeys.all(top, "contacts", keys::contacts));
+    contacts.addAll(PlanKeys.all(top, "plans", section -> foreign(section, parties, warnings)));
+    return Blackout.cut(contacts, PlanKeys.all(top, "blackouts", keys::blackouts));
+  }
+
+  private static List<Contact> foreign(
+      Section section, @Nullable List<Party> parties, List<String> warnings) {
+    Section.Value file = section.key("file");
+    if (file.text().toLowerCase(Locale.ROOT).endsWith(".toml")) {
+      throw file.fault("must be an ION or HDTN plan; join TOML files end to end");
+    }
+    var context =
+        new PlanFile.Context(
+            parties, section.optional("start").map(Section.Value::instant).orElse(null));
+    PlanFile plan = file.checked(() -> PlanFile.read(file.path(), context));
+    warnings.addAll(plan.warnings());
+    return plan.contacts();
   }
 
   private static Party party(
@@ -64,7 +96,11 @@ public final class FederationFile {
     if (keys.isEmpty() && kind != Party.Kind.AGENT) {
       throw section.fault(name + " has no keys; `interisland init` prints its entry with them");
     }
-    return new Party(name, number, kind, suffixes, keys);
+    boolean authority = section.flag("authority", false);
+    if (authority && kind != Party.Kind.ISLAND) {
+      throw section.key("authority").fault("only an island can be one");
+    }
+    return new Party(name, number, kind, suffixes, keys, authority);
   }
 
   private static Party.Kind kind(String text) {
@@ -84,8 +120,14 @@ public final class FederationFile {
       if (party.kind() == Party.Kind.ISLAND) {
         entry.set("suffixes", party.suffixes().stream().map(Name::toString).toList());
       }
+      if (party.authority()) {
+        entry.set("authority", true);
+      }
       entry.set("keys", party.keys());
     }
+    new TreeMap<>(federation.versions())
+        .forEach(
+            (subject, version) -> top.getOrCreateTable("versions").set(List.of(subject), version));
     if (!federation.contacts().isEmpty()) {
       top.set("contacts", federation.contacts().stream().map(FederationFile::entry).toList());
     }

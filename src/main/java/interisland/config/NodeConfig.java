@@ -10,6 +10,7 @@ import interisland.time.MissionClock;
 import interisland.trust.PartyKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 /**
  * One process's file, with the secrets and the federation that it names.
  *
+ * @param sources this file, and those two
  * @param data the folder of its state, which may not exist yet
  * @param link where it listens for bundles
  * @param neighbours for each party that it has contacts with, its addresses, of which one at a time
@@ -31,6 +33,7 @@ import java.util.function.Function;
  */
 public record NodeConfig(
     Path file,
+    List<Path> sources,
     Party party,
     String node,
     Path data,
@@ -66,8 +69,11 @@ public record NodeConfig(
     }
     String node = top.key("node").parsed(Labels::check);
     Secrets secrets = Secrets.read(top.key("secrets").path());
-    if (secrets.partyKeys().stream()
-        .noneMatch(key -> party.keys().contains(key.publicKey().text()))) {
+    // A formed island keeps its keys in its state, where a rotation may have replaced these.
+    boolean formed = party.kind() == Party.Kind.ISLAND && Files.isDirectory(top.key("data").path());
+    if (!formed
+        && secrets.partyKeys().stream()
+            .noneMatch(key -> party.keys().contains(key.publicKey().text()))) {
       throw top.key("secrets")
           .fault(
               "none of its party_keys is listed for " + party.name() + " in the federation file");
@@ -80,6 +86,7 @@ public record NodeConfig(
     }
     return new NodeConfig(
         top.file().toAbsolutePath(),
+        List.of(top.file(), top.key("federation").path(), top.key("secrets").path()),
         party,
         node,
         top.key("data").path(),

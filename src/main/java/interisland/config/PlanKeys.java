@@ -4,13 +4,14 @@ import interisland.plan.Contact;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the contacts and blackouts that a federation file and a scenario both have. They differ
  * only in how they give a time.
  */
 record PlanKeys(
-    Collection<String> parties,
+    @Nullable Collection<String> parties,
     String startKey,
     String endKey,
     String untilKey,
@@ -19,7 +20,7 @@ record PlanKeys(
 
   private record Span(String from, String to, long startMs, long endMs) {}
 
-  static PlanKeys absolute(Collection<String> parties) {
+  static PlanKeys absolute(@Nullable Collection<String> parties) {
     return new PlanKeys(parties, "start", "end", "until", Section.Value::instant);
   }
 
@@ -60,8 +61,8 @@ record PlanKeys(
   }
 
   private List<Span> spans(Section section) {
-    String from = Labels.among(section.key("from"), parties, "an island or relay");
-    String to = Labels.among(section.key("to"), parties, "an island or relay");
+    String from = party(section.key("from"));
+    String to = party(section.key("to"));
     if (from.equals(to)) {
       throw section.key("to").fault("is the same as from");
     }
@@ -74,6 +75,13 @@ record PlanKeys(
     return section.flag("both_ways", false)
         ? List.of(forward, new Span(to, from, start, end))
         : List.of(forward);
+  }
+
+  /** With no parties given, any name will do. */
+  private String party(Section.Value value) {
+    return parties == null
+        ? value.parsed(Labels::check)
+        : Labels.among(value, parties, "an island or relay");
   }
 
   /** The items of an array of tables, each of which gives several values. */

@@ -53,7 +53,8 @@ public final class Section {
     return parse(file).keySet();
   }
 
-  private static TomlTable parse(Path file) {
+  /** A file's text, without any byte order mark. */
+  static String text(Path file) {
     String text;
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
@@ -67,9 +68,11 @@ public final class Section {
     } catch (IOException e) {
       throw invalid(file + ": cannot be read: " + e);
     }
-    TomlParseResult result =
-        Toml.parse(
-            text.startsWith("\uFEFF") ? text.substring(1) : text, TomlParseOptions.sourceless());
+    return text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+
+  private static TomlTable parse(Path file) {
+    TomlParseResult result = Toml.parse(text(file), TomlParseOptions.sourceless());
     if (result.hasErrors()) {
       TomlParseError first = result.errors().getFirst();
       throw invalid(file + ":" + first.position().line() + ": " + first.getMessage());

@@ -2,11 +2,15 @@ package interisland.directory;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.Cbor;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.health.Refusal;
+import interisland.link.Lane;
+import interisland.link.Notices;
+import interisland.link.Parcel;
+import interisland.plan.Contact;
 import interisland.plan.Routes;
+import interisland.state.Chore;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
@@ -14,56 +18,69 @@ import interisland.trust.Curves;
 import interisland.trust.Keyring;
 import interisland.trust.PartyKey;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The federation as this island knows it, and the island's own keys. It is replicated, so that all
- * nodes route and sign alike. Any thread may read it.
+ * nodes route and sign alike. The state loop owns it, and any thread may read the federation, the
+ * routes and the keyring.
  */
 public final class Directory implements Subject<DirectoryCommand> {
-  private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
+  /** For an island with no post, as in a test of another subject. */
+  private static final class Unconnected implements Notices {
+    @Override
+    public void listen(Consumer<Parcel> reader) {}
 
-  private record Stored(Federation federation, List<String> privateKeys) {}
+    @Override
+    public void send(Lane lane, Parcel parcel) {}
 
-  private record Known(Stored stored, Map<String, Party> parties, Routes routes, Keyring keyring) {}
+    @Override
+    public boolean canReach(String party) {
+      return false;
+    }
+  }
 
   private final Replica replica;
   private final Curves curves;
-  private final List<Runnable> listeners = new ArrayList<>();
-  private volatile @Nullable Known known;
+  private final Chore chore;
+  private Notices notices = new Unconnected();
+  private volatile @Nullable Rotation loaded;
 
   public Directory(Replica replica, Curves curves) {
     this.replica = replica;
     this.curves = curves;
+    chore = new Chore(replica, this::due);
+  }
+
+  /** Gives it the means to reach other parties, before it is founded or loaded. */
+  public void connect(Notices means) {
+    notices = means;
+    means.listen(parcel -> gossip().receive(parcel));
   }
 
   /** Sets the first contents, at a founding. */
   public void found(Federation federation, List<PartyKey> own) {
-    change(new Stored(federation, own.stream().map(PartyKey::privateText).toList()));
-  }
-
-  /** The listener runs within each command or founding that changes the directory. */
-  public void listen(Runnable listener) {
-    listeners.add(listener);
+    reload();
+    book().found(federation, own);
   }
 
   public Federation federation() {
-    return known().stored().federation();
-  }
-
-  public @Nullable Party party(String name) {
-    return known().parties().get(name);
+    return book().federation();
   }
 
   public Routes routes() {
-    return known().routes();
+    return book().topology().routes();
   }
 
   public Keyring keyring() {
-    return known().keyring();
+    return book().topology().keyring();
+  }
+
+  public DirectoryStatus status() {
+    return rotation().status();
   }
 
   @Override
@@ -78,56 +95,109 @@ public final class Directory implements Subject<DirectoryCommand> {
 
   @Override
   public Object apply(DirectoryCommand command) {
-    return switch (command) {
-      case DirectoryCommand.Replace(Federation federation) -> {
-        boolean differs = !federation.equals(federation());
-        if (differs) {
-          change(new Stored(federation, known().stored().privateKeys()));
-        }
-        yield differs;
+    Federation before = federation();
+    switch (command) {
+      case DirectoryCommand.Replace(Federation federation) -> book().replace(federation);
+      case DirectoryCommand.Introduce order ->
+          state(introductions(order), order.local(), order.file());
+      case DirectoryCommand.Remove(String party, boolean local) -> {
+        requireParty(party);
+        state(List.of(new Statement.Terms(party, null)), local, before);
       }
-    };
+      case DirectoryCommand.SetPlan(List<Contact> contacts, boolean local) -> {
+        contacts.stream()
+            .flatMap(contact -> Stream.of(contact.from(), contact.to()))
+            .distinct()
+            .forEach(this::requireParty);
+        state(List.of(new Statement.Contacts(contacts)), local, before);
+      }
+      case DirectoryCommand.Rotate(String privateKey) -> rotation().begin(privateKey);
+      case DirectoryCommand.Retire(boolean force) -> rotation().retire(force);
+      case DirectoryCommand.Tend(List<String> parties) -> {
+        rotation().advance(replica.time());
+        parties.forEach(party -> gossip().send(party, replica.time()));
+        return true;
+      }
+    }
+    return !before.equals(federation());
   }
 
   @Override
   public void reload() {
-    known = index(Cbor.decode(requireNonNull(replica.store().get(KEY)), Stored.class));
+    Book book = new Book(replica.island(), replica.store(), curves, replica.alarms(), () -> {});
+    loaded = new Rotation(book, new Gossip(book, notices));
   }
 
-  private void change(Stored stored) {
-    Known next = index(stored);
-    Party self = next.parties().get(replica.island());
-    if (self == null || self.kind() != Party.Kind.ISLAND) {
-      throw new Refusal(Refusal.Reason.INVALID, "the federation has no island " + replica.island());
+  /** A founding or a restore begins a new life. */
+  @Override
+  public void finishEntry() {
+    if (gossip().life() < replica.epoch()) {
+      gossip().renew(replica.epoch());
     }
-    if (stored.privateKeys().stream()
-        .noneMatch(key -> self.keys().contains(PartyKey.parse(curves, key).publicKey().text()))) {
+  }
+
+  @Override
+  public void lead() {
+    chore.lead();
+  }
+
+  private @Nullable DirectoryCommand due() {
+    List<String> parties = gossip().due(replica.clock());
+    return parties.isEmpty() && !rotation().isDue(replica.clock().now())
+        ? null
+        : new DirectoryCommand.Tend(parties);
+  }
+
+  private List<Statement.Body> introductions(DirectoryCommand.Introduce order) {
+    List<Statement.Body> bodies = new ArrayList<>();
+    for (Party party : order.file().parties()) {
+      Party old = federation().party(party.name());
+      if (old == null
+          || (!order.replaceKeys() && !Statement.Terms.of(old).equals(Statement.Terms.of(party)))) {
+        bodies.add(Statement.Terms.of(party));
+      }
+      if (old == null || order.replaceKeys()) {
+        bodies.add(new Statement.Keys(party.name(), party.keys()));
+      } else if (!old.keys().equals(party.keys())) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            party.name()
+                + " is known with other keys. If it was rebuilt or restored, and you trust"
+                + " this file, use --replace-keys; otherwise start from `interisland party export "
+                + party.name()
+                + "`");
+      }
+    }
+    return bodies;
+  }
+
+  private void state(List<Statement.Body> bodies, boolean local, Federation source) {
+    if (local) {
+      book().overrule(bodies, source);
+      // Statements that could not stand before may do so now.
+      gossip().renew(replica.time());
+    } else {
+      book().publish(bodies, replica.time());
+    }
+  }
+
+  private void requireParty(String name) {
+    if (federation().party(name) == null) {
       throw new Refusal(
-          Refusal.Reason.INVALID,
-          "the federation lists none of the keys that " + replica.island() + " holds");
+          Refusal.Reason.NOT_FOUND,
+          name + " is not in the federation; `interisland party add` adds a party");
     }
-    replica.store().put(KEY, Cbor.encode(stored));
-    known = next;
-    listeners.forEach(Runnable::run);
   }
 
-  private Known index(Stored stored) {
-    Map<String, Party> parties = new HashMap<>();
-    Map<String, List<String>> publicKeys = new HashMap<>();
-    for (Party party : stored.federation().parties()) {
-      parties.put(party.name(), party);
-      publicKeys.put(party.name(), party.keys());
-    }
-    List<PartyKey> own =
-        stored.privateKeys().stream().map(key -> PartyKey.parse(curves, key)).toList();
-    return new Known(
-        stored,
-        parties,
-        new Routes(stored.federation().contacts()),
-        new Keyring(replica.island(), own, publicKeys));
+  private Book book() {
+    return rotation().book();
   }
 
-  private Known known() {
-    return requireNonNull(known, "the directory is not loaded yet");
+  private Gossip gossip() {
+    return rotation().gossip();
+  }
+
+  private Rotation rotation() {
+    return requireNonNull(loaded, "the directory is not loaded yet");
   }
 }

@@ -3,10 +3,49 @@ package interisland.federation;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.plan.Contact;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** All that islands share: who they are, and the contact plan. */
-public record Federation(List<Party> parties, List<Contact> contacts) {
+/**
+ * All that islands share: who they are, and the contact plan.
+ *
+ * @param versions for each subject of the directory that has changed since the founding, its
+ *     version
+ */
+public record Federation(List<Party> parties, List<Contact> contacts, Map<String, Long> versions) {
+  /** A federation as it was founded. */
+  public Federation(List<Party> parties, List<Contact> contacts) {
+    this(parties, contacts, Map.of());
+  }
+
+  public @Nullable Party party(String name) {
+    return parties.stream().filter(party -> party.name().equals(name)).findFirst().orElse(null);
+  }
+
+  public long version(String subject) {
+    return versions.getOrDefault(subject, 0L);
+  }
+
+  /** If no island is marked as an authority, the one with the lowest number becomes one. */
+  public Federation withAuthority() {
+    Party first =
+        parties.stream()
+            .filter(party -> party.kind() == Party.Kind.ISLAND)
+            .min(Comparator.comparingLong(Party::number))
+            .orElse(null);
+    if (first == null || parties.stream().anyMatch(Party::authority)) {
+      return this;
+    }
+    Party marked =
+        new Party(first.name(), first.number(), first.kind(), first.suffixes(), first.keys(), true);
+    return new Federation(
+        parties.stream().map(party -> party.equals(first) ? marked : party).toList(),
+        contacts,
+        versions);
+  }
+
   /** Refuses a zone unless that island has the longest suffix at or above its apex. */
   public void requireOrigin(Name apex, String island) {
     String owner = null;

@@ -9,8 +9,24 @@ import java.util.List;
  * @param number its node number in bundle addresses ({@code ipn:NUMBER.1})
  * @param suffixes the names that it answers for; none for a relay
  * @param keys its public keys in text form, oldest first; none for another implementation's agent
+ * @param authority whether all parties take its word on parties, keys and the plan
  */
-public record Party(String name, long number, Kind kind, List<Name> suffixes, List<String> keys) {
+public record Party(
+    String name,
+    long number,
+    Kind kind,
+    List<Name> suffixes,
+    List<String> keys,
+    boolean authority) {
+  /** A party that is no authority. */
+  public Party(String name, long number, Kind kind, List<Name> suffixes, List<String> keys) {
+    this(name, number, kind, suffixes, keys, false);
+  }
+
+  public Party withKeys(List<String> others) {
+    return new Party(name, number, kind, suffixes, others, authority);
+  }
+
   /** What runs there. */
   public enum Kind {
     ISLAND,

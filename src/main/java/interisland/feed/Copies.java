@@ -7,6 +7,7 @@ import interisland.codec.MalformedException;
 import interisland.codec.Sha256;
 import interisland.store.Store;
 import interisland.zone.Head;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,13 @@ final class Copies {
       delete(old.parts());
       seals.drop(old.place());
     }
+  }
+
+  /** Returns the zones that had one. */
+  List<Long> dropAllKept() {
+    List<Long> ids = List.copyOf(kept.keys());
+    ids.forEach(this::dropKept);
+    return ids;
   }
 
   void dropStaged(long id) {

@@ -33,6 +33,9 @@ final class Feed {
 
     long lastZoneId;
 
+    /** The origin's keys as last seen. A kept copy's seal is by one of them. */
+    List<String> keys = List.of();
+
     /** Our own zones that may differ from their listings. */
     SortedSet<Long> unlisted = new TreeSet<>();
 

@@ -7,6 +7,7 @@ import interisland.codec.ByteReader;
 import interisland.codec.Cbor;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -126,12 +127,22 @@ final class Registry {
       List.copyOf(feed.subscribers.keySet()).stream()
           .filter(island -> !now.isIsland(island))
           .forEach(feed::dropSubscriber);
+      noteKeys(feed, now.federation.party(origin));
       if (!feed.own) {
         rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);
       }
     }
     unreconciled.clear();
     updateClaims(replicas);
+  }
+
+  /** Nobody would take a copy that a retired key sealed, so it is made again when one is owed. */
+  private static void noteKeys(Feed feed, @Nullable Party origin) {
+    List<String> keys = origin == null ? List.of() : origin.keys();
+    if (!keys.containsAll(feed.state.keys)) {
+      feed.touched.addAll(feed.copies.dropAllKept());
+    }
+    feed.state.keys = keys;
   }
 
   void updateClaims(Replicas replicas) {

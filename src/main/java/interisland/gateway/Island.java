@@ -4,6 +4,7 @@ import interisland.directory.Directory;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
 import interisland.ledger.StoredLedger;
+import interisland.ownzone.OwnZones;
 import interisland.partial.Partials;
 import interisland.post.PostOffice;
 import interisland.state.IslandState;
@@ -31,6 +32,8 @@ public record Island(
             new PostOffice(state, directory::federation, directory::routes, directory::keyring));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, _ -> false));
     Feeds feeds = state.add(new Feeds(state, ledger, post, directory));
+    directory.connect(post.notices());
+    state.add(new OwnZones(state, ledger, directory::federation, feeds::infoChanged));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     return new Island(state, directory, ledger, updates, post, feeds, partials, tickets);

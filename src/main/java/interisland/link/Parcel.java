@@ -26,6 +26,18 @@ public record Parcel(
   static final int MAX_HOPS = 32;
   private static final int AWAITED = 0x80;
 
+  /** That of the directory, whose letters are never awaited. */
+  public static final int NOTICE_PRIORITY = 2;
+
+  /** A parcel for the directory of any party, a relay included. See {@link Notices}. */
+  public static Parcel notice(long source, long destination, byte[] sealed) {
+    return new Parcel(source, destination, NOTICE_PRIORITY, true, 0, sealed);
+  }
+
+  public boolean isNotice() {
+    return priority == NOTICE_PRIORITY && awaited;
+  }
+
   public static Parcel read(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     long source = in.varint();

@@ -48,6 +48,10 @@ public final class Topology {
     return keyring.self();
   }
 
+  public Federation federation() {
+    return federation;
+  }
+
   public Routes routes() {
     return routes;
   }

@@ -32,7 +32,7 @@ public final class UdpWire implements Wire, AutoCloseable {
   private static final int MAX_WAITING = 8192;
 
   private final DatagramChannel channel;
-  private final Map<String, List<InetSocketAddress>> neighbours;
+  private Map<String, List<InetSocketAddress>> neighbours;
   private final Alarms alarms;
   private final Map<String, Integer> chosen = new HashMap<>();
   private final Set<String> failing = new HashSet<>();
@@ -62,6 +62,12 @@ public final class UdpWire implements Wire, AutoCloseable {
   /** Hands each datagram to {@link Link#receive}, on the link's loop. */
   public void start(Loop loop, Function<byte[], Optional<String>> link) {
     Thread.ofPlatform().name("link-socket").daemon().start(() -> receive(loop, link));
+  }
+
+  /** Takes on other addresses. Call it on the link's loop. */
+  public void use(Map<String, List<InetSocketAddress>> addresses) {
+    chosen.keySet().removeIf(party -> !addresses(party).equals(addresses.get(party)));
+    neighbours = addresses;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.admin.DirectoryRoutes;
 import interisland.admin.FeedRoutes;
 import interisland.admin.ZoneRoutes;
 import interisland.config.GatewayConfig;
@@ -37,6 +38,7 @@ final class Api {
                 gateway.counter(),
                 island.partials().usage()),
             new UpdateRoutes(gateway.updater()),
+            new DirectoryRoutes(island, gateway.fence()),
             new FeedRoutes(island, gateway.fence()),
             new ZoneRoutes(island, gateway.fence()),
             new DnsQueryRoutes(gateway.answerer()),

@@ -1,6 +1,7 @@
 package interisland.node;
 
 import interisland.config.Addresses;
+import interisland.config.ConfigWatch;
 import interisland.config.GatewayConfig;
 import interisland.config.NodeConfig;
 import interisland.consensus.CheckpointPolicy;
@@ -85,7 +86,18 @@ public final class GatewayProcess {
           config.party().name(),
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
-      Thread.currentThread().join();
+      ConfigWatch watch =
+          new ConfigWatch(
+              config,
+              alarms,
+              next -> {
+                own.access().use(next.gateway().orElseThrow().access());
+                linkLoop.execute(() -> wire.use(next.neighbours()));
+              });
+      while (true) {
+        Thread.sleep(ConfigWatch.PAUSE);
+        watch.poll();
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -24,7 +24,6 @@ import interisland.zone.Zones;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,20 +48,14 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   private final Ledger ledger;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
-  private final Predicate<Name> followsPrimary;
   private @Nullable Building building;
 
   public OwnZones(
-      Replica replica,
-      Ledger ledger,
-      Supplier<Federation> federation,
-      Consumer<Name> infoChanged,
-      Predicate<Name> followsPrimary) {
+      Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
     this.replica = replica;
     this.ledger = ledger;
     this.federation = federation;
     this.infoChanged = infoChanged;
-    this.followsPrimary = followsPrimary;
   }
 
   /** The zone, if it is this island's own. Any thread may call. */
@@ -115,7 +108,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     Name apex = add.apex();
     checkBound(add.staleAfterMs());
     federation.get().requireOrigin(apex, replica.island());
-    if (replica.zones().snapshot().get(apex) != null || followsPrimary.test(apex)) {
+    if (replica.zones().snapshot().get(apex) != null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the zone " + apex + " is already here; `interisland zone load` changes it");
@@ -228,12 +221,14 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   }
 
   private Zone editable(Name apex) {
-    if (followsPrimary.test(apex)) {
+    Zone zone = own(apex);
+    // Only what another server vouches for has an age at its own origin.
+    if (!zone.whole() || zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
           "the zone " + apex + " is copied from another server, so it cannot be changed here");
     }
-    return own(apex);
+    return zone;
   }
 
   public static void checkBound(long staleAfterMs) {

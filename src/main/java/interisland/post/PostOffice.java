@@ -7,6 +7,7 @@ import interisland.link.Arrival;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Link;
+import interisland.link.Notices;
 import interisland.link.Parcel;
 import interisland.link.Topology;
 import interisland.link.Transit;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
+  private Consumer<Parcel> noticeReader = _ -> {};
   private boolean loaded;
   private @Nullable Dispatcher dispatcher;
   private boolean takingOver;
@@ -114,6 +117,26 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   @Override
   public OptionalLong roundTrip(String to, long time) {
     return routes.get().roundTrip(replica.island(), to, time);
+  }
+
+  /** The directory's way to other parties. */
+  public Notices notices() {
+    return new Notices() {
+      @Override
+      public void listen(Consumer<Parcel> reader) {
+        noticeReader = reader;
+      }
+
+      @Override
+      public void send(Lane lane, Parcel parcel) {
+        offer(lane, custody.add(lane, parcel));
+      }
+
+      @Override
+      public boolean canReach(String party) {
+        return room(party, Channel.DIRECTORY) > 0;
+      }
+    };
   }
 
   /** Call on the state loop; it ends on the link's. */
@@ -241,7 +264,11 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     Parcel parcel = Parcel.read(arrival.parcel());
     Topology known = topology();
     if (known.name(parcel.destination()).filter(replica.island()::equals).isPresent()) {
-      mail.receive(parcel);
+      if (parcel.isNotice()) {
+        noticeReader.accept(parcel);
+      } else {
+        mail.receive(parcel);
+      }
       return true;
     }
     return Transit.take(parcel, arrival.neighbour(), known, custody, replica.alarms(), this::offer);

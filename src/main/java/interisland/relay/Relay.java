@@ -2,10 +2,13 @@ package interisland.relay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.directory.RelayDirectory;
 import interisland.health.Refusal;
 import interisland.link.Arrival;
 import interisland.link.Custody;
+import interisland.link.Lane;
 import interisland.link.Link;
+import interisland.link.Notices;
 import interisland.link.Parcel;
 import interisland.link.Progress;
 import interisland.link.Topology;
@@ -16,11 +19,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Holds other parties' parcels on disk and forwards them. Its loop owns it. */
-public final class Relay implements Link.Keeper {
+public final class Relay implements Link.Keeper, Notices {
   /** Parcels leave again at once; only the report that they are kept waits for the disk. */
   private static final long SYNC_MS = 50;
+
+  private static final long TEND_MS = 200;
 
   private static final byte[] FORMAT_KEY = Keyspace.GATEWAY.key(0).toBytes();
   private static final byte[] FORMAT = "relay 1".getBytes(UTF_8);
@@ -31,6 +37,8 @@ public final class Relay implements Link.Keeper {
   private final Custody custody;
   private final Link link;
   private final List<Arrival> unsynced = new ArrayList<>();
+  private Consumer<Parcel> noticeReader = _ -> {};
+  private boolean noticesUnsynced;
   private Topology topology;
 
   public Relay(
@@ -48,6 +56,20 @@ public final class Relay implements Link.Keeper {
     custody.reload();
     link = new Link(topology, custody, this, node);
     link.lead(custody.snapshot());
+  }
+
+  /**
+   * A relay that learns of new parties, keys and plans from its neighbours. Call it on the loop.
+   */
+  public static Relay informed(
+      RelayDirectory directory,
+      Store store,
+      BooleanSupplier diskNearlyFull,
+      Link.Surroundings node) {
+    Relay relay = new Relay(directory.topology(), store, diskNearlyFull, node);
+    directory.start(relay, relay::use);
+    node.loop().repeat(TEND_MS, directory::tend);
+    return relay;
   }
 
   public Link link() {
@@ -68,7 +90,9 @@ public final class Relay implements Link.Keeper {
   @Override
   public boolean arrived(Arrival arrival) {
     Parcel parcel = Parcel.read(arrival.parcel());
-    if (diskNearlyFull.getAsBoolean()
+    if (parcel.isNotice() && parcel.destination() == topology.number(topology.self())) {
+      noticeReader.accept(parcel);
+    } else if (diskNearlyFull.getAsBoolean()
         || !Transit.take(
             parcel, arrival.neighbour(), topology, custody, node.alarms(), link::offer)) {
       return false;
@@ -84,6 +108,32 @@ public final class Relay implements Link.Keeper {
   public void progressed(Progress progress) {
     custody.apply(progress);
     custody.flush();
+  }
+
+  @Override
+  public void listen(Consumer<Parcel> reader) {
+    noticeReader = reader;
+  }
+
+  /** What a notice tells, such as a new key of ours, must not be forgotten once it has left. */
+  @Override
+  public void send(Lane lane, Parcel parcel) {
+    long index = custody.add(lane, parcel);
+    node.loop()
+        .execute(
+            () -> {
+              if (noticesUnsynced) {
+                noticesUnsynced = false;
+                sync();
+              }
+              link.offer(lane, index);
+            });
+    noticesUnsynced = true;
+  }
+
+  @Override
+  public boolean canReach(String party) {
+    return link.room(party, Parcel.NOTICE_PRIORITY) > 0;
   }
 
   private void sync() {

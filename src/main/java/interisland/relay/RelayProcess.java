@@ -4,40 +4,34 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import interisland.codec.Json;
 import interisland.config.Addresses;
+import interisland.config.ConfigWatch;
 import interisland.config.NodeConfig;
-import interisland.federation.Federation;
-import interisland.federation.Party;
+import interisland.directory.DirectoryStatus;
+import interisland.directory.RelayDirectory;
 import interisland.health.Alarms;
 import interisland.health.Refusal;
 import interisland.link.Link;
 import interisland.link.NeighbourStatus;
-import interisland.link.Topology;
 import interisland.link.UdpWire;
-import interisland.plan.Routes;
 import interisland.store.Disk;
 import interisland.store.RocksDisk;
 import interisland.store.Store;
 import interisland.time.Loop;
 import interisland.time.ThreadLoop;
-import interisland.trust.Keyring;
+import interisland.trust.Curves;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A relay with its socket, its disk and its status pages. */
 public final class RelayProcess {
   private static final Logger LOG = LoggerFactory.getLogger(RelayProcess.class);
-  private static final long WATCH_MS = 1000;
   private static final long MIN_FREE_BYTES = 256 << 20;
 
   /** What {@code GET /v1/status} shows. */
@@ -45,6 +39,7 @@ public final class RelayProcess {
       String relay,
       long heldParcels,
       List<NeighbourStatus> neighbours,
+      DirectoryStatus directory,
       List<Alarms.Alarm> alarms) {}
 
   private final NodeConfig config;
@@ -75,25 +70,41 @@ public final class RelayProcess {
     Store store = disk.open(config.data().resolve("parcels"));
     ThreadLoop loop = new ThreadLoop("link");
     var node = new Link.Surroundings(loop, config.clock(), new SecureRandom(), alarms, wire);
-    Relay relay = new Relay(topology(config), store, () -> diskNearlyFull, node);
+    var directory =
+        new RelayDirectory(
+            config.party().name(),
+            config.federation(),
+            config.partyKeys(),
+            store,
+            Curves.REAL,
+            node);
+    Relay relay =
+        CompletableFuture.supplyAsync(
+                () -> Relay.informed(directory, store, () -> diskNearlyFull, node), loop)
+            .join();
     wire.start(loop, relay.link()::receive);
     if (config.http().isPresent()) {
       HttpServer http = HttpServer.create(config.http().get(), 0);
       http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-      http.createContext("/", exchange -> serve(exchange, relay, loop));
+      http.createContext("/", exchange -> serve(exchange, relay, directory, loop));
       http.start();
     }
     LOG.info("relay {} listens on {}", config.party().name(), Addresses.format(config.link()));
-    Path federationFile = federationFile();
-    long seen = modified(federationFile);
+    ConfigWatch watch =
+        new ConfigWatch(
+            config,
+            alarms,
+            next ->
+                onLoop(
+                    loop,
+                    () -> {
+                      wire.use(next.neighbours());
+                      directory.take(next.federation(), next.partyKeys());
+                    }));
     while (!failure.isDone()) {
       checkDisk(disk);
-      long modified = modified(federationFile);
-      if (modified != seen) {
-        seen = modified;
-        reload(relay, loop);
-      }
-      Thread.sleep(WATCH_MS);
+      watch.poll();
+      Thread.sleep(ConfigWatch.PAUSE);
     }
     throw new IOException("the relay stopped: " + failure.join(), failure.join());
   }
@@ -107,18 +118,17 @@ public final class RelayProcess {
     }
   }
 
-  private void reload(Relay relay, Loop loop) {
+  /** Waits for a task on the loop, and throws its refusal if it gives one. */
+  private static void onLoop(Loop loop, Runnable task) {
     try {
-      Topology next = topology(NodeConfig.read(config.file()));
-      loop.execute(() -> relay.use(next));
-      alarms.clear("bad-federation", config.node());
-      LOG.info("took on the changed federation file");
-    } catch (Refusal e) {
-      alarms.raise("bad-federation", config.node(), "the last good one stays: " + e.getMessage());
+      CompletableFuture.runAsync(task, loop).join();
+    } catch (java.util.concurrent.CompletionException e) {
+      throw e.getCause() instanceof Refusal refusal ? refusal : e;
     }
   }
 
-  private void serve(HttpExchange exchange, Relay relay, Loop loop) throws IOException {
+  private void serve(HttpExchange exchange, Relay relay, RelayDirectory directory, Loop loop)
+      throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
       if (!path.equals("/healthz") && !path.equals("/v1/status")) {
@@ -128,39 +138,16 @@ public final class RelayProcess {
       Supplier<Status> status =
           () ->
               new Status(
-                  config.party().name(), relay.parcels(), relay.link().status(), alarms.active());
+                  config.party().name(),
+                  relay.parcels(),
+                  relay.link().status(),
+                  directory.status(),
+                  alarms.active());
       byte[] body =
           Json.MAPPER.writeValueAsBytes(CompletableFuture.supplyAsync(status, loop).join());
       exchange.getResponseHeaders().set("Content-Type", "application/json");
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);
     }
-  }
-
-  private Path federationFile() {
-    List<Path> named = new ArrayList<>();
-    var _ =
-        NodeConfig.read(
-            config.file(),
-            path -> {
-              named.add(path);
-              return config.federation();
-            });
-    return named.getFirst();
-  }
-
-  /** Zero while the file is missing, as it may be for a moment when an editor replaces it. */
-  private static long modified(Path file) {
-    return file.toFile().lastModified();
-  }
-
-  private static Topology topology(NodeConfig config) {
-    Federation federation = config.federation();
-    Map<String, List<String>> keys =
-        federation.parties().stream().collect(Collectors.toMap(Party::name, Party::keys));
-    return new Topology(
-        federation,
-        new Routes(federation.contacts()),
-        new Keyring(config.party().name(), config.partyKeys(), keys));
   }
 }

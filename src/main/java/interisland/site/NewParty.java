@@ -4,15 +4,23 @@ import interisland.access.Right;
 import interisland.config.Secrets;
 import interisland.dns.Name;
 import interisland.federation.Party;
+import interisland.health.Refusal;
 import interisland.peer.PeerCredentials;
 import interisland.trust.Curves;
 import interisland.trust.PartyKey;
+import interisland.trust.PublicPartyKey;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tomlj.MutableTomlTable;
 
 /**
@@ -50,6 +58,31 @@ public record NewParty(Party entry, String secrets) {
     PartyKey key = PartyKey.generate(Curves.REAL, random);
     return new NewParty(
         entry(name, number, Party.Kind.RELAY, List.of(), key), secrets(key).toToml());
+  }
+
+  /** Adds a new key to a relay's secrets file, and keeps the file's owner. */
+  public static PublicPartyKey addRelayKey(Path file, SecureRandom random) throws IOException {
+    Secrets before = Secrets.read(file);
+    if (before.island().isPresent()) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          file + " is an island's, whose gateways rotate together: use --server");
+    }
+    PartyKey key = PartyKey.generate(Curves.REAL, random);
+    List<String> all =
+        Stream.concat(before.partyKeys().stream(), Stream.of(key))
+            .map(PartyKey::privateText)
+            .toList();
+    UserPrincipal owner = Files.getOwner(file);
+    PrivateFiles.replace(file, secrets(key).set("party_keys", all).toToml());
+    Files.setOwner(file, owner);
+    // The relay must not announce a key that a power cut could take from it.
+    for (Path written : List.of(file, file.toAbsolutePath().resolveSibling("."))) {
+      try (FileChannel channel = FileChannel.open(written)) {
+        channel.force(true);
+      }
+    }
+    return key.publicKey();
   }
 
   private static Party entry(

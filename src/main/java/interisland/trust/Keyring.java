@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>A party lists several keys, oldest first, while it rotates. Any listed key is accepted. We
  * speak with our <em>oldest</em> listed key, which everyone already knows, and to the other party's
  * <em>newest</em>, which it has announced and so holds. A rotation is therefore: list the new key;
- * wait, for weeks if need be, until all have heard; then unlist the old one. A private key that is
- * no longer listed still opens what was sealed to it.
+ * wait, for weeks if need be, until all have heard; switch to the new one; and later unlist the
+ * old. A private key that is no longer listed still opens what was sealed to it.
  */
 public final class Keyring {
   private static final int ID_BYTES = 2;
@@ -42,16 +42,27 @@ public final class Keyring {
    * @param publicKeys each party's keys in text form, oldest first, ours among them
    */
   public Keyring(String self, List<PartyKey> privateKeys, Map<String, List<String>> publicKeys) {
+    this(self, privateKeys, publicKeys, false);
+  }
+
+  /** As above. A party that has switched speaks with its newest key, which all have confirmed. */
+  public Keyring(
+      String self,
+      List<PartyKey> privateKeys,
+      Map<String, List<String>> publicKeys,
+      boolean switched) {
     this.self = self;
     this.privateKeys = List.copyOf(privateKeys);
     publicKeys.forEach(
         (party, keys) ->
             this.publicKeys.put(party, keys.stream().map(PublicPartyKey::parse).toList()));
     this.speaking =
-        keysOf(self).stream()
-            .flatMap(listed -> privateKeys.stream().filter(key -> key.publicKey().equals(listed)))
-            .findFirst()
-            .orElseGet(privateKeys::getFirst);
+        (switched ? keysOf(self).reversed() : keysOf(self))
+            .stream()
+                .flatMap(
+                    listed -> privateKeys.stream().filter(key -> key.publicKey().equals(listed)))
+                .findFirst()
+                .orElseGet(privateKeys::getFirst);
   }
 
   public String self() {

@@ -1,0 +1,241 @@
+package interisland.cli;
+
+import interisland.admin.DirectoryRoutes;
+import interisland.admin.Outlook;
+import interisland.client.Wording;
+import interisland.codec.Json;
+import interisland.config.FederationFile;
+import interisland.config.PlanFile;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.health.Refusal;
+import interisland.plan.Contact;
+import interisland.plan.Routes;
+import interisland.time.MissionClock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code interisland plan}. */
+@Command(
+    name = "plan",
+    description =
+        "Show the coming contacts, when a bundle would arrive, and how long the backlog needs.",
+    subcommands = PlanCommand.Replace.class)
+final class PlanCommand extends Order {
+  static final String START =
+      "What relative times in an ION or HDTN plan count from: 2031-05-04T09:00:00Z.";
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "A plan or federation file, in place of a running island.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--from",
+      paramLabel = "PARTY",
+      description = "With FILE: whose view. Default: the sender of the first contact.")
+  private @Nullable String from;
+
+  @Option(
+      names = "--federation",
+      paramLabel = "FILE",
+      description = "With FILE: gives node numbers their names.")
+  private @Nullable Path federation;
+
+  @Option(names = "--start", paramLabel = "TIME", description = START)
+  private @Nullable Instant start;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "With FILE: the time to look from. Default: --start, or now.")
+  private @Nullable Instant at;
+
+  @Option(names = "--to", paramLabel = "PARTY", description = "Only this destination.")
+  private @Nullable String to;
+
+  @Option(
+      names = "--bytes",
+      paramLabel = "COUNT",
+      description = "Suppose a backlog of this many link bytes.")
+  private @Nullable Long bytes;
+
+  @Option(
+      names = "--days",
+      paramLabel = "COUNT",
+      description = "How far ahead to list contacts. Default: ${DEFAULT-VALUE}.")
+  private int days = DirectoryRoutes.DEFAULT_DAYS;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "COUNT",
+      description = "How many contacts to list. Default: ${DEFAULT-VALUE}.")
+  private int limit = DirectoryRoutes.DEFAULT_CONTACTS;
+
+  @Override
+  JsonNode send() throws IOException {
+    if (days < 0 || limit < 0 || (bytes != null && bytes < 0)) {
+      throw new Refusal(Refusal.Reason.INVALID, "--days, --limit and --bytes cannot be negative");
+    }
+    if (file != null) {
+      return Json.MAPPER.valueToTree(offline(file));
+    }
+    if (from != null || at != null || start != null || federation != null) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "--from, --at, --start and --federation go with a FILE");
+    }
+    return target
+        .anonymous()
+        .get(path("/v1/plan", "to", to, "bytes", bytes, "days", days, "limit", limit))
+        .body();
+  }
+
+  private Outlook offline(Path source) {
+    List<Contact> contacts =
+        read(
+            source,
+            federation == null ? null : FederationFile.read(federation).parties(),
+            start,
+            output);
+    String self = from == null ? contacts.getFirst().from() : from;
+    SortedMap<String, Long> backlogs = new TreeMap<>();
+    contacts.stream()
+        .flatMap(contact -> Stream.of(contact.from(), contact.to()))
+        .forEach(party -> backlogs.put(party, bytes == null ? 0 : bytes));
+    for (String party : to == null ? List.of(self) : List.of(self, to)) {
+      if (!backlogs.containsKey(party)) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND,
+            source
+                + " has no contact of "
+                + party
+                + "; it has "
+                + String.join(", ", backlogs.keySet()));
+      }
+    }
+    backlogs.keySet().removeIf(party -> party.equals(self) || (to != null && !party.equals(to)));
+    long now =
+        at != null
+            ? at.toEpochMilli()
+            : start != null ? start.toEpochMilli() : MissionClock.SYSTEM.now();
+    return Outlook.of(
+        new Routes(contacts), self, now, Duration.ofDays(days).toMillis(), limit, backlogs);
+  }
+
+  private static List<Contact> read(
+      Path source, @Nullable List<Party> parties, @Nullable Instant start, Output output) {
+    PlanFile plan =
+        PlanFile.read(
+            source, new PlanFile.Context(parties, start == null ? null : start.toEpochMilli()));
+    plan.warnings().forEach(warning -> output.note("warning: " + warning));
+    return plan.contacts();
+  }
+
+  @Override
+  String describe(JsonNode outlook) {
+    Instant now = Instant.parse(outlook.path("time").asString());
+    List<List<String>> contacts =
+        new ArrayList<>(
+            List.of(List.of("FROM", "TO", "START", "OPENS", "LASTS", "RATE", "LIGHT TIME")));
+    for (JsonNode each : outlook.path("contacts")) {
+      Instant opens = Instant.parse(each.path("start").asString());
+      contacts.add(
+          List.of(
+              each.path("from").asString(),
+              each.path("to").asString(),
+              seconds(opens),
+              each.path("open").asBoolean() ? "open" : "in " + after(now, each.path("start")),
+              after(opens, each.path("end")),
+              "%,d bit/s".formatted(each.path("bits_per_s").asLong()),
+              Wording.span(each.path("delay_s").asDouble())));
+    }
+    List<List<String>> ways =
+        new ArrayList<>(
+            List.of(
+                List.of(
+                    "TO", "VIA", "LEAVES IN", "ARRIVES IN", "ANSWER IN", "BACKLOG", "DRAINED IN")));
+    for (JsonNode each : outlook.path("destinations")) {
+      long backlog = each.path("backlog_bytes").asLong();
+      ways.add(
+          List.of(
+              each.path("party").asString(),
+              each.path("via").isEmpty() ? "-" : list(each.path("via")),
+              after(now, each.path("leaves_at")),
+              after(now, each.path("arrives_at")),
+              after(now, each.path("answer_at")),
+              "%,d bytes".formatted(backlog),
+              backlog == 0 ? "-" : after(now, each.path("drained_at"))));
+    }
+    return "%s at %s\n\n%s\n\n%s"
+        .formatted(
+            outlook.path("party").asString(),
+            seconds(now),
+            contacts.size() > 1
+                ? Output.table(contacts)
+                : "No contact in the next " + days + " days.",
+            Output.table(ways));
+  }
+
+  private static String seconds(Instant time) {
+    return time.truncatedTo(java.time.temporal.ChronoUnit.SECONDS).toString();
+  }
+
+  private static String after(Instant since, JsonNode time) {
+    return time.isString()
+        ? Wording.span(Duration.between(since, Instant.parse(time.asString())).toMillis() / 1000.0)
+        : "never";
+  }
+
+  @Command(name = "replace", description = "Replace the contact plan, for the whole federation.")
+  static final class Replace extends PartyCommands.Change {
+    @Parameters(
+        paramLabel = "FILE",
+        description = "A plan: ours (*.toml), HDTN's (*.json) or ION's.")
+    private Path file = Path.of("");
+
+    @Option(names = "--start", paramLabel = "TIME", description = START)
+    private @Nullable Instant start;
+
+    @Option(
+        names = "--force",
+        description = "Take a plan that leaves a party with no way to or from here.")
+    private boolean force;
+
+    @Override
+    JsonNode send() throws IOException {
+      List<Party> parties = PartyCommands.federation(this).parties();
+      List<Contact> contacts = read(file, parties, start, output);
+      JsonNode status = target.authorized().get("/v1/status").body();
+      String self = status.path("island").asString();
+      long now = Instant.parse(status.path("time").asString()).toEpochMilli();
+      Routes routes = new Routes(contacts);
+      List<String> cutOff =
+          parties.stream()
+              .filter(party -> party.kind() != Party.Kind.AGENT)
+              .map(Party::name)
+              .filter(party -> routes.roundTrip(self, party, now).isEmpty())
+              .toList();
+      if (!cutOff.isEmpty() && !force) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s has no contacts to come that lead from %s to %s and back, so they would not learn of it. Use --force if that is meant"
+                .formatted(file, self, String.join(", ", cutOff)));
+      }
+      done = "The plan of " + contacts.size() + " contacts is in force";
+      return change(new Federation(List.of(), contacts), "plan");
+    }
+  }
+}

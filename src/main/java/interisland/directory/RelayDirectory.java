@@ -1,0 +1,132 @@
+package interisland.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.Cbor;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.link.Link;
+import interisland.link.Notices;
+import interisland.link.Topology;
+import interisland.store.Keyspace;
+import interisland.store.Store;
+import interisland.time.MissionClock;
+import interisland.trust.Curves;
+import interisland.trust.PartyKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relay's knowledge of its federation. It starts from the relay's files, learns from its
+ * neighbours as an island does, and takes what an operator changes in the files. The relay's loop
+ * owns it.
+ */
+public final class RelayDirectory {
+  private static final byte[] LAST_FILES = Keyspace.DIRECTORY.key(6).toBytes();
+
+  /** What the files said when they were last taken. */
+  private record Taken(Federation federation, String newestKey) {}
+
+  private final Book book;
+  private final MissionClock clock;
+  private Consumer<Topology> listener = _ -> {};
+  private @Nullable Rotation rotation;
+
+  /** Uses the files only if the store has nothing yet; {@link #take} does otherwise. */
+  public RelayDirectory(
+      String name,
+      Federation file,
+      List<PartyKey> keys,
+      Store store,
+      Curves curves,
+      Link.Surroundings node) {
+    clock = node.clock();
+    book = new Book(name, store, curves, node.alarms(), this::changed);
+    if (!book.isFounded()) {
+      remember(file, keys.getFirst());
+      book.found(file, keys);
+    }
+  }
+
+  /** Each start is a new life, as the disk may be older than what we have confirmed. */
+  public void start(Notices notices, Consumer<Topology> changes) {
+    Gossip gossip = new Gossip(book, notices);
+    rotation = new Rotation(book, gossip);
+    listener = changes;
+    gossip.renew(clock.now());
+    notices.listen(gossip::receive);
+  }
+
+  public Topology topology() {
+    return book.topology();
+  }
+
+  public DirectoryStatus status() {
+    return rotation().status();
+  }
+
+  /** Does what is due. Call it a few times a second. */
+  public void tend() {
+    rotation().advance(clock.now());
+    rotation().gossip().due(clock).forEach(party -> rotation().gossip().send(party, clock.now()));
+  }
+
+  /**
+   * Takes what has changed in the files since they were last taken, so that an outdated line that
+   * nobody touched undoes nothing. A new last private key begins a rotation.
+   */
+  public void take(Federation file, List<PartyKey> keys) {
+    Taken last = Cbor.decode(requireNonNull(book.store.get(LAST_FILES)), Taken.class);
+    List<Statement.Body> edits = new ArrayList<>();
+    for (Party party : last.federation().parties()) {
+      if (file.party(party.name()) == null) {
+        edits.add(new Statement.Terms(party.name(), null));
+      }
+    }
+    Set<Statement.Body> before = new HashSet<>(Amendments.bodies(last.federation()));
+    Amendments.bodies(file.withAuthority()).stream()
+        .filter(body -> !before.contains(body) && !isOutdated(file, body.subject()))
+        .forEach(edits::add);
+    PartyKey newest = keys.getLast();
+    String text = newest.publicKey().text();
+    if (!edits.isEmpty()) {
+      book.hold(
+          keys.stream()
+              .filter(
+                  key ->
+                      requireNonNull(file.party(book.self)).keys().contains(key.publicKey().text()))
+              .toList());
+      book.overrule(edits, file);
+      rotation().gossip().renew(clock.now());
+    }
+    if (!text.equals(last.newestKey()) && !book.ownKeys().contains(text)) {
+      if (book.switchedAt() != 0) {
+        book.retireKeys();
+      }
+      rotation().begin(newest.privateText());
+    }
+    remember(file, newest);
+  }
+
+  /** An export that is older than what we have learnt. */
+  private boolean isOutdated(Federation file, String subject) {
+    return !file.versions().isEmpty() && file.version(subject) < book.federation().version(subject);
+  }
+
+  private void remember(Federation file, PartyKey newest) {
+    book.store.put(
+        LAST_FILES, Cbor.encode(new Taken(file.withAuthority(), newest.publicKey().text())));
+  }
+
+  private void changed() {
+    listener.accept(book.topology());
+  }
+
+  private Rotation rotation() {
+    return requireNonNull(rotation, "the directory has not started");
+  }
+}
