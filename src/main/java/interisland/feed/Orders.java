@@ -69,9 +69,9 @@ final class Orders {
           Refusal.Reason.CONFLICT,
           "no new epoch or forked history of " + origin + " has been seen here");
     }
+    boolean news = feed.state.adoptedEpoch != feed.state.offeredEpoch;
     feed.state.adoptedEpoch = feed.state.offeredEpoch;
-    feed.state.refills.addAll(feed.state.forked);
-    restart(feed);
+    restart(feed, feed.state.refills.addAll(feed.state.forked) || news);
   }
 
   void refill(Name apex) {
@@ -85,8 +85,7 @@ final class Orders {
           Refusal.Reason.CONFLICT,
           "the history of " + apex + " has forked: adopt " + feed.origin + " to replace it");
     }
-    feed.state.refills.add(held.listing().id());
-    restart(feed);
+    restart(feed, feed.state.refills.add(held.listing().id()));
   }
 
   Held held(Name apex) {
@@ -99,8 +98,11 @@ final class Orders {
     throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
   }
 
-  private static void restart(Feed feed) {
+  /** An order that is only repeated must not throw away the round trip that is under way. */
+  private static void restart(Feed feed, boolean news) {
     feed.state.rejection = null;
-    feed.endSession();
+    if (news) {
+      feed.endSession();
+    }
   }
 }

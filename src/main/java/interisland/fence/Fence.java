@@ -55,7 +55,7 @@ public final class Fence implements Views {
     this.wire = new Wire(register);
     this.beatChannel = random.nextLong();
     this.reads = new Reads(register, loop, network, random.nextLong());
-    this.passing = new Passing(register, network, wire, random.nextLong());
+    this.passing = new Passing(register, loop, network, wire, random.nextLong());
     loop.repeat(BEAT_MS, this::beat);
   }
 
@@ -133,7 +133,7 @@ public final class Fence implements Views {
   /** Has a peer answer a query. Fails as UNAVAILABLE if none does soon. */
   public CompletableFuture<byte[]> pass(byte[] query) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    loop.execute(() -> passing.pass(query, answer, loop.nanos()));
+    loop.execute(() -> passing.pass(query, answer));
     return answer;
   }
 

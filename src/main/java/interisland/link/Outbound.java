@@ -19,6 +19,8 @@ final class Outbound {
 
   private static final long MAX_FLIGHT_PAUSE_MS = 250;
 
+  private record Timed(long from, Optional<Timing.Answer> answer) {}
+
   /** Hears what becomes of parcels. */
   interface Outcomes {
     void begun(Flight flight);
@@ -35,7 +37,7 @@ final class Outbound {
   private final Outcomes outcomes;
   private final NavigableMap<Long, Flight> flights = new TreeMap<>();
   private final Ranges unconfirmed = new Ranges();
-  private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
+  private final Map<Long, Timed> answers = new HashMap<>();
   Encoder encoder;
   private @Nullable Flight growing;
   private long arrived = -1;
@@ -131,11 +133,11 @@ final class Outbound {
     Optional<Timing.Answer> expired = Optional.empty();
     while (!flights.isEmpty()) {
       Flight flight = requireNonNull(flights.firstEntry()).getValue();
-      Timing.Answer answer = answer(flight, timing).orElse(null);
+      Timing.Answer answer = answer(flight, timing, now).orElse(null);
       if (answer == null) {
         settle(flight.sequence(), flight.end(), true);
       } else if (now < answer.overdue()
-          || (flight.end() > unsaved && now < reportedAt + answer.margin())) {
+          || (flight.end() > unsaved && Math.abs(now - reportedAt) < answer.margin())) {
         break;
       } else {
         settle(flight.sequence(), flight.end(), false);
@@ -153,7 +155,9 @@ final class Outbound {
       if (left <= run.to() - run.from()) {
         var entry = flights.floorEntry(run.from() + left - 1);
         return entry != null
-            && answer(entry.getValue(), timing).filter(due -> due.earliest() <= now).isPresent();
+            && answer(entry.getValue(), timing, now)
+                .filter(due -> due.earliest() <= now)
+                .isPresent();
       }
       left -= run.to() - run.from();
     }
@@ -168,8 +172,15 @@ final class Outbound {
     return unconfirmed.size();
   }
 
-  private Optional<Timing.Answer> answer(Flight flight, Timing timing) {
-    return answers.computeIfAbsent(flight.sequence(), _ -> timing.answer(flight.sentAt()));
+  /** A flight stamped by a clock that was ahead, ours or an earlier leader's, is timed from now. */
+  private Optional<Timing.Answer> answer(Flight flight, Timing timing, long now) {
+    Timed timed = answers.get(flight.sequence());
+    if (timed == null || timed.from > now) {
+      long from = Math.min(flight.sentAt(), now);
+      timed = new Timed(from, timing.answer(from));
+      answers.put(flight.sequence(), timed);
+    }
+    return timed.answer;
   }
 
   private void settle(long from, long to, boolean released) {

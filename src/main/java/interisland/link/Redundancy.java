@@ -110,8 +110,8 @@ final class Redundancy {
 
   /** Spare repairs are spread in time, so that one fade does not take them all. */
   boolean spareDue(long now, boolean contactEnding) {
-    boolean lull = now - recentSources[(int) (sources % LULL_SYMBOLS)] > LULL_MS;
-    boolean spaced = now - lastSourceAt > spares * SPARE_SPACING_MS;
+    boolean lull = Math.abs(now - recentSources[(int) (sources % LULL_SYMBOLS)]) > LULL_MS;
+    boolean spaced = Math.abs(now - lastSourceAt) > spares * SPARE_SPACING_MS;
     return tail > 0 && allowance > 0 && (contactEnding || (lull && spaced));
   }
 

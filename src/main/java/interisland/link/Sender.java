@@ -84,6 +84,7 @@ final class Sender implements Outbound.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<Lane> waiting, Timing timing, long now) {
     lanes = waiting;
+    answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean unanswered = false;
     for (Outbound session : sessions.values()) {
       unanswered |=

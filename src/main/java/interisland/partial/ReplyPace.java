@@ -30,7 +30,8 @@ final class ReplyPace {
 
   PartialCommand.@Nullable Answer next(Subscriber subscriber) {
     long now = replica.clock().now();
-    boolean heartbeat = now >= nextHeartbeat && !subscriber.zones().isEmpty();
+    boolean setBack = nextHeartbeat - now > HEARTBEAT_MS;
+    boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
     int due = subscriber.due.size();
     boolean busy =
         !subscriber.asked.isEmpty()

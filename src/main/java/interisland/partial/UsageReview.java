@@ -38,7 +38,7 @@ final class UsageReview {
       return;
     }
     if (marks == null) {
-      if (now - startedAt < Holdings.DAY_MS) {
+      if (Math.abs(now - startedAt) < Holdings.DAY_MS) {
         return;
       }
       startedAt = now;

@@ -101,6 +101,9 @@ final class Reminder {
       away.add(inCustody.removeFirst());
     }
     away.removeIf(batch -> streams.unacknowledged.within(batch.from, batch.to).isEmpty());
+    // A clock that was set back must not put off the wait.
+    away.forEach(batch -> batch.leftAt = Math.min(batch.leftAt, now));
+    progressAt = Math.min(progressAt, now);
     if (streams.unacknowledged.first() != first) {
       first = streams.unacknowledged.first();
       progressAt = now;

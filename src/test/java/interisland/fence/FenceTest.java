@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FenceTest {
   private final FenceIsland island = new FenceIsland(1, "a", "b", "c");
@@ -97,6 +99,21 @@ class FenceTest {
     assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
     assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
     assertThat(island.node("b").fence.latest().position()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void aNodeLeftBehindOutlivesThePeerThatItPassesTo(String dying) {
+    island.node("b").applyMicros = 10_000_000;
+    island.scheduler.runFor(5);
+    long position = island.commit();
+    island.scheduler.runFor(300);
+    assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
+    assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
+
+    island.node(dying).host.kill();
+
+    assertThat(within(20, island.node("b").lookUp()).join()).isEqualTo(position);
   }
 
   @Test

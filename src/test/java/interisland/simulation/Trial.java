@@ -153,7 +153,12 @@ final class Trial {
               island -> {
                 var post = island.post().status();
                 out.append("\n").append(site.name()).append(": ").append(island.feeds().status());
-                world.run(0);
+
+                try {
+                  world.run(0);
+                } catch (Violation another) {
+                  out.append("\n  also ").append(another.getMessage());
+                }
                 out.append("\n  ").append(post.isDone() ? post.join() : "");
               });
     }
