@@ -6,8 +6,17 @@ import java.util.Arrays;
 
 /** Builds a compact binary value. Fixed-width integers are big-endian, so they sort as keys. */
 public final class ByteWriter {
-  private byte[] bytes = new byte[64];
+  private byte[] bytes;
   private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  /** Starts with room for this many bytes. */
+  public ByteWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
 
   public ByteWriter u8(int value) {
     reserve(1);

@@ -9,6 +9,7 @@ enum Column {
   TAG_HIGH,
   TAG_MIDDLE,
   TAG_LOW,
+  ANCHOR_TAG,
   RANK,
   COUNTS,
   INDEX,

@@ -38,11 +38,15 @@ final class Columns {
     ByteWriter out = new ByteWriter();
     for (int column = 0; column < streams.length; column++) {
       if (streams[column].size() > 0) {
-        out.u8(column).sized(streams[column].toBytes());
+        writePlain(out, column, streams[column].toBytes(), 0, streams[column].size());
         streams[column].clear();
       }
     }
     return out.toBytes();
+  }
+
+  static void writePlain(ByteWriter out, int column, byte[] fields, int from, int length) {
+    out.u8(column).varint(length).raw(fields, from, length);
   }
 
   void append(byte[] drained) {
@@ -71,21 +75,20 @@ final class Columns {
     return out.toBytes();
   }
 
-  static ByteReader[] unpack(byte[] packed) {
+  static byte[][] unpack(byte[] packed) {
     ByteReader in = new ByteReader(packed);
     int format = in.u8();
     if (format != FORMAT) {
       throw new MalformedException("records are encoded in format " + format + ", not " + FORMAT);
     }
-    ByteReader[] streams = new ByteReader[Column.COUNT];
+    byte[][] streams = new byte[Column.COUNT][];
     int room = MAX_BYTES;
     for (int column = 0; column < streams.length; column++) {
       int header = in.count(room * 2 + 1);
       int length = header / 2;
       room -= length;
       try {
-        streams[column] =
-            new ByteReader(header % 2 == 0 ? in.raw(length) : Zstd.decompress(in.sized(), length));
+        streams[column] = header % 2 == 0 ? in.raw(length) : Zstd.decompress(in.sized(), length);
       } catch (ZstdException e) {
         throw new MalformedException("a column does not decompress", e);
       }

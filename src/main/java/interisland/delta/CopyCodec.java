@@ -90,7 +90,10 @@ public final class CopyCodec {
     Rr soa = Rr.read(in);
     Held empty = before(soa);
     records.accept(soa);
-    new ScriptReader(in.raw(in.remaining())).next(empty).adds().forEach(records);
+    new ScriptReader(in.raw(in.remaining()))
+        .next(empty)
+        .edits()
+        .forEach(edit -> edit.adds().forEach(records));
   }
 
   private static Held before(Rr soa) {

@@ -1,6 +1,5 @@
 package interisland.delta;
 
-import interisland.dns.Delta;
 import java.util.List;
 
 /**
@@ -25,8 +24,13 @@ public final class DeltaCodec {
       return scripts.hasNext();
     }
 
-    public Delta next(Held held) {
+    public ScriptReader.Transaction next(Held held) {
       return scripts.next(held);
+    }
+
+    /** The script of the transaction just read. Call it after each, or never. */
+    public byte[] script() {
+      return scripts.script();
     }
   }
 

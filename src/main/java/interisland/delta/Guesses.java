@@ -1,9 +1,8 @@
 package interisland.delta;
 
 import interisland.dns.Rr;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -33,7 +32,8 @@ final class Guesses {
   /** Counts of deletions and additions below this share one byte. */
   static final int SMALL_COUNT = 15;
 
-  private final Map<Integer, Rr> lastOfType = new HashMap<>();
+  private @Nullable Rr lastA;
+  private @Nullable Rr lastAaaa;
   private Rr last;
   private List<Rr> neighbours = List.of();
   private List<Rr> deletes = List.of();
@@ -65,7 +65,7 @@ final class Guesses {
       guess = neighbours.get(i);
     }
     if (guess.type() != type) {
-      guess = lastOfType.get(type);
+      guess = type == Type.A ? lastA : lastAaaa;
     }
     return guess != null && guess.data().length == length ? guess.data() : new byte[length];
   }
@@ -73,8 +73,10 @@ final class Guesses {
   void saw(Rr record) {
     added++;
     last = record;
-    if (addressLength(record.type()) > 0) {
-      lastOfType.put(record.type(), record);
+    if (record.type() == Type.A) {
+      lastA = record;
+    } else if (record.type() == Type.AAAA) {
+      lastAaaa = record;
     }
   }
 

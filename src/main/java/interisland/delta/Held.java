@@ -13,4 +13,7 @@ public interface Held {
 
   /** The names with this tag that own records, sorted. */
   List<Name> owners(int tag);
+
+  /** A hint that the first of these tags will soon be asked for. */
+  default void expect(int[] tags, int count) {}
 }

@@ -3,11 +3,11 @@ package interisland.delta;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,13 +19,26 @@ public final class ScriptReader {
   public static final int MAX_EDITS = 8_000_000;
 
   private static final int MAX_DATA_BYTES = 0xffff;
+  private static final int USUAL_RECORDS = 16;
 
-  private final ByteReader[] columns;
+  /**
+   * One serial. Its edits are as the script has them, which may be out of order or repeat a name.
+   */
+  public record Transaction(Rr soa, List<Edit> edits) {}
+
+  private final byte[][] fields;
+  private final ByteReader[] columns = new ByteReader[Column.COUNT];
+  private final int[] scriptStarts = new int[Column.COUNT];
+  private final ByteWriter scratch = new ByteWriter();
+  private final Tags tags;
   private int editsLeft;
   private long bytesLeft;
 
+  @SuppressWarnings("EnumOrdinal") // the order is the format
   ScriptReader(byte[] packed) {
-    columns = Columns.unpack(packed);
+    fields = Columns.unpack(packed);
+    Arrays.setAll(columns, column -> new ByteReader(fields[column]));
+    tags = new Tags(column -> new ByteReader(fields[column.ordinal()]));
   }
 
   public boolean hasNext() {
@@ -33,7 +46,7 @@ public final class ScriptReader {
   }
 
   /** The next transaction, read against the version that it starts from. */
-  public Delta next(Held held) {
+  public Transaction next(Held held) {
     editsLeft = MAX_EDITS;
     bytesLeft = Columns.MAX_BYTES;
     int existing = in(Column.HELD_OWNERS).count(MAX_EDITS);
@@ -43,20 +56,23 @@ public final class ScriptReader {
         header % 2 == 0
             ? Serials.with(old, Serials.of(old) + 1)
             : new Rr(old.owner(), old.type(), ttl(), in(Column.DATA).sized());
-    Delta delta = new Delta(soa, new ArrayList<>(), new ArrayList<>());
+    List<Edit> edits = new ArrayList<>();
     Guesses guesses = new Guesses(soa);
-    int tag = 0;
     for (int i = 0; i < existing; i++) {
-      Name owner = reference(held, tag);
-      tag = owner.tag();
+      in(Column.TAG_HIGH).skip(1);
+      in(Column.TAG_MIDDLE).skip(1);
+      in(Column.TAG_LOW).skip(1);
+      Name owner = reference(held, tags.nextOwner(held));
       int counts = in(Column.COUNTS).u8();
       int deletes = counts == 0xff ? in(Column.COUNTS).count(MAX_EDITS) : counts >>> 4;
       int adds = counts == 0xff ? in(Column.COUNTS).count(MAX_EDITS) : counts & 0xf;
       List<Rr> before = held.at(owner);
       List<Rr> deleted = deletions(before, deletes);
-      deleted.forEach(record -> delta.deletes().add(counted(record)));
+      for (int at = 0; at < deleted.size(); at++) {
+        count(deleted.get(at));
+      }
       guesses.start(before, deleted);
-      additions(held, owner, adds, guesses, delta.adds());
+      edits.add(edit(owner, before, deleted, additions(held, owner, adds, guesses)));
     }
     Name owner = soa.owner();
     for (int i = 0; i < header / 2; i++) {
@@ -64,18 +80,35 @@ public final class ScriptReader {
       Name anchor = anchor(held, code, owner);
       owner = below(anchor);
       guesses.start(code == Guesses.HELD_NAME ? held.at(anchor) : List.of(), List.of());
-      additions(held, owner, in(Column.COUNTS).count(MAX_EDITS), guesses, delta.adds());
+      int adds = in(Column.COUNTS).count(MAX_EDITS);
+      edits.add(edit(owner, List.of(), List.of(), additions(held, owner, adds, guesses)));
     }
-    return delta;
+    return new Transaction(soa, edits);
   }
 
-  private Name reference(Held held, int fromTag) {
-    int tag =
-        fromTag
-            + (in(Column.TAG_HIGH).u8() << 16
-                | in(Column.TAG_MIDDLE).u8() << 8
-                | in(Column.TAG_LOW).u8());
-    List<Name> alike = tag >>> Name.TAG_BITS == 0 ? held.owners(tag) : List.of();
+  /** The fields read since the last call, as {@link ScriptWriter#script} gives them. */
+  public byte[] script() {
+    scratch.clear();
+    for (int column = 0; column < Column.COUNT; column++) {
+      int from = scriptStarts[column];
+      int length = columns[column].position() - from;
+      if (length > 0) {
+        Columns.writePlain(scratch, column, fields[column], from, length);
+        scriptStarts[column] += length;
+      }
+    }
+    return scratch.toBytes();
+  }
+
+  private static Edit edit(Name owner, List<Rr> before, List<Rr> deletes, List<Rr> adds) {
+    if (deletes.isEmpty() && adds.isEmpty()) {
+      throw new MalformedException("a transaction names " + owner + " and leaves it as it is");
+    }
+    return new Edit(owner, before, deletes, adds);
+  }
+
+  private Name reference(Held held, int tag) {
+    List<Name> alike = held.owners(tag);
     if (alike.isEmpty()) {
       throw new MalformedException("a transaction refers to a name that is not held");
     }
@@ -86,7 +119,7 @@ public final class ScriptReader {
     if (count == before.size()) {
       return before;
     }
-    List<Rr> deleted = new ArrayList<>();
+    List<Rr> deleted = new ArrayList<>(Math.min(count, USUAL_RECORDS));
     for (int next = 0; deleted.size() < count; next++) {
       next += in(Column.INDEX).count(before.size() - 1 - next);
       deleted.add(before.get(next));
@@ -94,7 +127,8 @@ public final class ScriptReader {
     return deleted;
   }
 
-  private void additions(Held held, Name owner, int count, Guesses guesses, List<Rr> adds) {
+  private List<Rr> additions(Held held, Name owner, int count, Guesses guesses) {
+    List<Rr> adds = new ArrayList<>(Math.min(count, USUAL_RECORDS));
     for (int i = 0; i < count; i++) {
       Rr guess = guesses.record();
       int kind = in(Column.KIND).u8();
@@ -115,19 +149,20 @@ public final class ScriptReader {
                 .raw(below(anchor(held, in(Column.ANCHOR).u8(), owner)).wire())
                 .toBytes();
       }
-      Rr record = counted(new Rr(owner, type, ttl, data));
+      Rr record = new Rr(owner, type, ttl, data);
+      count(record);
       adds.add(record);
       guesses.saw(record);
     }
+    return adds;
   }
 
-  private Rr counted(Rr record) {
+  private void count(Rr record) {
     editsLeft--;
     bytesLeft -= record.owner().length() + record.data().length;
     if (editsLeft < 0 || bytesLeft < 0) {
       throw new MalformedException("a transaction is over the size limit");
     }
-    return record;
   }
 
   private byte[] address(byte[] guess) {
@@ -143,7 +178,10 @@ public final class ScriptReader {
 
   private Name anchor(Held held, int code, Name near) {
     return switch (code) {
-      case Guesses.HELD_NAME -> reference(held, 0);
+      case Guesses.HELD_NAME -> {
+        in(Column.ANCHOR_TAG).skip(Tags.BYTES);
+        yield reference(held, tags.nextAnchor(held));
+      }
       case Guesses.APEX -> held.soa().owner();
       case Guesses.ROOT -> Name.ROOT;
       default -> {
@@ -162,7 +200,8 @@ public final class ScriptReader {
     if (length == 0) {
       return anchor;
     }
-    ByteWriter wire = new ByteWriter();
+    ByteWriter wire = scratch;
+    wire.clear();
     for (; length != 0 && wire.size() < Name.MAX_BYTES; length = labels.u8()) {
       wire.u8(length).raw(labels.raw(length));
     }

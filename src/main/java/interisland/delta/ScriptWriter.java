@@ -43,7 +43,11 @@ public final class ScriptWriter {
     Guesses guesses = new Guesses(soa);
     int tag = 0;
     for (Edit edit : edits.subList(0, existing)) {
-      reference(held, edit.owner(), tag);
+      int step = edit.owner().tag() - tag;
+      out.get(Column.TAG_HIGH).u8(step >>> 16);
+      out.get(Column.TAG_MIDDLE).u8(step >>> 8);
+      out.get(Column.TAG_LOW).u8(step);
+      rank(held, edit.owner());
       tag = edit.owner().tag();
       deletions(edit);
       guesses.start(edit.before(), edit.deletes());
@@ -58,11 +62,8 @@ public final class ScriptWriter {
     }
   }
 
-  private void reference(Held held, Name name, int fromTag) {
-    int step = name.tag() - fromTag;
-    out.get(Column.TAG_HIGH).u8(step >>> 16);
-    out.get(Column.TAG_MIDDLE).u8(step >>> 8);
-    out.get(Column.TAG_LOW).u8(step);
+  /** Which of the held names with its tag this is. */
+  private void rank(Held held, Name name) {
     List<Name> alike = held.owners(name.tag());
     if (alike.size() > 1) {
       out.get(Column.RANK).varint(alike.indexOf(name));
@@ -170,7 +171,8 @@ public final class ScriptWriter {
       records = anchor.isWithin(apex) ? held.at(anchor) : List.of();
       if (!records.isEmpty()) {
         out.get(Column.ANCHOR).u8(Guesses.HELD_NAME);
-        reference(held, anchor, 0);
+        out.get(Column.ANCHOR_TAG).u8(anchor.tag() >>> 16).u16(anchor.tag());
+        rank(held, anchor);
         break;
       }
     }

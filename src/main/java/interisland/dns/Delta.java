@@ -36,10 +36,8 @@ public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
 
   public void write(ByteWriter out) {
     soa.write(out);
-    for (List<Rr> records : List.of(deletes, adds)) {
-      out.varint(records.size());
-      records.forEach(record -> record.write(out));
-    }
+    writeList(out, deletes);
+    writeList(out, adds);
   }
 
   public Name apex() {
@@ -48,6 +46,13 @@ public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
 
   public int serial() {
     return Serials.of(soa);
+  }
+
+  private static void writeList(ByteWriter out, List<Rr> records) {
+    out.varint(records.size());
+    for (Rr record : records) {
+      record.write(out);
+    }
   }
 
   private static List<Rr> readList(ByteReader in) {

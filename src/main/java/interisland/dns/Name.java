@@ -59,6 +59,11 @@ public final class Name implements Comparable<Name> {
     return fromWire(bytes, 0);
   }
 
+  /** Takes over bytes that are known to be exactly one lower-case name. */
+  public static Name adopt(byte[] wire) {
+    return new Name(wire);
+  }
+
   /** The length of the uncompressed name that starts at the offset. */
   public static int lengthAt(byte[] bytes, int offset) {
     int limit = Math.min(bytes.length, offset + MAX_BYTES);

@@ -33,6 +33,14 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
         Name.fromWire(in.sized()), in.count(0xffff), in.count(Integer.MAX_VALUE), in.sized());
   }
 
+  /** Passes over what {@link #write} wrote. */
+  public static void skip(ByteReader in) {
+    in.skip(in.count(in.remaining()));
+    in.varint();
+    in.varint();
+    in.skip(in.count(in.remaining()));
+  }
+
   public void write(ByteWriter out) {
     out.sized(owner.wire()).varint(type).varint(ttl).sized(data);
   }

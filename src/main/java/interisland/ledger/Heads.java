@@ -2,22 +2,86 @@ package interisland.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Sha256;
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.nio.ByteBuffer;
+import java.security.DigestException;
 import java.security.MessageDigest;
 
 /**
  * Computes heads. The hashes run over records in their canonical form, never over a link encoding.
  */
 final class Heads {
+  /**
+   * A head on its way through a series of steps. The hashes of the SOAs in between cancel out of
+   * the digest, so they are never computed.
+   */
+  final class Run {
+    private final byte[] chain;
+    private final ByteBuffer sum;
+    private Head known;
+    private Rr knownSoa;
+    private long sequence;
+
+    private Run(Head head, Rr soa) {
+      chain = head.chain().clone();
+      sum = ByteBuffer.wrap(head.digest().clone());
+      known = head;
+      knownSoa = soa;
+      sequence = head.sequence();
+    }
+
+    long sequence() {
+      return sequence;
+    }
+
+    void add(Step step) {
+      byte[] stored = step.stored();
+      ByteReader in = new ByteReader(stored);
+      int from = step.deltaOffset();
+      sha.update(chain);
+      sha.update(stored, from, stored.length - from);
+      finishInto(chain);
+      in.skip(from);
+      Rr.skip(in);
+      addList(stored, in, -1);
+      addList(stored, in, 1);
+      sequence++;
+    }
+
+    /** The head after the last step, whose SOA this is. */
+    Head head(Rr soa) {
+      if (known.sequence() != sequence) {
+        addRecord(sum, knownSoa, -1);
+        addRecord(sum, soa, 1);
+        knownSoa = soa;
+        known = new Head(known.epoch(), sequence, chain.clone(), sum.array().clone());
+      }
+      return known;
+    }
+
+    private void addList(byte[] stored, ByteReader in, int sign) {
+      for (int left = in.count(in.remaining()); left > 0; left--) {
+        int start = in.position();
+        Rr.skip(in);
+        sha.update(stored, start, in.position() - start);
+        addHash(sum, sign);
+      }
+    }
+  }
+
   private final MessageDigest sha = Sha256.newDigest();
   private final ByteWriter scratch = new ByteWriter();
+  private final ByteBuffer hash = ByteBuffer.allocate(Sha256.BYTES);
+
+  Run from(Head head, Rr soa) {
+    return new Run(head, soa);
+  }
 
   /** The head that starts a zone's history. */
   Head first(Zone zone, long epoch) {
@@ -31,34 +95,34 @@ final class Heads {
 
   byte[] digest(Zone zone) {
     ByteBuffer sum = ByteBuffer.allocate(Sha256.BYTES);
-    add(sum, requireNonNull(zone.soa()), 1);
+    addRecord(sum, requireNonNull(zone.soa()), 1);
     for (Name owner : zone.names()) {
       for (Rr record : zone.at(owner)) {
-        add(sum, record, 1);
+        addRecord(sum, record, 1);
       }
     }
     return sum.array();
   }
 
-  /** The head after a step, given with its delta. */
-  Head after(Head head, Step step, Delta delta) {
-    ByteBuffer sum = ByteBuffer.wrap(head.digest().clone());
-    add(sum, step.soaBefore(), -1);
-    add(sum, delta.soa(), 1);
-    delta.deletes().forEach(record -> add(sum, record, -1));
-    delta.adds().forEach(record -> add(sum, record, 1));
-    int from = step.deltaOffset();
-    sha.update(head.chain());
-    sha.update(step.stored(), from, step.stored().length - from);
-    return new Head(head.epoch(), head.sequence() + 1, sha.digest(), sum.array());
-  }
-
-  private void add(ByteBuffer sum, Rr record, int sign) {
+  private void addRecord(ByteBuffer sum, Rr record, int sign) {
     scratch.clear();
     record.write(scratch);
-    ByteBuffer hash = ByteBuffer.wrap(sha.digest(scratch.toBytes()));
+    sha.update(scratch.toBytes());
+    addHash(sum, sign);
+  }
+
+  private void addHash(ByteBuffer sum, int sign) {
+    finishInto(hash.array());
     for (int at = 0; at < Sha256.BYTES; at += Long.BYTES) {
       sum.putLong(at, sum.getLong(at) + sign * hash.getLong(at));
+    }
+  }
+
+  private void finishInto(byte[] result) {
+    try {
+      sha.digest(result, 0, Sha256.BYTES);
+    } catch (DigestException e) {
+      throw new IllegalStateException(e);
     }
   }
 }

@@ -30,6 +30,8 @@ final class History {
   private static final long RECENT_BYTES_A_NAME = 64;
   private static final int MAX_BLOCKS_A_RELEASE = 2048;
 
+  private static final int MAX_SIZE_BYTES = 5;
+
   private static final int EXTENTS = 0;
   private static final int HEADERS = 1;
   private static final int BLOCKS = 2;
@@ -105,7 +107,9 @@ final class History {
     long bytes = extent.bytes();
     boolean regular = extent.regular();
     for (Block block : blocks) {
-      ByteWriter out = new ByteWriter();
+      int room =
+          block.steps().stream().mapToInt(step -> step.stored().length + MAX_SIZE_BYTES).sum();
+      ByteWriter out = new ByteWriter(room);
       long before = bytes;
       int serial = Serials.of(block.steps().getFirst().soaBefore());
       for (Step step : block.steps()) {

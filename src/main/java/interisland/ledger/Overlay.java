@@ -2,6 +2,7 @@ package interisland.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.codec.MalformedException;
 import interisland.delta.DeltaCodec;
 import interisland.delta.Edit;
 import interisland.delta.Held;
@@ -17,9 +18,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,37 +32,31 @@ final class Overlay implements Draft, Held {
 
   private static final int FEW_CHANGES = 5000;
 
-  /** Past this, only the tags whose names have changed are kept. */
-  private static final int MAX_CACHED_TAGS = 100_000;
-
   private final Zone base;
   private final ZoneEditor editor;
-  private final Heads heads;
+  private final Heads.Run run;
   private final ScriptWriter scripts;
-  private final Map<Name, List<Rr>> known = new HashMap<>();
-  private final Set<Name> changed = new LinkedHashSet<>();
-  private final Map<Integer, List<Name>> ownersByTag = new HashMap<>();
+  private final Touched touched;
   private final List<History.Block> blocks = new ArrayList<>();
   private int blockBytes;
   private Rr soa;
-  private Head head;
   private @Nullable Zone revised;
 
   Overlay(Zone base, ZoneEditor editor, Heads heads, ScriptWriter scripts) {
     this.editor = editor;
     this.base = base;
-    this.heads = heads;
     this.scripts = scripts;
+    touched = new Touched(base);
     soa = requireNonNull(base.soa());
-    head = base.head();
+    run = heads.from(base.head(), soa);
   }
 
   Zone base() {
     return base;
   }
 
-  Set<Name> changed() {
-    return changed;
+  Touched touched() {
+    return touched;
   }
 
   List<History.Block> blocks() {
@@ -77,10 +70,10 @@ final class Overlay implements Draft, Held {
 
   @Override
   public void prepare() {
-    ownersByTag.clear();
+    Set<Name> changed = touched.changed();
     if (changed.size() > Math.max(FEW_CHANGES, base.size() / NAMES_A_CHANGE)) {
       revised = editor.revised(base, soa, changed, this::at);
-      known.clear();
+      touched.dropRecords();
     }
   }
 
@@ -91,70 +84,72 @@ final class Overlay implements Draft, Held {
 
   @Override
   public Head head() {
-    return head;
+    return run.head(soa);
   }
 
   @Override
   public List<Rr> at(Name owner) {
-    return known.computeIfAbsent(owner, base::at);
+    return touched.at(owner);
   }
 
   @Override
   public List<Name> owners(int tag) {
-    List<Name> names = ownersByTag.get(tag);
-    if (names == null) {
-      names = new ArrayList<>(base.owners(tag));
-      names.sort(null);
-      if (ownersByTag.size() < MAX_CACHED_TAGS) {
-        ownersByTag.put(tag, names);
-      }
-    }
-    return names;
+    return touched.owners(tag);
   }
 
   @Override
+  public void expect(int[] tags, int count) {
+    touched.expect(tags, count);
+  }
+
+  /**
+   * Keeps each script as it came, and its edits in its order. The chain covers that order, so a
+   * script that differs from the origin's in it ends at another head.
+   */
+  @Override
   public void applyEncoded(DeltaCodec.Reader segment, int transactions) {
     for (int i = 0; i < transactions; i++) {
-      apply(segment.next(this));
+      ScriptReader.Transaction next = segment.next(this);
+      checkSoa(next.soa());
+      for (Edit edit : next.edits()) {
+        if (!touched.put(edit.owner(), result(edit)).equals(edit.before())) {
+          throw new MalformedException(
+              "a transaction names " + edit.owner() + " twice, or as new when it is held");
+        }
+      }
+      record(segment.script(), next.soa(), next.edits());
     }
   }
 
   @Override
   public void apply(Delta delta) {
-    checkSoa(delta);
-    List<Edit> edits = edits(delta);
-    List<List<Rr>> results = new ArrayList<>(edits.size());
-    Delta canonical = new Delta(delta.soa(), new ArrayList<>(), new ArrayList<>());
-    for (Edit edit : edits) {
-      results.add(result(edit));
-      canonical.deletes().addAll(edit.deletes());
-      canonical.adds().addAll(edit.adds());
-    }
-    // Nothing below refuses.
-    Step step =
-        Step.of(head.sequence() + 1, soa, scripts.script(this, delta.soa(), edits), canonical);
-    record(step);
-    head = heads.after(head, step, canonical);
-    soa = delta.soa();
-    for (int i = 0; i < edits.size(); i++) {
-      put(edits.get(i), results.get(i));
-    }
-  }
-
-  private void checkSoa(Delta delta) {
-    ZoneRules.checkSoa(base.apex(), delta.soa());
-    if (!Serials.isNewer(delta.serial(), Serials.of(soa))) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "serial "
-              + Integer.toUnsignedString(delta.serial())
-              + " does not follow "
-              + Integer.toUnsignedString(Serials.of(soa)));
-    }
+    checkSoa(delta.soa());
     if (delta.deletes().size() + delta.adds().size() > ScriptReader.MAX_EDITS) {
       throw new Refusal(
           Refusal.Reason.TOO_LARGE,
           "a transaction may hold " + ScriptReader.MAX_EDITS + " edits at most");
+    }
+    List<Edit> edits = edits(delta);
+    List<List<Rr>> results = new ArrayList<>(edits.size());
+    for (Edit edit : edits) {
+      results.add(result(edit));
+    }
+    // Nothing below refuses.
+    record(scripts.script(this, delta.soa(), edits), delta.soa(), edits);
+    for (int i = 0; i < edits.size(); i++) {
+      touched.put(edits.get(i).owner(), results.get(i));
+    }
+  }
+
+  private void checkSoa(Rr next) {
+    ZoneRules.checkSoa(base.apex(), next);
+    if (!Serials.isNewer(Serials.of(next), Serials.of(soa))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "serial "
+              + Integer.toUnsignedString(Serials.of(next))
+              + " does not follow "
+              + Integer.toUnsignedString(Serials.of(soa)));
     }
   }
 
@@ -202,27 +197,20 @@ final class Overlay implements Draft, Held {
     return after;
   }
 
-  private void record(Step step) {
+  private void record(byte[] script, Rr next, List<Edit> edits) {
+    Delta delta = new Delta(next, new ArrayList<>(), new ArrayList<>());
+    for (Edit edit : edits) {
+      delta.deletes().addAll(edit.deletes());
+      delta.adds().addAll(edit.adds());
+    }
+    Step step = Step.of(run.sequence() + 1, soa, script, delta);
     if (blocks.isEmpty() || blockBytes + step.stored().length > History.BLOCK_BYTES) {
-      blocks.add(new History.Block(head, new ArrayList<>()));
+      blocks.add(new History.Block(head(), new ArrayList<>()));
       blockBytes = 0;
     }
     blocks.getLast().steps().add(step);
     blockBytes += step.stored().length;
-  }
-
-  private void put(Edit edit, List<Rr> after) {
-    Name owner = edit.owner();
-    known.put(owner, after);
-    changed.add(owner);
-    if (after.isEmpty() || edit.before().isEmpty()) {
-      List<Name> alike = owners(owner.tag());
-      ownersByTag.put(owner.tag(), alike);
-      if (after.isEmpty()) {
-        alike.remove(owner);
-      } else {
-        alike.add(-Collections.binarySearch(alike, owner) - 1, owner);
-      }
-    }
+    run.add(step);
+    soa = next;
   }
 }

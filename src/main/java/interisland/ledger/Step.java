@@ -13,8 +13,11 @@ import interisland.dns.Rr;
  * @param stored its script, with the script's length before it, and then its delta
  */
 public record Step(long sequence, Rr soaBefore, byte[] stored) implements DeltaCodec.Scripted {
+  private static final int USUAL_RECORD_BYTES = 64;
+
   static Step of(long sequence, Rr soaBefore, byte[] script, Delta delta) {
-    ByteWriter stored = new ByteWriter().sized(script);
+    int records = 2 + delta.deletes().size() + delta.adds().size();
+    ByteWriter stored = new ByteWriter(script.length + records * USUAL_RECORD_BYTES).sized(script);
     delta.write(stored);
     return new Step(sequence, soaBefore, stored.toBytes());
   }

@@ -86,12 +86,12 @@ public final class StoredLedger implements Ledger {
     history.append(apex, overlay.blocks());
     Zone revised = overlay.revised();
     if (revised == null) {
-      overlay.changed().forEach(owner -> zones.put(apex, owner, overlay.at(owner)));
+      overlay.touched().forEachChanged((owner, records) -> zones.put(apex, owner, records));
       zones.advance(apex, overlay.soa(), overlay.head());
     } else {
       zones.install(revised, whole(apex).info(), overlay.head());
     }
-    listeners.forEach(listener -> listener.committed(apex, before, overlay.changed()));
+    listeners.forEach(listener -> listener.committed(apex, before, overlay.touched().changed()));
   }
 
   @Override
@@ -111,11 +111,12 @@ public final class StoredLedger implements Ledger {
       return head;
     }
     History.Block block = history.upTo(apex, sequence);
-    head = block.before();
-    for (Step step : block.steps()) {
-      head = heads.after(head, step, step.delta());
+    if (block.steps().isEmpty()) {
+      return block.before();
     }
-    return head;
+    Heads.Run run = heads.from(block.before(), block.steps().getFirst().soaBefore());
+    block.steps().forEach(run::add);
+    return run.head(block.steps().getLast().soa());
   }
 
   @Override

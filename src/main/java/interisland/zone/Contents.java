@@ -52,9 +52,9 @@ final class Contents {
     return new Summary(whole, size, cutLengths, wildcardLengths);
   }
 
-  void put(Name owner, List<Rr> records) {
+  /** Uses the node as scratch. */
+  void put(Name owner, List<Rr> records, Node node) {
     require(owner, true);
-    Node node = new Node();
     boolean existed = writer.latest().read(owner, node);
     if (!existed && records.isEmpty()) {
       return;

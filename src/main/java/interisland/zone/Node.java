@@ -135,6 +135,10 @@ public final class Node {
     return flags;
   }
 
+  static boolean isDeleted(byte[] entry) {
+    return (entry[(entry[0] & 0xff) + 1] & DELETED) != 0;
+  }
+
   int keyLength() {
     return bytes[0] & 0xff;
   }
@@ -175,6 +179,6 @@ public final class Node {
   Name name(Name apex) {
     byte[] wire = new byte[keyLength() + apex.length()];
     copyName(apex, wire);
-    return Name.fromWire(wire);
+    return Name.adopt(wire);
   }
 }

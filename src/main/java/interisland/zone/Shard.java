@@ -13,6 +13,7 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries whose hashes share a prefix, in one off-heap block: a header, a linear-probing index,
@@ -39,6 +40,7 @@ final class Shard {
   /** A slot starts with the last bits of the name's tag, so a search by tag reads few entries. */
   private static final int TAG_BITS_IN_SLOT = 6;
 
+  private static final int ENTRIES_A_DELETED_ONE = 12;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int VERSION_BACK = 12;
   private static final int REPLACED_BACK = 4;
@@ -54,6 +56,8 @@ final class Shard {
   private volatile boolean retired;
   private int usedSlots;
   private int end;
+  private int deadBytes;
+  private int deletedEntries;
 
   /** Copies a block that {@link ShardImage#pack} made. */
   Shard(byte[] block, int length) {
@@ -67,6 +71,60 @@ final class Shard {
     end = length;
     address = OffHeap.allocate(capacity);
     MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, length);
+  }
+
+  /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
+  private Shard(Shard old, int capacity) {
+    this.capacity = capacity;
+    depth = old.depth;
+    prefix = old.prefix;
+    slots = old.slots;
+    usedSlots = old.usedSlots;
+    deletedEntries = old.deletedEntries;
+    offsetMask = offsetMask(capacity);
+    packedEnd = old.end - old.deadBytes;
+    end = packedEnd;
+    address = OffHeap.allocate(capacity);
+    int at = HEADER_BYTES + slots * Integer.BYTES;
+    MemorySegment.copy(ALL, old.address, ALL, address, at);
+    // Entries lie in the order of their slots after one compaction, so most move in long runs.
+    int runEnd = 0;
+    int runBytes = 0;
+    for (int slot = 0; slot < slots; slot++) {
+      int word = ALL.get(INT, slotAddress(slot));
+      if (word == 0) {
+        continue;
+      }
+      int offset = word & old.offsetMask;
+      if (offset != runEnd) {
+        MemorySegment.copy(
+            ALL, old.address + runEnd - runBytes, ALL, address + at - runBytes, runBytes);
+        runBytes = 0;
+      }
+      int bytes = old.storedBytes(offset);
+      ALL.set(INT, slotAddress(slot), (word & ~offsetMask) | at);
+      runEnd = offset + bytes;
+      runBytes += bytes;
+      at += bytes;
+    }
+    MemorySegment.copy(
+        ALL, old.address + runEnd - runBytes, ALL, address + at - runBytes, runBytes);
+  }
+
+  /**
+   * A copy without the replaced entries, which hashes no name. Null if the shard needs a new index
+   * or a split instead.
+   */
+  @Nullable Shard compacted(ShardImage.Room room, int nextEntryBytes) {
+    int length = end - deadBytes;
+    int entryBytes = length - HEADER_BYTES - slots * Integer.BYTES - usedSlots;
+    int wanted = room.capacity(length, nextEntryBytes);
+    // Shorter offsets would need bits of the hashes that the slots do not have.
+    boolean keepsIndex =
+        usedSlots < slots - slots / 4 - 1
+            && deletedEntries <= usedSlots / ENTRIES_A_DELETED_ONE
+            && offsetMask(wanted) >= offsetMask;
+    return keepsIndex && entryBytes <= ShardImage.SPLIT_BYTES ? new Shard(this, wanted) : null;
   }
 
   static int offsetMask(int capacity) {
@@ -116,18 +174,25 @@ final class Shard {
       slot = next(slot);
       word = word(slot);
     }
-    // Most entries end in the cache line after the one in which they start.
-    int offset = word & offsetMask;
-    return ALL.get(JAVA_BYTE, address + offset)
-        + ALL.get(JAVA_BYTE, address + Math.min(offset + 60, capacity - 1));
+    return touchEntry(word);
   }
 
-  /** Visits the live entries that may have the tag. */
-  void forEachNear(int tag, long version, Consumer<Node> visitor) {
-    long lowest = (long) tag << (Long.SIZE - Name.TAG_BITS);
-    int tagMask = ~(-1 >>> TAG_BITS_IN_SLOT) & ~offsetMask;
+  /** Reads the entries that {@link #forEachNear} will. */
+  int touchNear(long lowestHash) {
+    int tagBits = fingerprint(lowestHash, offsetMask) & tagMask();
+    int sum = 0;
+    for (int slot = home(lowestHash, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
+      if ((word & tagMask()) == tagBits) {
+        sum += touchEntry(word);
+      }
+    }
+    return sum;
+  }
+
+  /** Visits the live entries that may have the tag whose lowest hash this is. */
+  void forEachNear(long lowest, long version, Node node, Consumer<Node> visitor) {
+    int tagMask = tagMask();
     int tagBits = fingerprint(lowest, offsetMask) & tagMask;
-    Node node = new Node();
     for (int slot = home(lowest, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
       if ((word & tagMask) == tagBits && isLive(word, version, node)) {
         visitor.accept(node);
@@ -167,7 +232,8 @@ final class Shard {
     int offset = end + VERSION_BACK;
     long at = address + offset;
     ALL.set(JAVA_LONG_UNALIGNED, at - VERSION_BACK, version);
-    ALL.set(INT, at - REPLACED_BACK, word(slot) & offsetMask);
+    int replaced = word(slot) & offsetMask;
+    ALL.set(INT, at - REPLACED_BACK, replaced);
     ALL.set(JAVA_BYTE, at++, (byte) Math.min(entry.length, LONG_SIZE));
     if (entry.length >= LONG_SIZE) {
       ALL.set(INT, at, entry.length);
@@ -176,6 +242,8 @@ final class Shard {
     MemorySegment.copy(entry, 0, ALL, JAVA_BYTE, at, entry.length);
     end = (int) (at - address) + entry.length;
     usedSlots += fresh ? 1 : 0;
+    deadBytes += VERSION_BACK + (fresh ? 0 : storedBytes(replaced));
+    deletedEntries += (Node.isDeleted(entry) ? 1 : 0) - (fresh ? 0 : deletedAt(replaced));
     VarHandle.releaseFence();
     ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
     return true;
@@ -201,6 +269,31 @@ final class Shard {
       retired = true;
       OffHeap.retire(capacity);
     }
+  }
+
+  /** Most entries end in the cache line after the one in which they start. */
+  private int touchEntry(int word) {
+    int offset = word & offsetMask;
+    return ALL.get(JAVA_BYTE, address + offset)
+        + ALL.get(JAVA_BYTE, address + Math.min(offset + 60, capacity - 1));
+  }
+
+  private int tagMask() {
+    return ~(-1 >>> TAG_BITS_IN_SLOT) & ~offsetMask;
+  }
+
+  /** The length of an entry with its size. */
+  private int storedBytes(int offset) {
+    int size = ALL.get(JAVA_BYTE, address + offset) & 0xff;
+    return size < LONG_SIZE ? 1 + size : 1 + Integer.BYTES + ALL.get(INT, address + offset + 1);
+  }
+
+  /** 1 if the entry is of a deleted name, and 0 if not. */
+  private int deletedAt(int offset) {
+    long at = address + offset;
+    at += (ALL.get(JAVA_BYTE, at) & 0xff) < LONG_SIZE ? 1 : 1 + Integer.BYTES;
+    int flags = ALL.get(JAVA_BYTE, at + 1 + (ALL.get(JAVA_BYTE, at) & 0xff));
+    return (flags & Node.DELETED) == 0 ? 0 : 1;
   }
 
   private int next(int slot) {

@@ -7,7 +7,7 @@ import java.util.List;
 /** The live entries of one version of a shard, on the heap, on their way into a new block. */
 final class ShardImage {
   /** Bounds the pause of one repacking. */
-  private static final int SPLIT_BYTES = 192 << 10;
+  static final int SPLIT_BYTES = 192 << 10;
 
   /** Fewer entries are left together, however large, since hashes would part them too slowly. */
   private static final int MIN_SPLIT_ENTRIES = 16;
@@ -29,6 +29,10 @@ final class ShardImage {
     Room(int spareDivisor, int slotsPercent) {
       this.spareDivisor = spareDivisor;
       this.slotsPercent = slotsPercent;
+    }
+
+    int capacity(long length, int nextEntryBytes) {
+      return Math.toIntExact(length + length / spareDivisor + MIN_SPARE_BYTES + nextEntryBytes);
     }
   }
 
@@ -77,8 +81,7 @@ final class ShardImage {
     for (int i = 0; i < count; i++) {
       length += length(i) >= Shard.LONG_SIZE ? Integer.BYTES : 0;
     }
-    int capacity =
-        Math.toIntExact(length + length / room.spareDivisor + MIN_SPARE_BYTES + nextEntryBytes);
+    int capacity = room.capacity(length, nextEntryBytes);
     byte[] block = new byte[(int) length];
     ByteBuffer.wrap(block)
         .putInt(depth)

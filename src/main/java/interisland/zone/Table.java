@@ -1,10 +1,11 @@
 package interisland.zone;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,18 +41,39 @@ record Table(Name apex, Layout layout, long version) {
     }
   }
 
-  List<Name> names(int tag, Predicate<Node> wanted) {
-    List<Name> names = new ArrayList<>(2);
+  /** The index is read for every tag before any entry is, so that the cache misses overlap. */
+  int touch(int[] tags, int count) {
     try {
-      layout
-          .shard((long) tag << (Long.SIZE - Name.TAG_BITS))
-          .forEachNear(tag, version, collector(wanted, names));
+      int sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += layout.shard(lowestHash(tags[i])).touch(lowestHash(tags[i]), false);
+      }
+      for (int i = 0; i < count; i++) {
+        sum += layout.shard(lowestHash(tags[i])).touchNear(lowestHash(tags[i]));
+      }
+      return sum;
     } finally {
       Reference.reachabilityFence(layout);
     }
-    names.removeIf(name -> name.tag() != tag);
-    names.sort(NameTrie.HASH_ORDER);
-    return names;
+  }
+
+  void forEachOwner(int tag, Node scratch, BiConsumer<Name, List<Rr>> visitor) {
+    try {
+      layout
+          .shard(lowestHash(tag))
+          .forEachNear(
+              lowestHash(tag),
+              version,
+              scratch,
+              node -> {
+                Name name = node.name(apex);
+                if (node.hasRecords() && name.tag() == tag) {
+                  visitor.accept(name, node.records(name));
+                }
+              });
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
   }
 
   /** The order depends on the names alone, so it is the same on every node. */
@@ -75,7 +97,13 @@ record Table(Name apex, Layout layout, long version) {
   private Stream<Name> names(Shard shard, Predicate<Node> wanted) {
     List<Name> names = new ArrayList<>();
     try {
-      shard.forEach(version, collector(wanted, names));
+      shard.forEach(
+          version,
+          node -> {
+            if (wanted.test(node)) {
+              names.add(node.name(apex));
+            }
+          });
     } finally {
       Reference.reachabilityFence(layout);
     }
@@ -83,11 +111,7 @@ record Table(Name apex, Layout layout, long version) {
     return names.stream();
   }
 
-  private Consumer<Node> collector(Predicate<Node> wanted, List<Name> names) {
-    return node -> {
-      if (wanted.test(node)) {
-        names.add(node.name(apex));
-      }
-    };
+  private static long lowestHash(int tag) {
+    return (long) tag << (Long.SIZE - Name.TAG_BITS);
   }
 }

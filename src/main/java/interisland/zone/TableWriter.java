@@ -61,7 +61,9 @@ final class TableWriter {
       } finally {
         Reference.reachabilityFence(layout);
       }
-      repack(shard, entry.length + Shard.MAX_APPEND_OVERHEAD);
+      int needed = entry.length + Shard.MAX_APPEND_OVERHEAD;
+      Shard compacted = shard.compacted(room, needed);
+      replace(shard, compacted != null ? List.of(compacted) : repacked(shard, needed));
     }
   }
 
@@ -71,7 +73,7 @@ final class TableWriter {
     next.layout().shards().stream()
         .sorted(Comparator.comparingLong(shard -> shard.address))
         .toList()
-        .forEach(shard -> repack(shard, 0));
+        .forEach(shard -> replace(shard, repacked(shard, 0)));
   }
 
   /** Notes that the table will not be written again. */
@@ -84,11 +86,13 @@ final class TableWriter {
     }
   }
 
-  private void repack(Shard shard, int nextEntryBytes) {
-    List<Shard> parts =
-        next.image(shard).split().stream()
-            .map(image -> image.toShard(room, nextEntryBytes))
-            .toList();
+  private List<Shard> repacked(Shard shard, int nextEntryBytes) {
+    return next.image(shard).split().stream()
+        .map(image -> image.toShard(room, nextEntryBytes))
+        .toList();
+  }
+
+  private void replace(Shard shard, List<Shard> parts) {
     Layout old = next.layout();
     int depth = Math.max(old.depth(), parts.getFirst().depth);
     if (layoutShared || depth > old.depth()) {

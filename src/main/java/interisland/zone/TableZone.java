@@ -6,6 +6,7 @@ import interisland.zone.Verdict.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -133,8 +134,13 @@ final class TableZone implements Zone {
   }
 
   @Override
-  public List<Name> owners(int tag) {
-    return table.names(tag, Node::hasRecords);
+  public void forEachOwner(int tag, Node scratch, BiConsumer<Name, List<Rr>> visitor) {
+    table.forEachOwner(tag, scratch, visitor);
+  }
+
+  @Override
+  public int touch(int[] tags, int count) {
+    return table.touch(tags, count);
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
 
   private final Name apex;
   private final Contents contents;
+  private final Node scratch = new Node();
   private final Map<Name, List<Rr>> waiting = new LinkedHashMap<>();
   private final List<Rr> run = new ArrayList<>();
   private final Node node = new Node();
@@ -106,7 +107,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
     try {
       List<Rr> tidy = records.size() > 1 ? tidy(records) : records;
       ZoneRules.check(apex, owner, tidy);
-      contents.put(owner, tidy);
+      contents.put(owner, tidy, scratch);
     } catch (Refusal refusal) {
       fault = refusal;
       faultyOwner = owner;

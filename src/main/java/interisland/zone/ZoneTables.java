@@ -34,6 +34,7 @@ public final class ZoneTables implements ZoneEditor {
 
   private final Map<Name, Held> held = new HashMap<>();
   private final Set<Name> changed = new LinkedHashSet<>();
+  private final Node scratch = new Node();
   private NameTrie<TableZone> zones = new NameTrie<>();
   private NameTrie<Claim> claims = new NameTrie<>();
   private Map<String, Long> confirmations = new HashMap<>();
@@ -66,7 +67,8 @@ public final class ZoneTables implements ZoneEditor {
   public Zone revised(
       Zone version, Rr soa, Iterable<Name> owners, Function<Name, List<Rr>> records) {
     Contents contents = ((TableZone) version).claimContents();
-    owners.forEach(owner -> contents.put(owner, records.apply(owner)));
+    Node node = new Node();
+    owners.forEach(owner -> contents.put(owner, records.apply(owner), node));
     contents.writer().tighten();
     TableZone zone = new TableZone(contents, version.info(), version.head(), soa);
     zone.offer(contents);
@@ -90,7 +92,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void put(Name apex, Name owner, List<Rr> records) {
-    change(apex).contents.put(owner, records);
+    change(apex).contents.put(owner, records, scratch);
   }
 
   @Override

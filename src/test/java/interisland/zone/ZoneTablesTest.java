@@ -230,7 +230,9 @@ class ZoneTablesTest {
     Set<Name> existing = new HashSet<>();
     model.forEach(
         (name, records) -> {
-          assertThat(zone.owners(name.tag())).containsOnlyOnce(name);
+          List<Name> alike = new ArrayList<>();
+          zone.forEachOwner(name.tag(), new Node(), (owner, _) -> alike.add(owner));
+          assertThat(alike).containsOnlyOnce(name);
           existing.addAll(List.of(name, name.parent(), name.parent().parent()));
         });
     Random random = new Random(2);
