@@ -19,6 +19,11 @@ final class Correspondent {
       return ends.first() < received.firstAbsent(0);
     }
 
+    /** Every piece of ours below this has been acknowledged. */
+    long settled() {
+      return Math.min(next, unacknowledged.first());
+    }
+
     void forgetIncoming() {
       delivered = 0;
       received = new Ranges();
@@ -28,6 +33,9 @@ final class Correspondent {
 
   public String island = "";
   public long ourEpoch;
+
+  /** When we last found that we had forgotten letters within an epoch, or 0. */
+  public long startedOverAt;
 
   /** 0 until we have heard from it. */
   public long theirEpoch;
@@ -46,6 +54,11 @@ final class Correspondent {
   public long heardAt;
 
   public List<Streams> channels = List.of();
+
+  /** What our sheets give as our epoch. */
+  long announcedEpoch() {
+    return Math.max(ourEpoch, startedOverAt);
+  }
 
   Streams on(Post.Channel channel) {
     return channels.get(channel.code());

@@ -110,7 +110,8 @@ final class Mail {
         them.channels.stream()
             .map(each -> each.received.toBytes(RECEIPT_BYTES_PER_CHANNEL))
             .toList();
-    seal(them, RECEIPT_PRIORITY, false, new Sheet.Receipt(them.incomingRenewed, channels));
+    List<Long> settled = them.channels.stream().map(Correspondent.Streams::settled).toList();
+    seal(them, RECEIPT_PRIORITY, false, new Sheet.Receipt(them.incomingRenewed, channels, settled));
   }
 
   /** Takes a parcel for this island, which may hold anything. */
@@ -168,10 +169,10 @@ final class Mail {
     if (them.owesRestart) {
       announceRestart(them);
     }
-    if (sheet.theirEpoch() != 0 && sheet.theirEpoch() != replica.epoch()) {
+    if (sheet.theirEpoch() != 0 && sheet.theirEpoch() != them.announcedEpoch()) {
       // It was meant for an earlier life of ours, and a receipt tells them of this one.
-      them.owesReceipt |= sheet.theirEpoch() < replica.epoch();
-      if (sheet.theirEpoch() > replica.epoch()) {
+      them.owesReceipt |= sheet.theirEpoch() < them.announcedEpoch();
+      if (sheet.theirEpoch() > them.announcedEpoch()) {
         replica.alarms().raise("old-epoch", them.island, "it has met a later epoch of this island");
       }
       return;
@@ -201,6 +202,10 @@ final class Mail {
 
   private void discharge(Correspondent them, Sheet.Receipt receipt) {
     them.receipts++;
+    if (showsRollback(them, receipt)) {
+      startOver(them);
+      return;
+    }
     if (receipt.renewed() != them.outgoingRenewed) {
       return;
     }
@@ -211,6 +216,38 @@ final class Mail {
         }
       }
     }
+  }
+
+  /** Whether they hold a piece that we have not written, or we lack one that we acknowledged. */
+  private static boolean showsRollback(Correspondent them, Sheet.Receipt receipt) {
+    for (Post.Channel channel : CHANNELS) {
+      Correspondent.Streams streams = them.on(channel);
+      Ranges kept = Ranges.read(receipt.channels().get(channel.code()));
+      if (receipt.settled().get(channel.code()) > streams.received.firstAbsent(0)
+          || (receipt.renewed() == them.outgoingRenewed
+              && !kept.within(streams.next, Ranges.LIMIT).isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Our whole island has gone back in time unnoticed. Its piece numbers would repeat and its gaps
+   * never fill, so the streams start again as after a restore, and the feeds compare their heads.
+   */
+  private void startOver(Correspondent them) {
+    replica
+        .alarms()
+        .raise(
+            "rolled-back",
+            them.island,
+            "it remembers letters that this island has forgotten, so all our disks went back in"
+                + " time. Serials and tickets may repeat: back up and restore, for a new epoch");
+    them.startedOverAt = Math.max(them.announcedEpoch() + 1, replica.time());
+    correspondents.restart(them, false);
+    them.owesReceipt = true;
+    announceRestart(them);
   }
 
   private int deliverOne(Correspondent them, Post.Channel channel) {
@@ -263,7 +300,7 @@ final class Mail {
       return;
     }
     replica.alarms().clear("no-key", them.island);
-    byte[] plain = new Sheet(replica.epoch(), them.theirEpoch, body).toBytes();
+    byte[] plain = new Sheet(them.announcedEpoch(), them.theirEpoch, body).toBytes();
     dispatch.accept(
         new Lane(priority, them.island, known.self()),
         new Parcel(

@@ -32,8 +32,11 @@ record Sheet(long epoch, long theirEpoch, Body body) {
   record Piece(boolean renewed, Post.Channel channel, long number, boolean last, byte[] bytes)
       implements Body {}
 
-  /** For each channel, the pieces that are durable at the receiver, as {@link Ranges}. */
-  record Receipt(boolean renewed, List<byte[]> channels) implements Body {}
+  /**
+   * For each channel, the pieces that are durable at the receiver, as {@link Ranges}, and how many
+   * of its own pieces, from the first, it has had acknowledged.
+   */
+  record Receipt(boolean renewed, List<byte[]> channels, List<Long> settled) implements Body {}
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
@@ -46,6 +49,7 @@ record Sheet(long epoch, long theirEpoch, Body body) {
       case Receipt receipt -> {
         out.u8(flags | RECEIPT);
         receipt.channels().forEach(out::sized);
+        receipt.settled().forEach(out::varint);
       }
     }
     return out.toBytes();
@@ -60,7 +64,8 @@ record Sheet(long epoch, long theirEpoch, Body body) {
     int kind = flags & RECEIPT;
     if (kind == RECEIPT) {
       List<byte[]> channels = Mail.CHANNELS.stream().map(_ -> in.sized()).toList();
-      return new Sheet(epoch, theirEpoch, new Receipt(renewed, channels));
+      List<Long> settled = Mail.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
+      return new Sheet(epoch, theirEpoch, new Receipt(renewed, channels, settled));
     }
     if (kind >= Mail.CHANNELS.size()) {
       throw new MalformedException("a piece is for an unknown channel");

@@ -78,7 +78,7 @@ public final class BackupFile {
   }
 
   /** Writes the checkpoint's files into a folder. */
-  static Label unpack(Path backup, Path folder) throws IOException {
+  public static Label unpack(Path backup, Path folder) throws IOException {
     return read(
         backup,
         file -> {

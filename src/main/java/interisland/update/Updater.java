@@ -24,7 +24,7 @@ import org.xbill.DNS.Rcode;
  */
 public final class Updater {
   /** The heap that a large transaction needs for each of its edits, on every node. */
-  private static final long HEAP_BYTES_AN_EDIT = 800;
+  private static final long HEAP_BYTES_AN_EDIT = 600;
 
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}

@@ -187,6 +187,8 @@ class RestoreIT {
       drill.lab().restart("earth-1");
       drill.add("earth-1", "left.earth.");
       drill.await("tharsis-1", "left.earth.", "ok");
+      drill.add("tharsis-1", "forgotten.tharsis.");
+      drill.await("earth-1", "forgotten.tharsis.", "ok");
       drill.kill("earth-1");
       Folders.delete(drill.data("earth-1"));
       Folders.move(drill.file("old-copy"), drill.data("earth-1"));
@@ -196,11 +198,14 @@ class RestoreIT {
       drill.add("earth-1", "further.earth.");
 
       eventually(() -> assertThat(drill.alarms("tharsis-1")).contains("forked-history"));
+      assertThat(drill.alarms("earth-1")).contains("rolled-back");
       assertThat(drill.outcome("tharsis-1", "left.earth.")).isEqualTo("ok");
       assertThat(drill.outcome("tharsis-1", "further.earth.")).isEqualTo("nxdomain");
       adopt(drill, "tharsis", "earth");
       drill.await("tharsis-1", "further.earth.", "ok");
       assertThat(drill.outcome("tharsis-1", "left.earth.")).isEqualTo("nxdomain");
+      drill.add("tharsis-1", "back.tharsis.");
+      drill.await("earth-1", "back.tharsis.", "ok");
     }
   }
 
