@@ -22,7 +22,7 @@ class PackageIT {
                     "demo",
                     "--exit")
                 .ok())
-        .contains("stale", "ticket");
+        .contains("STALE", "ticket");
     assertThat(elsewhere.resolve("target")).as("a package builds nothing").doesNotExist();
   }
 }
