@@ -62,6 +62,8 @@ final class RocksSettings {
   static Options scratch() {
     return common(tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
         .setWriteBufferSize(8 * MIB)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.03)
         .setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 

@@ -40,6 +40,7 @@ final class RocksStore implements Store {
   private final Options options;
   private final RocksDB database;
   private final WriteOptions writes = new WriteOptions();
+  private final PendingWrites pending;
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
   private boolean closed;
 
@@ -48,6 +49,7 @@ final class RocksStore implements Store {
     this.options = options;
     try {
       database = RocksDB.open(options, folder.toString());
+      pending = new PendingWrites(database, writes);
     } catch (RocksDBException e) {
       options.close();
       writes.close();
@@ -62,29 +64,33 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>call(() -> database.get(key));
+    return this.<byte @Nullable []>call(
+        () -> {
+          PendingWrites.Write write = pending.get(key);
+          return write == null ? database.get(key) : write.value();
+        });
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    run(() -> database.put(writes, key, value));
+    run(() -> pending.add(key, value));
   }
 
   @Override
   public void delete(byte[] key) {
-    run(() -> database.delete(writes, key));
+    run(() -> pending.add(key, null));
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
-      run(() -> database.deleteRange(writes, from, to));
+      runFlushed(() -> database.deleteRange(writes, from, to));
     }
   }
 
   @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-    run(
+    runFlushed(
         () -> {
           try (Slice end = new Slice(to);
               ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
@@ -100,7 +106,7 @@ final class RocksStore implements Store {
 
   @Override
   public void sync() {
-    run(() -> database.flushWal(true));
+    runFlushed(() -> database.flushWal(true));
   }
 
   @Override
@@ -115,7 +121,7 @@ final class RocksStore implements Store {
   @Override
   public Runnable beginSave(Path target) {
     Map<String, Long> lengths = new TreeMap<>();
-    run(
+    runFlushed(
         () -> {
           database.flushWal(false);
           database.disableFileDeletions();
@@ -153,7 +159,11 @@ final class RocksStore implements Store {
     try {
       if (!closed) {
         closed = true;
-        database.closeE();
+        try {
+          pending.flush();
+        } finally {
+          database.closeE();
+        }
       }
     } catch (RocksDBException e) {
       LOG.debug("{} did not close cleanly; only unsynced writes are affected", folder, e);
@@ -186,6 +196,14 @@ final class RocksStore implements Store {
     try (FileChannel directory = FileChannel.open(target)) {
       directory.force(true);
     }
+  }
+
+  private void runFlushed(Action action) {
+    run(
+        () -> {
+          pending.flush();
+          action.run();
+        });
   }
 
   private void run(Action action) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An ordered map of bytes (unsigned, lexicographic). One thread writes, and any may read. Writes
  * are readable at once. A crash keeps all that came before the last {@link #sync} and some prefix
- * of the rest. Disk failures are {@link java.io.UncheckedIOException}s.
+ * of the rest. An array that goes in or comes out must not be changed afterwards. Disk failures are
+ * {@link java.io.UncheckedIOException}s.
  */
 public interface Store extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
