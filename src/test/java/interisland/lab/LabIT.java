@@ -82,7 +82,8 @@ class LabIT {
       one.restart("earth-1");
       Endpoints.Node after = one.endpoints().node("earth-1");
       assertThat(after.pid()).isNotEqualTo(before.pid());
-      assertThat(after.dns()).isEqualTo(before.dns());
+      assertThat(after.dns()).isEqualTo(before.dns()).startsWith("127.0.0.1:");
+      assertThat(after.http()).startsWith("http://127.0.0.1:");
       assertThat(one.dig("earth-1", "kept.earth.", "+short")).isEqualTo("10.1.1.1\n");
 
       // A pid that has come to belong to another process is left alone.
