@@ -11,6 +11,7 @@ from argparse import ArgumentParser, Namespace, RawDescriptionHelpFormatter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 from harness.load import Figures
@@ -40,6 +41,7 @@ def add_lab_options(made: ArgumentParser) -> None:
     add = made.add_argument
     add("--checkout", type=Path, default=BENCH.parent, help="whose bin/interisland to run")
     add("--cores", type=int, default=2, help="for each node (default 2)")
+    add("--workers", type=int, help="for each of our nodes (default: the product's own)")
     add("--link-rate", type=float, default=2e6, help="bits a second (default 2e6); 0: unthrottled")
     add("--loss", type=float, default=0.0, help="the share of datagrams lost on each link")
     add("--burst", type=int, default=1, help="how many are lost in a row")
@@ -82,6 +84,17 @@ def highest_passing(start: int, trial: Callable[[int], Figures]) -> Figures:
         if best and failed <= best["rate"] * SEARCH_PRECISION:
             return best | {"trials": trials}
         rate = round(min(2 * rate, math.sqrt(best["rate"] * failed))) if best else rate // 2
+
+
+def cell(values: list[float]) -> str:
+    """The median and the range, for a table."""
+
+    def text(value: float) -> str:
+        return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+    if len(values) < 2:
+        return text(values[0]) if values else "-"
+    return f"{text(median(values))} ({text(min(values))}-{text(max(values))})"
 
 
 def _finite(value: Any) -> Any:

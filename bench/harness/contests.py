@@ -7,7 +7,7 @@ from argparse import Namespace
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness import command, day, drain
+from harness import command, day, drain, steady
 from harness.lab import Lab
 from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
 from harness.machine import Failure, Layout, Server, await_true, pinned
@@ -16,15 +16,12 @@ from harness.primary import Primary
 from harness.workload import Workload, records
 
 OURS = "interisland"
-PEAK_THREADS = 12
-PEAK_OUTSTANDING = 128
-PEAK_WARM_UP_S = 5
 UPDATES = 1_000_000
 UPDATES_OUTSTANDING = 1000
 
 
 def _layout(options: Namespace) -> Layout:
-    return Layout.of(options.cpus, options.cores, options.threads or PEAK_THREADS)
+    return Layout.of(options.cpus, options.cores, options.threads or steady.THREADS)
 
 
 def _island(system: str, options: Namespace, workload: Workload, home: Path) -> Lab | Peers:
@@ -39,39 +36,16 @@ def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
     with command.folder(options) as home, _island(system, options, workload, home) as island:
         servers = island.servers()
         for traffic in ("zipf", "uniform"):
-            rate, per_core = _peak(system, servers, traffic == "uniform", options, workload)
-            figures |= {f"{traffic}_per_s": rate, f"{traffic}_per_core_s": per_core}
+            asked = workload_options(workload, traffic == "uniform", misses=False)
+            asked |= {"edns": options.edns, "allow_unstated": system != OURS}
+            seen = steady.measure(servers, _layout(options).load, 0, options.seconds, asked)
+            figures[f"{traffic}_per_s"] = seen["answered_per_s"]
+            figures[f"{traffic}_per_core_s"] = round(1e6 / seen["cpu_us"])
         figures["resident_mib"] = max(server.resident_mib() for server in servers)
         servers[0].kill()
         server = island.restart(servers[0])
         await_true(f"{server.name} to answer", server.serial, 600)
         return figures | {"restart_s": round(server.age_seconds(), 2)}
-
-
-def _peak(
-    system: str, servers: list[Server], uniform: bool, options: Namespace, workload: Workload
-) -> tuple[int, int]:
-    with Load(
-        _layout(options).load,
-        **workload_options(workload, uniform, misses=False),
-        target=[server.dns for server in servers],
-        threads=len(_layout(options).load),
-        outstanding=PEAK_OUTSTANDING,
-        edns=options.edns,
-        allow_unstated=system != OURS,
-    ) as load:
-        load.start()
-        cpu = []
-        for second in (PEAK_WARM_UP_S, PEAK_WARM_UP_S + options.seconds):
-            load.sleep_until(second)
-            cpu.append(sum(server.cpu_seconds() for server in servers))
-        tally = load.stop(PEAK_WARM_UP_S)
-    del tally.seconds[PEAK_WARM_UP_S + options.seconds :]
-    figures = tally.figures()
-    if figures["wrong_answers"] or figures["older_serials"]:
-        raise Failure(f"{system} gave wrong answers")
-    rate = figures["answered_per_s"]
-    return rate, round(rate * options.seconds / (cpu[1] - cpu[0]))
 
 
 def _day(system: str, options: Namespace, workload: Workload, rate: int) -> Figures:

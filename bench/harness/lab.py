@@ -45,7 +45,7 @@ suffixes = ["tharsis."]
 zones = {tharsis_zones}
 replicate = ["earth."]
 cpus = {tharsis_cpus}
-"""
+{workers}"""
 
 CONTACT = """
 [[contacts]]
@@ -75,10 +75,15 @@ def call(url: str, body: bytes | None = None, token: str = "", seconds: float = 
         raise Failure(f"{url}: {error}") from error
 
 
-def scenario(options: Namespace, workload: Workload, layout: Layout) -> str:
-    def listed(items: list[Any], text: Callable[[Any], str] = str) -> str:
-        return json.dumps([text(item) for item in items])
+def listed(items: list[Any], text: Callable[[Any], str] = str) -> str:
+    return json.dumps([text(item) for item in items])
 
+
+def workers(options: Namespace) -> str:
+    return f"workers = {options.workers}\n" if options.workers else ""
+
+
+def worst_day(options: Namespace, workload: Workload, layout: Layout) -> str:
     link = {
         "start": BLACKOUT_S,
         "rate": options.link_rate or UNTHROTTLED_BITS_PER_S,
@@ -92,6 +97,7 @@ def scenario(options: Namespace, workload: Workload, layout: Layout) -> str:
             earth_zones=listed([workload.earth, workload.on_demand()]),
             tharsis_zones=listed([workload.tharsis]),
             earth_cpus=listed(layout.origin, format_cpus),
+            workers=workers(options),
             tharsis_cpus=listed(layout.nodes, format_cpus),
         )
         + CONTACT.format(
@@ -102,9 +108,16 @@ def scenario(options: Namespace, workload: Workload, layout: Layout) -> str:
 
 
 class Lab:
-    """Earth, the orbiter and Tharsis, for the length of a `with` block."""
+    """Earth, the orbiter and Tharsis, or another scenario, for the length of a `with` block."""
 
-    def __init__(self, options: Namespace, workload: Workload, layout: Layout, home: Path) -> None:
+    def __init__(
+        self,
+        options: Namespace,
+        workload: Workload,
+        layout: Layout,
+        home: Path,
+        scenario: Callable[[Namespace, Workload, Layout], str] = worst_day,
+    ) -> None:
         self.program = options.checkout.resolve() / "bin" / "interisland"
         self.cpus, self.folder, self.file = layout.rest, home / "lab", home / "scenario.toml"
         rate = min(options.link_rate or STANDARD_BITS_PER_S, STANDARD_BITS_PER_S)

@@ -112,12 +112,14 @@ class Load:
 class Latencies:
     """The lookups of some seconds. One that was never answered is slower than all others."""
 
-    def __init__(self, seconds: Sequence[Figures], without_target: int | None = None) -> None:
+    def __init__(
+        self, seconds: Sequence[Figures], without_target: int | None = None, miss: int | None = None
+    ) -> None:
         self.sent = self.late = 0
         self.histogram: Counter[int] = Counter()
         for second in seconds:
-            for target, share in enumerate(second["targets"]):
-                if target != without_target:
+            for share in second["shares"]:
+                if share["target"] != without_target and miss in (None, share["miss"]):
                     self.sent += share["sent"]
                     self.late += share["late"]
                     self.histogram.update(dict(share["latencies_us"]))
@@ -148,6 +150,7 @@ class Tally:
         starts = range(max(1, len(seconds) - WINDOW_S + 1))
         windows = [Latencies(seconds[at : at + WINDOW_S]) for at in starts]
         whole, survivors = Latencies(seconds), Latencies(seconds, dead_target)
+        held, misses = (Latencies(seconds, dead_target, miss) for miss in (0, 1))
         behind = self.count("behind", timed) + self.replies_dropped
         return {
             "seconds": len(seconds),
@@ -160,6 +163,8 @@ class Tally:
             "p99_ms": whole.quantile_ms(0.99),
             "p999_ms": whole.quantile_ms(0.999),
             "survivors_p99_ms": survivors.quantile_ms(0.99),
+            "survivors_held_ms": [held.quantile_ms(share) for share in (0.5, 0.99, 0.999)],
+            "survivors_misses_ms": [misses.quantile_ms(share) for share in (0.5, 0.9, 0.99)],
             "longest_silence_ms": max(second["silence_ms"] for second in seconds),
             "retries": self.count("retries", timed),
             "refusals": self.count("refusals", timed),

@@ -148,7 +148,7 @@ static void begin(struct client *client, int socket, int64_t due) {
   }
   lookup->floor = run->newest_serial[lookup->question->zone];
   client->in_flight++;
-  client->tally[due / SECOND].shares[lookup->first_target].sent++;
+  client->tally[due / SECOND].shares[lookup->first_target][lookup->miss].sent++;
   if (client->now - due > BEHIND_AFTER)
     count(client, due, BEHIND);
   attempt(client, index);
@@ -250,7 +250,7 @@ static void take(struct client *client, int socket, const struct sockaddr_in *fr
   if (!lookup->answered) {
     lookup->answered = true;
     settle(client, lookup);
-    tally_answer(client->tally, lookup->first_target, lookup->due, client->now);
+    tally_answer(client->tally, lookup->first_target, lookup->miss, lookup->due, client->now);
     if (verdict.outcome == PENDING || verdict.stale)
       count(client, lookup->due, verdict.outcome == PENDING ? TICKETS : STALE);
   }

@@ -28,8 +28,8 @@ static long bucket_end(int bucket) {
   return (long)(bucket - shift * STEPS + 1) << shift;
 }
 
-void tally_answer(struct second *tally, int target, int64_t due, int64_t now) {
-  struct share *share = &tally[due / SECOND].shares[target];
+void tally_answer(struct second *tally, int target, bool miss, int64_t due, int64_t now) {
+  struct share *share = &tally[due / SECOND].shares[target][miss];
   share->latencies[bucket_of((now - due) / MICROSECOND)]++;
   share->late += now - due > LATE;
   atomic_bool *mark = &heard[now / MILLISECOND];
@@ -37,16 +37,17 @@ void tally_answer(struct second *tally, int target, int64_t due, int64_t now) {
     atomic_store_explicit(mark, true, memory_order_relaxed);
 }
 
-static void print_share(struct second **tallies, int threads, int second, int target) {
+static void print_share(struct second **tallies, int threads, int second, int target, bool miss) {
   struct share sum = {0};
   for (int thread = 0; thread < threads; thread++) {
-    const struct share *share = &tallies[thread][second].shares[target];
+    const struct share *share = &tallies[thread][second].shares[target][miss];
     sum.sent += share->sent;
     sum.late += share->late;
     for (int i = 0; i < BUCKETS; i++)
       sum.latencies[i] += share->latencies[i];
   }
-  printf("%s{\"sent\":%u,\"late\":%u,\"latencies_us\":[", target ? "," : "", sum.sent, sum.late);
+  printf("%s{\"target\":%d,\"miss\":%d,", target || miss ? "," : "", target, miss);
+  printf("\"sent\":%u,\"late\":%u,\"latencies_us\":[", sum.sent, sum.late);
   for (int i = 0, printed = 0; i < BUCKETS; i++)
     if (sum.latencies[i])
       printf("%s[%ld,%u]", printed++ ? "," : "", bucket_end(i), sum.latencies[i]);
@@ -67,9 +68,10 @@ void tally_print(struct second **tallies, int threads, int targets, int seconds)
         sum += tallies[thread][second].counters[counter];
       printf("%s\"%s\":%u", counter ? "," : "", NAMES[counter], sum);
     }
-    printf("},\"targets\":[");
+    printf("},\"shares\":[");
     for (int target = 0; target < targets; target++)
-      print_share(tallies, threads, second, target);
+      for (int miss = 0; miss < 2; miss++)
+        print_share(tallies, threads, second, target, miss);
     printf("]}\n");
   }
 }

@@ -1,5 +1,6 @@
 // What a client saw, by the second in which each lookup was due. One thread owns each tally.
 #pragma once
+#include <stdbool.h>
 #include <stdint.h>
 
 enum { MAX_TARGETS = 8, MAX_SECONDS = 7200, BUCKETS = 672 };
@@ -8,7 +9,7 @@ enum { MAX_TARGETS = 8, MAX_SECONDS = 7200, BUCKETS = 672 };
 #define MILLISECOND 1000000LL
 #define SECOND 1000000000LL
 
-// Lookups, under the target that they were first sent to.
+// Lookups, under the target that they were first sent to, and whether they are misses.
 struct share {
   uint32_t sent, late, latencies[BUCKETS];
 };
@@ -27,13 +28,13 @@ enum counter {
 
 struct second {
   uint32_t counters[COUNTERS];
-  struct share shares[MAX_TARGETS];
+  struct share shares[MAX_TARGETS][2];
 };
 
 struct second *tally_new(void);
 
 // Times count from the start of the run.
-void tally_answer(struct second *tally, int target, int64_t due, int64_t now);
+void tally_answer(struct second *tally, int target, bool miss, int64_t due, int64_t now);
 
 // Prints a JSON line for each second, summed over the threads.
 void tally_print(struct second **tallies, int threads, int targets, int seconds);

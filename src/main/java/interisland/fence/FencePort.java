@@ -2,6 +2,7 @@ package interisland.fence;
 
 import interisland.udp.Batch;
 import interisland.udp.UdpSocket;
+import interisland.udp.Urgency;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   }
 
   private void run(Fence fence) {
+    Urgency.claim();
     Batch batch = new Batch(BATCH, MAX_DATAGRAM_BYTES);
     while (!socket.isStopped()) {
       socket.awaitAndReceive(batch);

@@ -9,6 +9,7 @@ import interisland.udp.Batch;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
 import interisland.udp.UdpSocket;
+import interisland.udp.Urgency;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -32,11 +33,17 @@ final class UdpWorker implements AutoCloseable {
   /** A larger request is told to use TCP. */
   static final int MAX_DATAGRAM_BYTES = 2048;
 
+  private static final int BATCH_SLOTS = Integer.getInteger("trial.slots", 256);
+
   /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
-  private static final int MAX_WAITING_BATCHES = 32;
+  private static final int MAX_WAITING_BATCHES = 2048 / BATCH_SLOTS;
 
   /** With this many rounds under way, only a full batch starts another. */
-  private static final int EAGER_ROUNDS = 2;
+  private static final int EAGER_ROUNDS = Integer.getInteger("trial.eager", 2);
+
+  private static final long GAP_NANOS_PER_QUERY = Integer.getInteger("trial.each", 25) * 1000L;
+  private static final long MAX_GAP_NANOS = Integer.getInteger("trial.gap", 250) * 1000L;
+  private static final int FLOOR_SLOTS = 16;
 
   private static final int QUERIES = 0;
   private static final int FLOORS = 1;
@@ -61,11 +68,14 @@ final class UdpWorker implements AutoCloseable {
   private int settled;
   private Batch open = newBatch();
 
-  private final Batch floors = new Batch(Batch.MAX_SLOTS, MAX_FLOOR_BYTES);
+  /** Until then queries gather in the socket, and their arrival wakes nobody. */
+  private long gatherUntil = System.nanoTime();
+
+  private final Batch floors = new Batch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
   private final byte[] message = new byte[MAX_DATAGRAM_BYTES];
   private final Query[] queries =
-      Stream.generate(Query::new).limit(Batch.MAX_SLOTS).toArray(Query[]::new);
-  private final int[] slots = new int[Batch.MAX_SLOTS];
+      Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
+  private final int[] slots = new int[BATCH_SLOTS];
 
   UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port) throws IOException {
     this.answerer = answerer;
@@ -78,6 +88,7 @@ final class UdpWorker implements AutoCloseable {
   }
 
   private void run() {
+    Urgency.claim();
     while (!socket.isStopped()) {
       turn();
     }
@@ -85,8 +96,7 @@ final class UdpWorker implements AutoCloseable {
 
   /** A new round leaves before older batches are answered, so that the two overlap. */
   private void turn() {
-    poller.watch(QUERIES, !open.isFull());
-    poller.await(mayBegin() ? 0 : rounds.nanosUntilTick(System.nanoTime()));
+    await();
     long now = System.nanoTime();
     if (poller.isReady(FLOORS)) {
       probeSocket.receive(floors);
@@ -99,6 +109,10 @@ final class UdpWorker implements AutoCloseable {
       socket.receive(open);
     }
     if (mayBegin()) {
+      gatherUntil =
+          open.isFull()
+              ? now
+              : now + Math.min(MAX_GAP_NANOS, (open.size() - 1) * GAP_NANOS_PER_QUERY);
       begun.add(open);
       open = spare.isEmpty() ? newBatch() : spare.pop();
       rounds.begin(now);
@@ -115,6 +129,14 @@ final class UdpWorker implements AutoCloseable {
         finish(begun.remove(), null, true);
       }
     }
+  }
+
+  private void await() {
+    long now = System.nanoTime();
+    long wait = mayBegin() ? 0 : rounds.nanosUntilTick(now);
+    long gathering = gatherUntil - now;
+    poller.watch(QUERIES, gathering <= 0 && !open.isFull());
+    poller.await(gathering > 0 && (wait == Rounds.NEVER || gathering < wait) ? gathering : wait);
   }
 
   private boolean mayBegin() {
@@ -204,7 +226,7 @@ final class UdpWorker implements AutoCloseable {
   }
 
   private static Batch newBatch() {
-    return new Batch(Batch.MAX_SLOTS, MAX_DATAGRAM_BYTES);
+    return new Batch(BATCH_SLOTS, MAX_DATAGRAM_BYTES);
   }
 
   @Override

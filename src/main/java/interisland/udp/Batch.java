@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -16,9 +17,6 @@ import java.util.Objects;
  * header already holds both addresses, and all go back in one call. One thread owns it.
  */
 public final class Batch {
-  /** Slots fit one long's bits. */
-  public static final int MAX_SLOTS = Long.SIZE;
-
   // struct mmsghdr
   private static final long HEADER_BYTES = 64;
   private static final long NAME = 0;
@@ -52,11 +50,11 @@ public final class Batch {
   private final int maxBytes;
   private int size;
 
-  /** One bit for each slot that holds a reply. */
-  private long replies;
+  /** The slots that hold a reply. */
+  private final BitSet replies = new BitSet();
 
   public Batch(int capacity, int maxBytes) {
-    this.capacity = Objects.checkIndex(capacity, MAX_SLOTS + 1);
+    this.capacity = capacity;
     this.maxBytes = maxBytes;
     // An odd number of cache lines, so that the slots do not crowd into a few cache sets.
     this.stride = (Math.ceilDiv(DATA + maxBytes, CACHE_LINE) | 1) * CACHE_LINE;
@@ -125,7 +123,7 @@ public final class Batch {
     MemorySegment.copy(bytes, 0, slots, JAVA_BYTE, slot * stride + DATA, length);
     slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, length);
     prepareControl(slot);
-    replies |= 1L << slot;
+    replies.set(slot);
   }
 
   /** Empties the batch, sending nothing. */
@@ -136,7 +134,7 @@ public final class Batch {
       slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, maxBytes);
     }
     size = 0;
-    replies = 0;
+    replies.clear();
   }
 
   int maxBytes() {
@@ -153,11 +151,10 @@ public final class Batch {
 
   /** Sends each unbroken run of replies with one call. A reply that fails is lost, as on a wire. */
   void send(int socket) {
-    for (long left = replies; left != 0; ) {
-      int first = Long.numberOfTrailingZeros(left);
-      int run = Long.numberOfTrailingZeros(~(left >>> first));
+    for (int first = replies.nextSetBit(0); first >= 0; ) {
+      int run = replies.nextClearBit(first) - first;
       int sent = Math.max(1, Linux.sendmmsg(socket, headers.address() + first * HEADER_BYTES, run));
-      left &= ~(-1L >>> (Long.SIZE - sent) << first);
+      first = replies.nextSetBit(first + sent);
     }
     clear();
   }

@@ -1,0 +1,59 @@
+package interisland.udp;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks Linux to run a thread that clients wait for ahead of those that drain, compile or save. */
+public final class Urgency {
+  private static final Logger LOG = LoggerFactory.getLogger(Urgency.class);
+
+  /** Against one ordinary thread on its core, this takes nine tenths of the time at most. */
+  private static final int NICE = Integer.getInteger("trial.nice", -10);
+
+  /** From Linux 6.12, a thread with a shorter slice than the running one preempts it on waking. */
+  private static final long SLICE_NANOS = Integer.getInteger("trial.slice", 300) * 1000L;
+
+  // struct sched_attr
+  private static final int ATTRIBUTE_BYTES = 48;
+  private static final long FLAGS = 8;
+  private static final long NICENESS = 16;
+  private static final long RUNTIME = 24;
+
+  /** A thread that this one starts is an ordinary one. */
+  private static final long RESET_ON_FORK = 1;
+
+  /** The C library wraps sched_setattr only from glibc 2.41. */
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
+
+  private Urgency() {}
+
+  /** For the calling thread. A refusal costs only speed. */
+  public static void claim() {
+    Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
+    if (number != null && !set(number, NICE)) {
+      set(number, 0);
+    }
+  }
+
+  private static boolean set(long callNumber, int nice) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+      attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
+      attributes.set(JAVA_INT, NICENESS, nice);
+      attributes.set(JAVA_LONG, RUNTIME, SLICE_NANOS);
+      Linux.call("syscall", callNumber, 0L, attributes.address(), 0L);
+      return true;
+    } catch (IOException e) {
+      LOG.debug("cannot run at niceness {}: {}", nice, e.getMessage());
+      return false;
+    }
+  }
+}
