@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.consensus.ReplicatedLog;
 import interisland.delta.CopyCodec;
+import interisland.ledger.Ledger;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,9 +61,10 @@ final class CopyMaker {
     }
 
     Ended end(Message.Part last) {
+      Head head = Ledger.Copy.briefHead(zone);
       return new Ended(
-          new Message.CopyEnd(last, zone.head(), confirmedAt, false),
-          Seal.copyLeaf(id, zone.head(), confirmedAt, hash));
+          new Message.CopyEnd(last, head, confirmedAt, false),
+          Seal.copyLeaf(id, head, confirmedAt, hash));
     }
   }
 

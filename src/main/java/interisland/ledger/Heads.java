@@ -86,11 +86,11 @@ final class Heads {
   /** The head that starts a zone's history. */
   Head first(Zone zone, long epoch) {
     byte[] digest = digest(zone);
-    return new Head(
-        epoch,
-        0,
-        Sha256.of(new ByteWriter().u64(epoch).toBytes(), zone.apex().wire(), digest),
-        digest);
+    return new Head(epoch, 0, firstChain(zone.apex(), epoch, digest), digest);
+  }
+
+  static byte[] firstChain(Name apex, long epoch, byte[] digest) {
+    return Sha256.of(new ByteWriter().u64(epoch).toBytes(), apex.wire(), digest);
   }
 
   byte[] digest(Zone zone) {

@@ -1,9 +1,11 @@
 package interisland.ledger;
 
 import interisland.dns.Name;
+import interisland.health.Refusal;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -24,9 +26,40 @@ public interface Ledger {
 
   /** A zone that a builder finished, with its digest. */
   record Copy(Zone built, byte[] digest) {
+    private static final int CHECK_BYTES = 4;
+
     /** Reads the whole zone. Any thread may call. */
     public static Copy of(Zone built) {
       return new Copy(built, new Heads().digest(built));
+    }
+
+    /**
+     * A zone's head without what its records imply: most of the digest, and the chain of a history
+     * that has no transaction yet. Whole hashes would outweigh a small zone.
+     */
+    public static Head briefHead(Zone zone) {
+      Head head = zone.head();
+      boolean implied =
+          Arrays.equals(head.chain(), Heads.firstChain(zone.apex(), head.epoch(), head.digest()));
+      return new Head(
+          head.epoch(),
+          head.sequence(),
+          implied ? new byte[0] : head.chain(),
+          Arrays.copyOf(head.digest(), CHECK_BYTES));
+    }
+
+    /** The whole of a head that may be brief. Refuses one that is not this copy's. */
+    Head complete(Head head) {
+      int stated = head.digest().length;
+      if (stated < CHECK_BYTES || !Arrays.equals(Arrays.copyOf(digest, stated), head.digest())) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT, "the copy of " + built.apex() + " does not match its digest");
+      }
+      byte[] chain =
+          head.chain().length > 0
+              ? head.chain()
+              : Heads.firstChain(built.apex(), head.epoch(), digest);
+      return new Head(head.epoch(), head.sequence(), chain, digest);
     }
   }
 
@@ -35,7 +68,7 @@ public interface Ledger {
   /** Starts a history with a zone that a builder finished. Equal zones get equal heads. */
   void create(Zone built, ZoneInfo info, long epoch);
 
-  /** Adds a full copy at its origin's head. Refuses one whose digest differs. */
+  /** Adds a full copy at its origin's head, whole or brief. Refuses one whose digest differs. */
   void install(Copy copy, ZoneInfo info, Head head);
 
   default void install(Zone built, ZoneInfo info, Head head) {

@@ -12,7 +12,6 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -41,12 +40,7 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public void install(Copy copy, ZoneInfo info, Head head) {
-    Zone built = copy.built();
-    if (!Arrays.equals(copy.digest(), head.digest())) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT, "the copy of " + built.apex() + " does not match its digest");
-    }
-    replace(built, info, head);
+    replace(copy.built(), info, copy.complete(head));
   }
 
   private void replace(Zone built, ZoneInfo info, Head head) {

@@ -94,6 +94,13 @@ final class ApplyBenchmark {
         nanos[nanos.length / 2] / 1e6,
         nanos[nanos.length * 99 / 100] / 1e6,
         head(ledger));
+    System.out.printf("tables %d MiB", ZoneTables.offHeapBytes() >> 20);
+    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+      if (line.startsWith("VmHWM") || line.startsWith("VmRSS")) {
+        System.out.print(", " + line.replaceAll("\\s+", " "));
+      }
+    }
+    System.out.println();
   }
 
   private static String head(Ledger ledger) {

@@ -21,11 +21,11 @@ import org.xbill.DNS.Type;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Backlogs of different shapes, for {@link EncodingSizes}. */
-final class Backlogs {
+public final class Backlogs {
   /** One serial. */
-  record Change(Name apex, List<Rr> deletes, List<Rr> adds) {}
+  public record Change(Name apex, List<Rr> deletes, List<Rr> adds) {}
 
-  record Backlog(List<Zone> zones, Stream<Change> changes) {}
+  public record Backlog(List<Zone> zones, Stream<Change> changes) {}
 
   private record Line(String zone, List<String> delete, List<String> add) {}
 
@@ -50,7 +50,7 @@ final class Backlogs {
   }
 
   /** 40,000 zones of ten hosts, and 200,000 serials that each move one. */
-  Backlog smallZones() {
+  public Backlog smallZones() {
     List<Zone> zones = new ArrayList<>();
     List<Rr> hosts = new ArrayList<>();
     for (int i = 0; i < 40_000; i++) {

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.codec.MalformedException;
 import interisland.delta.CopyCodec;
 import interisland.delta.DeltaCodec;
+import interisland.delta.Edit;
+import interisland.delta.Held;
+import interisland.delta.ScriptWriter;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -204,6 +207,40 @@ class StoredLedgerTest {
     long oldest = island.ledger.oldestSequence(APEX);
     assertThat(oldest).isGreaterThan(10);
     assertThat(island.ledger.historyBytes(APEX, oldest)).isGreaterThanOrEqualTo(16 << 20);
+  }
+
+  @Test
+  void refusesAScriptThatSplitsOneNamesEditInTwo() {
+    Island replica = new Island(new RandomEdits(1, 1));
+    Name owner = Name.of("twice." + APEX);
+    Draft draft = replica.ledger.draft(APEX);
+    List<Edit> halves =
+        Stream.of(1, 2)
+            .map(host -> new Rr(owner, Type.A, 60, new byte[] {10, 0, 0, host.byteValue()}))
+            .map(record -> new Edit(owner, List.of(), List.of(), List.of(record)))
+            .toList();
+    Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
+    byte[] script = new ScriptWriter().script((Held) draft, soa, halves);
+    byte[] segment = DeltaCodec.encode(List.<DeltaCodec.Scripted>of(() -> script));
+    assertThatThrownBy(() -> draft.applyEncoded(DeltaCodec.open(segment), 1))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("twice, or as new");
+  }
+
+  @Test
+  void aCopyGetsItsWholeHeadBackFromABriefOne() {
+    RandomEdits model = new RandomEdits(1, 1);
+    Island origin = new Island(model);
+    Island replica = new Island(model);
+    for (int chainBytes : new int[] {0, 32}) {
+      Head brief = Ledger.Copy.briefHead(origin.zone());
+      assertThat(brief.chain()).hasSize(chainBytes);
+      replica.ledger.install(model.build(replica.zones), INFO, brief);
+      assertThat(replica.zone().head()).isEqualTo(origin.zone().head());
+      origin.commit(model.next(5, 1));
+      assertThatThrownBy(() -> replica.ledger.install(model.build(replica.zones), INFO, brief))
+          .hasMessageContaining("does not match its digest");
+    }
   }
 
   @Property(tries = 1500, seed = "2")
