@@ -4,6 +4,7 @@ import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.lab.RunningLab;
 import interisland.lab.Shell;
 import interisland.store.Folders;
 import java.util.ArrayList;
@@ -60,6 +61,30 @@ class MembersIT {
           assertThat(drill.outcome(node, name)).as(name).isEqualTo("ok");
         }
       }
+    }
+  }
+
+  @Test
+  void aSpareTakesOverAnIslandAndItsLinks() throws Exception {
+    String scenario =
+        """
+        [islands.earth]
+        nodes = 1
+        suffixes = ["earth."]
+        zones = ["ZONES/earth.zone"]
+        [islands.tharsis]
+        nodes = 1
+        spares = 1
+        replicate = ["earth."]
+        """
+            + RunningLab.contact("earth", "tharsis", 0, 86400, 0.01);
+    try (Drill drill = new Drill(RunningLab.up("spare", scenario))) {
+      drill.start("tharsis-2");
+      String address = drill.peerAddress("tharsis-2");
+      member(drill, "replace", "tharsis-1", "tharsis-2", address, "--island=tharsis").ok();
+      drill.kill("tharsis-1");
+      drill.add("earth-1", "new.earth.");
+      drill.await("tharsis-2", "new.earth.", "ok");
     }
   }
 

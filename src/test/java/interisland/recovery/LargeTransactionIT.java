@@ -1,0 +1,62 @@
+package interisland.recovery;
+
+import static interisland.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.client.ApiClient;
+import interisland.codec.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A transaction that goes in parts, while the nodes that carry it are killed. */
+class LargeTransactionIT {
+  private static final int NAMES = 200_000;
+  private static final List<String> NODES = List.of("earth-1", "earth-2", "earth-3", "tharsis-1");
+
+  @Test
+  void itIsShownWholeOrNotAtAllAndReachesTheReplica() throws Exception {
+    List<String> adds =
+        IntStream.range(0, NAMES).mapToObj(i -> "h" + i + ".earth. 60 IN A 10.1.1.1").toList();
+    byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("zone", "earth.", "add", adds));
+    try (Drill drill = Drill.up("large-transaction", 3, 1)) {
+      long before = applied(drill);
+      ApiClient first = drill.client("earth-1");
+      var sender = new java.util.concurrent.FutureTask<>(() -> first.post("/v1/updates", body));
+      Thread thread = Thread.ofPlatform().start(sender);
+      eventually(() -> assertThat(applied(drill)).isGreaterThan(before + 25));
+      drill.kill("earth-1", "earth-2", "earth-3");
+      thread.join();
+      drill.lab().restart("earth-1", "earth-2", "earth-3");
+      checkWholeOrAbsent(drill);
+
+      JsonNode saved = drill.client("earth-2").post("/v1/updates", body).body();
+      assertThat(saved.path("serials").path("earth.").asInt()).isEqualTo(2);
+      drill.kill("tharsis-1");
+      drill.lab().restart("tharsis-1");
+      checkWholeOrAbsent(drill);
+      assertThat(drill.add("earth-3", "next.earth.")).isEqualTo(3);
+      for (String node : NODES) {
+        drill.await(node, "next.earth.", "ok");
+      }
+      checkWholeOrAbsent(drill);
+    }
+  }
+
+  private static long applied(Drill drill) throws IOException {
+    return drill.status("earth-2").path("cluster").path("applied").asLong();
+  }
+
+  private static void checkWholeOrAbsent(Drill drill) throws IOException {
+    for (String node : NODES) {
+      for (int i = 0; i < NAMES; i += NAMES / 50) {
+        JsonNode answer = drill.lookUp(node, "h" + i + ".earth.");
+        assertThat(answer.path("status").asString())
+            .isEqualTo(answer.path("serial").asInt() == 1 ? "nxdomain" : "ok");
+      }
+    }
+  }
+}
