@@ -25,10 +25,11 @@ class ArchitectureTest {
   /** What a simulation runs. */
   private static final String[] CORES =
       packages(
-          "bundle codec consensus delta directory dns federation feed fence gateway health ledger link lookup partial plan post state ticket transfer update zone");
+          "bundle codec consensus delta directory dns federation feed fence gateway health ledger link lookup outside partial plan post state ticket transfer update upstream zone");
 
   /** The classes inside core packages that own a socket or a thread. Cores never name them. */
-  private static final String ADAPTERS = ".*\\.(FencePort|PeerAddresses|UdpWire|OffHeap)(\\$.*)?";
+  private static final String ADAPTERS =
+      ".*\\.(FencePort|PeerAddresses|UdpWire|SocketDialer|OffHeap)(\\$.*)?";
 
   private static final DescribedPredicate<JavaClass> IN_A_CORE =
       resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));
@@ -55,7 +56,7 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java.lang.Thread|java.util.concurrent.(Executors|ForkJoinPool|ThreadLocalRandom)|java.net.\\w*Socket|java.nio.channels.\\w*(Socket|Datagram)Channel|.*\\.(ThreadLoop|RocksDisk|TlsNetwork|FencePort|UdpWire)")
+            "java.lang.Thread|java.util.concurrent.(Executors|ForkJoinPool|ThreadLocalRandom)|java.net.\\w*Socket|java.nio.channels.\\w*(Socket|Datagram)Channel|.*\\.(ThreadLoop|RocksDisk|TlsNetwork|FencePort|UdpWire|SocketDialer)")
         .orShould()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -2,6 +2,8 @@ package interisland.config;
 
 import interisland.access.TsigKey;
 import interisland.dns.Name;
+import interisland.outside.OutsideCommand;
+import interisland.outside.WayOut;
 import interisland.state.Command;
 import interisland.upstream.Secondary;
 import interisland.upstream.Server;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Reads the keys that name ordinary DNS servers, as the orders that an operator could give later.
@@ -27,6 +30,8 @@ final class ExistingDns {
             sources -> sources.forEach(source -> orders.add(new UpstreamCommand.Follow(source))));
     top.list("secondaries", item -> item.table(secondary -> secondary(secondary, keys)))
         .forEach(secondary -> orders.add(new UpstreamCommand.AddSecondary(secondary)));
+    top.list("resolvers", item -> item.table(resolver -> item.checked(wayOut(resolver, bound))))
+        .forEach(way -> orders.add(new OutsideCommand.Open(way)));
     return orders;
   }
 
@@ -51,6 +56,28 @@ final class ExistingDns {
       throw section.fault("a primary needs 'zones' or 'catalogs'");
     }
     return sources;
+  }
+
+  private static Supplier<WayOut> wayOut(Section section, long usualBound) {
+    Name apex = section.key("zone").parsed(Name::of);
+    Server resolver = Server.of(section.key("address").address(), null);
+    long bound = ZoneSource.staleAfter(section, usualBound);
+    int minTtlS =
+        section
+            .optional("min_ttl_s")
+            .map(value -> value.count(1, WayOut.MAX_TTL_S))
+            .orElse(WayOut.DEFAULT_MIN_TTL_S);
+    int maxNames =
+        section
+            .optional("max_names")
+            .map(value -> value.count(1, WayOut.MOST_NAMES))
+            .orElse(WayOut.DEFAULT_MAX_NAMES);
+    List<Integer> types =
+        section
+            .optional("types")
+            .map(value -> value.list(item -> item.parsed(WayOut::type)))
+            .orElse(WayOut.DEFAULT_TYPES);
+    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types);
   }
 
   private static Secondary secondary(Section section, List<TsigKey> keys) {

@@ -85,7 +85,7 @@ final class Founding {
         zones.stream().sorted(Comparator.comparing(Feeds.SeedZone::apex)).toList();
     List<Listing> listings = new ArrayList<>();
     for (Feeds.SeedZone zone : sorted) {
-      Listing.Shape shape = new Listing.Shape(zone.apex(), epoch, zone.staleAfterMs());
+      Listing.Shape shape = new Listing.Shape(zone.apex(), epoch, zone.staleAfterMs(), true);
       listings.add(new Listing(listings.size() + 1L, shape, 0, ZoneInfo.WITH_ORIGIN));
     }
     Catalog.Change change = new Catalog.Change(listings, List.of());

@@ -54,6 +54,7 @@ final class Inspector {
       Zone zone = feed.held(listing.id());
       boolean forked = feed.state.forked.contains(listing.id());
       if (zone == null
+          && listing.shape().whole()
           && feed.wants(listing.apex())
           && feed.origin.equals(topology.owner(listing.apex()))) {
         behind.add(new FeedStatus.Lag(listing.apex(), null, listing.sequence(), false));

@@ -13,21 +13,25 @@ import interisland.zone.ZoneInfo;
  * @param confirmedAt when the zone's primary last confirmed it, or {@link ZoneInfo#WITH_ORIGIN}
  */
 record Listing(long id, Shape shape, long sequence, long confirmedAt) {
-  /** What seldom changes, and is sent only when it does. */
-  record Shape(Name apex, long epoch, long staleAfterMs) {
+  /**
+   * What seldom changes, and is sent only when it does.
+   *
+   * @param whole false if the origin itself holds it name by name, so that it has no full copy
+   */
+  record Shape(Name apex, long epoch, long staleAfterMs, boolean whole) {
     void write(ByteWriter out) {
-      out.sized(apex.wire()).varint(epoch).varint(staleAfterMs);
+      out.sized(apex.wire()).varint(epoch).varint(staleAfterMs).u8(whole ? 1 : 0);
     }
 
     static Shape read(ByteReader in) {
-      return new Shape(Name.fromWire(in.sized()), in.varint(), in.varint());
+      return new Shape(Name.fromWire(in.sized()), in.varint(), in.varint(), in.u8() == 1);
     }
   }
 
   static Listing of(long id, Zone zone) {
     return new Listing(
         id,
-        new Shape(zone.apex(), zone.head().epoch(), zone.info().staleAfterMs()),
+        new Shape(zone.apex(), zone.head().epoch(), zone.info().staleAfterMs(), zone.whole()),
         zone.head().sequence(),
         zone.info().confirmedAt());
   }

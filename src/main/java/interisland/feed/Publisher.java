@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.zone.Zone;
-import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -35,6 +34,8 @@ final class Publisher {
     if (listing != null) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
+    } else {
+      replaced(own, apex);
     }
   }
 
@@ -78,16 +79,11 @@ final class Publisher {
     byte[] root = own.catalog.rootAfter(change);
     replicas.take(
         own, new Beat(epoch, number, context.replica().time(), root, new byte[0]), change);
-    // A zone that follows a primary is confirmed without a transaction, so each heartbeat looks.
-    listed.forEach(listing -> own.state.unlisted.add(listing.id()));
-    own.state.unlisted.removeIf(
-        id -> requireNonNull(own.catalog.get(id)).confirmedAt() == ZoneInfo.WITH_ORIGIN);
+    own.state.unlisted.clear();
   }
 
   private @Nullable Zone ownZone(Name apex) {
     Zone zone = context.zone(apex);
-    return zone != null && zone.whole() && zone.info().origin().equals(context.island())
-        ? zone
-        : null;
+    return zone != null && zone.info().origin().equals(context.island()) ? zone : null;
   }
 }

@@ -141,7 +141,7 @@ final class Replicas {
       remove(feed, apex);
     } else if (zone == null || !zone.info().origin().equals(feed.origin)) {
       makePartial(feed, listing, 0);
-    } else if (zone.whole() && !feed.wants(apex)) {
+    } else if (zone.whole() && !(listing.shape().whole() && feed.wants(apex))) {
       boolean sameHistory = feed.holdings.get(listing.id()) != null;
       letGo(feed, listing);
       makePartial(feed, listing, sameHistory ? zone.head().sequence() : 0);

@@ -123,7 +123,9 @@ final class Serving {
   /** Owes the subscriber a full copy, if it wants the zone and has no position in it. */
   void offer(Feed feed, Subscriber subscriber, Listing listing) {
     long id = listing.id();
-    if (subscriber.wants(listing.apex()) && subscriber.cursors.get(id) == null) {
+    if (listing.shape().whole()
+        && subscriber.wants(listing.apex())
+        && subscriber.cursors.get(id) == null) {
       Zone zone = feed.held(id);
       long needsAfter = zone == null ? 0 : zone.head().sequence();
       subscriber.cursors.put(

@@ -9,6 +9,7 @@ import interisland.consensus.Surroundings;
 import interisland.fence.Fence;
 import interisland.fence.FenceNetwork;
 import interisland.link.Wire;
+import interisland.outside.Fetchers;
 import interisland.server.Answerer;
 import interisland.state.IslandState;
 import interisland.state.View;
@@ -20,6 +21,10 @@ import interisland.transfer.KeyedExchange;
 import interisland.transfer.Transfers;
 import interisland.trust.Curves;
 import interisland.update.Updater;
+import interisland.upstream.Dialer;
+import interisland.upstream.DnsClient;
+import interisland.upstream.Notifier;
+import interisland.upstream.Refresher;
 import interisland.zone.ZoneTables;
 import java.security.SecureRandom;
 import java.util.List;
@@ -62,6 +67,7 @@ public final class Gateway {
   private final TicketDesk desk;
   private final Counter counter;
   private final Answerer answerer;
+  private final Refresher refresher;
 
   public Gateway(
       Identity identity, Surroundings around, Ports ports, CheckpointPolicy checkpoints) {
@@ -86,9 +92,15 @@ public final class Gateway {
     desk = new BatchingDesk(island.tickets());
     counter = new Counter(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
+    refresher = new Refresher(state, island.upstream());
     Exchange exchange =
         new KeyedExchange(
-            identity.access(), updater::update, transfers, ports.exchangeLoop(), ports.wallClock());
+            identity.access(),
+            updater::update,
+            transfers,
+            refresher,
+            ports.exchangeLoop(),
+            ports.wallClock());
     answerer =
         new Answerer(
             fence,
@@ -118,6 +130,22 @@ public final class Gateway {
                           state.start();
                           island.partials().start();
                         }));
+  }
+
+  /** Lets the gateway reach the primaries, secondaries and resolvers that its operator names. */
+  @SuppressWarnings("FutureReturnValueIgnored") // joining never fails; it only takes longer
+  public void callOut(Dialer dialer) {
+    DnsClient client = new DnsClient(dialer, ports.wallClock());
+    cluster
+        .joined()
+        .thenRunAsync(
+            () -> {
+              refresher.start(client);
+              new Notifier(island.state(), island.upstream(), fence, client)
+                  .start(island.ledger(), island.feeds());
+              new Fetchers(island.state(), island.outside(), client).start();
+            },
+            around.state());
   }
 
   /** A generator for one loop's use alone. */

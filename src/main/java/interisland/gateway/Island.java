@@ -4,6 +4,7 @@ import interisland.directory.Directory;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
 import interisland.ledger.StoredLedger;
+import interisland.outside.Outside;
 import interisland.ownzone.OwnZones;
 import interisland.partial.Partials;
 import interisland.post.PostOffice;
@@ -11,6 +12,7 @@ import interisland.state.IslandState;
 import interisland.ticket.Tickets;
 import interisland.trust.Curves;
 import interisland.update.UpdateSubject;
+import interisland.upstream.Upstream;
 
 /** The subjects of an island's replicated state, joined to each other. The state loop owns them. */
 public record Island(
@@ -21,7 +23,9 @@ public record Island(
     PostOffice post,
     Feeds feeds,
     Partials partials,
-    Tickets tickets) {
+    Tickets tickets,
+    Upstream upstream,
+    Outside outside) {
 
   /** Subjects are added in the order in which they must reload and finish a log entry. */
   static Island assemble(IslandState state, Curves curves) {
@@ -30,12 +34,18 @@ public record Island(
     PostOffice post =
         state.add(
             new PostOffice(state, directory::federation, directory::routes, directory::keyring));
-    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, _ -> false));
-    Feeds feeds = state.add(new Feeds(state, ledger, post, directory));
+    Feeds feeds = new Feeds(state, ledger, post, directory);
+    Upstream upstream =
+        state.add(new Upstream(state, ledger, directory::federation, feeds::infoChanged));
+    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
+    state.add(feeds);
     directory.connect(post.notices());
     state.add(new OwnZones(state, ledger, directory::federation, feeds::infoChanged));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
-    return new Island(state, directory, ledger, updates, post, feeds, partials, tickets);
+    Outside outside =
+        state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
+    return new Island(
+        state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside);
   }
 }

@@ -107,6 +107,7 @@ public record Restoration(
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.feeds().restored();
               made.partials().restored();
+              made.outside().restored(leap);
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()

@@ -26,7 +26,13 @@ final class AnswerJson {
   static ObjectNode fill(ObjectNode body, Answer answer) {
     Answer.Status status = answer.status();
     if (status == Answer.Status.REFUSED || status == Answer.Status.MISS) {
-      return body.put("status", "refused").put("error", answer.last() + " is in no island's zone");
+      return body.put("status", "refused")
+          .put(
+              "error",
+              answer.last()
+                  + (status == Answer.Status.MISS
+                      ? " cannot be fetched from its origin"
+                      : " is in no island's zone"));
     }
     Answer.Source first = answer.zones().getFirst();
     long ageMs = answer.zones().stream().mapToLong(Answer.Source::ageMs).max().orElseThrow();

@@ -25,6 +25,8 @@ public record Answer(
     REFERRAL,
     /** At a DNAME whose result would be longer than a name may be. */
     TOO_LONG,
+    /** At a name from a recursive resolver, which was not asked for this type or gave no reply. */
+    UNKNOWN_TYPE,
     /** At a name that must be fetched from its origin. */
     MISS,
     /** At once: the name is in no island's zones. */

@@ -3,6 +3,7 @@ package interisland.lookup;
 import interisland.dns.Name;
 import interisland.zone.Node;
 import interisland.zone.Records;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,15 @@ final class Link {
     }
     to = at;
     return from < to;
+  }
+
+  /** Whether the verdict speaks only for other types. It leaves nothing selected. */
+  boolean isSilentOn(int type) {
+    boolean silent =
+        select(Verdict.KNOWN_TYPES)
+            && !Verdict.lists(node.bytes(), from + Records.HEADER_BYTES, to, type);
+    to = from;
+    return silent;
   }
 
   boolean selectAll() {

@@ -92,6 +92,14 @@ public final class Responder {
         empty(query, 0, Rcode.REFUSED, ExtendedErrorCodeOption.NOT_AUTHORITATIVE, OUTSIDE);
         return Outcome.REFUSED;
       }
+      if (status == Status.UNKNOWN_TYPE) {
+        fail(
+            query,
+            Rcode.SERVFAIL,
+            ExtendedErrorCodeOption.NOT_SUPPORTED,
+            "this type was not fetched for this outside name");
+        return Outcome.ERROR;
+      }
       return reply(query, status);
     } finally {
       walk.release();

@@ -246,7 +246,11 @@ final class Walk {
   }
 
   private @Nullable Status readRecords(Zone zone, Link link, int type, boolean everySet) {
-    if ((type == Type.SOA || type == Type.ANY) && link.length == zone.apex().length()) {
+    boolean atApex = link.length == zone.apex().length();
+    if (!zone.whole() && !(atApex && type == Type.SOA) && link.isSilentOn(type)) {
+      return Status.UNKNOWN_TYPE;
+    }
+    if ((type == Type.SOA || type == Type.ANY) && atApex) {
       answeredSoa = zone;
       if (type == Type.ANY && everySet) {
         link.selectAll();

@@ -2,6 +2,8 @@ package interisland.node;
 
 import interisland.admin.DirectoryRoutes;
 import interisland.admin.FeedRoutes;
+import interisland.admin.OutsideRoutes;
+import interisland.admin.UpstreamRoutes;
 import interisland.admin.ZoneRoutes;
 import interisland.config.GatewayConfig;
 import interisland.gateway.Gateway;
@@ -41,6 +43,8 @@ final class Api {
             new DirectoryRoutes(island, gateway.fence()),
             new FeedRoutes(island, gateway.fence()),
             new ZoneRoutes(island, gateway.fence()),
+            new UpstreamRoutes(island, gateway.fence(), config.access()),
+            new OutsideRoutes(island, gateway.fence()),
             new DnsQueryRoutes(gateway.answerer()),
             new ContactRoutes(island.state(), island.directory()),
             new PageRoutes(),

@@ -16,6 +16,7 @@ import interisland.server.DnsServer;
 import interisland.time.Loop;
 import interisland.time.ThreadLoop;
 import interisland.trust.Curves;
+import interisland.upstream.SocketDialer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
@@ -76,6 +77,7 @@ public final class GatewayProcess {
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
     gateway.start();
+    gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().post()::receive);
     try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);

@@ -3,6 +3,7 @@ package interisland.partial;
 import interisland.dns.Name;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
+import interisland.lookup.Answer;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.post.Post;
 import interisland.state.Chore;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +51,19 @@ public final class Partials implements Subject<PartialCommand> {
   /** Fills an own zone that is itself partial, and then calls {@link #changed}. */
   @FunctionalInterface
   public interface Resolver {
-    /** Called in a command, perhaps more than once, for a name that the zone does not hold. */
-    void wanted(Name apex, Name name);
+    /**
+     * Called in a command, perhaps more than once, for a name that the zone does not hold. Returns
+     * false if it will not come.
+     */
+    boolean wanted(Name apex, Name name);
+
+    /** Whether a name has been wanted and is still to come. It changes nothing. */
+    default boolean isComing(Name apex, Name name) {
+      return true;
+    }
+
+    /** Called in a command for a held name that no island has used for a long time. */
+    default void unused(Name apex, Name name) {}
   }
 
   /**
@@ -73,7 +86,7 @@ public final class Partials implements Subject<PartialCommand> {
   private final Map<String, Chore> answering = new HashMap<>();
   private final Chore marking;
   private volatile long requestsSent;
-  private Resolver resolver = (_, _) -> {};
+  private Resolver resolver = (_, _) -> true;
 
   public Partials(Replica replica, Ledger ledger, Post post, Feeds feeds) {
     this(replica, ledger, post, ZoneLists.of(feeds));
@@ -121,7 +134,7 @@ public final class Partials implements Subject<PartialCommand> {
 
   /**
    * Sees to it that a name which a lookup missed will come. Returns null if it is under no zone or
-   * suffix.
+   * suffix, or our own resolver refuses it.
    *
    * @param confirm whether to ask the origin even though the name's zone here has an answer
    */
@@ -137,8 +150,11 @@ public final class Partials implements Subject<PartialCommand> {
       return new Fetch(island, 0);
     }
     if (zone != null && island.equals(replica.island())) {
-      resolver.wanted(zone.apex(), name);
-      return new Fetch(island, 0);
+      if (zone.whole() || resolver.wanted(zone.apex(), name)) {
+        return new Fetch(island, 0);
+      }
+      listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
+      return null;
     }
     if (zone == null) {
       lists.follow(island);
@@ -152,9 +168,11 @@ public final class Partials implements Subject<PartialCommand> {
     Name anchor = anchor(zones, name, type);
     String island = islandOf(zones, anchor);
     Origin origin = island == null ? null : origins.get(island);
-    return replica.island().equals(island)
-        || isWithheld(zones.enclosing(anchor), name)
-        || (origin != null && origin.isOutstanding(name));
+    Zone zone = zones.enclosing(anchor);
+    if (replica.island().equals(island)) {
+      return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
+    }
+    return isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
   }
 
   /** The name is here, and shows as soon as its zone has caught up. */
@@ -181,15 +199,38 @@ public final class Partials implements Subject<PartialCommand> {
     return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
   }
 
-  /** Keeps a held name for at least as long as an answered ticket is kept. */
-  public void pin(Name apex, Name name) {
-    holdings.touch(new HeldName(apex, name), replica.time());
+  /** Keeps the held names of an answer for at least as long as an answered ticket is kept. */
+  public void pin(Answer answer) {
+    for (Answer.Source source : answer.zones()) {
+      Zone zone = source.zone();
+      for (Name name : answer.chain()) {
+        if (!zone.whole() && name.isWithin(zone.apex())) {
+          holdings.touch(new HeldName(zone.apex(), name), replica.time());
+        }
+      }
+    }
   }
 
   /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
   public void changed(Name apex, List<Name> names) {
     subscriptions.changed(apex, names);
+    Zone zone = Objects.requireNonNull(replica.zones().snapshot().get(apex));
+    for (Name name : names) {
+      HeldName held = new HeldName(apex, name);
+      if (zone.verdict(name) == null) {
+        holdings.remove(held);
+      } else if (holdings.get(held) == null) {
+        holdings.put(held, replica.island(), replica.time());
+      }
+    }
     names.forEach(name -> listeners.forEach(each -> each.arrived(name, Arrival.REPLY)));
+  }
+
+  /** Tells that an own partial zone was added, empty, or removed. */
+  public void replaced(Name apex) {
+    holdings.forEachIn(apex, holding -> holdings.remove(holding.held()));
+    subscriptions.replaced(apex);
+    zoneChanged(apex);
   }
 
   private void zoneChanged(Name apex) {
@@ -319,7 +360,11 @@ public final class Partials implements Subject<PartialCommand> {
       if (holding != null && now - holding.usedAt() > Holdings.IDLE_MS) {
         // The name stays, and stays current, until the origin's reply drops it.
         holdings.put(held, holding.origin(), now);
-        origin(holding.origin()).forget(held.apex(), held.name());
+        if (!holding.origin().equals(replica.island())) {
+          origin(holding.origin()).forget(held.apex(), held.name());
+        } else if (!subscriptions.isWatched(held.apex(), held.name())) {
+          resolver.unused(held.apex(), held.name());
+        }
       }
     }
   }

@@ -151,12 +151,14 @@ final class ReplyWriter {
     byte[] sent = before == null ? NOTHING : before.sent();
     Verdict verdict = zone.verdict(name);
     if (verdict == null) {
-      subscriptions.watches.replace(
-          subscription, before, new State(NOTHING, owed, marked, List.of()));
-      if (sent.length > 0) {
+      State awaiting = new State(NOTHING, owed, marked, List.of());
+      subscriptions.watches.replace(subscription, before, awaiting);
+      if (!resolver.wanted(zone.apex(), name)) {
+        end(subscription, awaiting);
+        refuse(name);
+      } else if (sent.length > 0) {
         add(zone.apex(), new Item(name, null, false), name.length());
       }
-      resolver.wanted(zone.apex(), name);
       return;
     }
     ByteWriter encoded = new ByteWriter();

@@ -249,6 +249,11 @@ final class Subscriptions implements Ledger.Listener {
     anyUnmarked = hasRows(UNMARKED);
   }
 
+  /** Whether any island holds or awaits this name. */
+  boolean isWatched(Name apex, Name name) {
+    return hasRows(Watches.at(apex, name).from());
+  }
+
   boolean hasUnmarked() {
     return anyUnmarked;
   }

@@ -11,7 +11,6 @@ import interisland.state.Replica;
 import interisland.store.Page;
 import interisland.store.Store;
 import interisland.store.StoredQueue;
-import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.HashMap;
 import java.util.Map;
@@ -129,18 +128,7 @@ final class Resolution {
         return new Fate(answer.last(), false);
       }
     }
-    pin(answer);
+    partials.pin(answer);
     return new Fate(null, false);
-  }
-
-  void pin(Answer answer) {
-    for (Answer.Source source : answer.zones()) {
-      Zone zone = source.zone();
-      for (Name name : answer.chain()) {
-        if (!zone.whole() && name.isWithin(zone.apex())) {
-          partials.pin(zone.apex(), name);
-        }
-      }
-    }
   }
 }

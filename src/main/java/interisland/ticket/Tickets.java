@@ -166,7 +166,7 @@ public final class Tickets implements Subject<TicketCommand> {
       }
       ticket = book.add(application, replica.epoch(), answer.last());
       if (!missed) {
-        loaded().resolution.pin(answer);
+        partials.pin(answer);
         loaded().resolution.answer(ticket, false);
       }
     }

@@ -2,6 +2,7 @@ package interisland.upstream;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.feed.Feeds;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
 import interisland.state.Replica;
@@ -54,8 +55,15 @@ public final class Notifier {
     this.client = client;
   }
 
-  /** Starts to follow the ledger. */
-  public void start(Ledger ledger) {
+  /** Starts to follow changes to the zones. */
+  public void start(Ledger ledger, Feeds feeds) {
+    feeds.listen(
+        new Feeds.Listener() {
+          @Override
+          public void zoneChanged(Name apex) {
+            changed(apex);
+          }
+        });
     ledger.listen(
         new Ledger.Listener() {
           @Override
@@ -72,7 +80,7 @@ public final class Notifier {
   }
 
   /** The zone has a new serial, or may be shown again. */
-  public void changed(Name apex) {
+  private void changed(Name apex) {
     if (!agendas.isEmpty()) {
       changed.add(apex);
     }

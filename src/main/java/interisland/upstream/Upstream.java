@@ -119,7 +119,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
   public Standing standing(Source source, Zones zones) {
     Name apex = source.apex();
     Catalog catalog = catalogs.get(apex);
-    Zone zone = source.catalog() || unchecked.get(apex) != null ? null : zones.get(apex);
+    Zone held = source.catalog() || unchecked.get(apex) != null ? null : zones.get(apex);
+    // A zone may have been added by other means while the first copy was awaited.
+    Zone zone = held != null && held.whole() && held.info().confirmedAt() >= 0 ? held : null;
     return catalog != null
         ? new Standing(source, catalog.soa, catalog.confirmedAt, troubles.of(apex))
         : new Standing(
@@ -209,7 +211,8 @@ public final class Upstream implements Subject<UpstreamCommand> {
     if (!source.catalog()) {
       federation.get().requireOrigin(apex, replica.island());
     }
-    if ((old != null && old.catalog() != source.catalog()) || (zone != null && !zone.whole())) {
+    if ((old != null && old.catalog() != source.catalog())
+        || (!source.catalog() && isOtherwiseHeld(apex))) {
       throw new Refusal(Refusal.Reason.CONFLICT, apex + " is in other use here; remove that first");
     }
     if (old == null && sourceCount >= MAX_SOURCES) {
@@ -264,6 +267,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
     Source source = install.source();
     requireCurrent(source);
     federation.get().requireOrigin(source.apex(), replica.island());
+    if (isOtherwiseHeld(source.apex())) {
+      throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
+    }
     if (zone(source.apex()) != null) {
       throw overtaken();
     }
@@ -298,6 +304,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
       draft.apply(Delta.read(in));
     }
     ledger.commit(draft);
+    if (requireNonNull(zone(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
+      setInfo(apex, info(advance.source(), advance.confirmedAt()));
+    }
     unchecked.put(apex, null);
     if (advance.confirmedAt() != 0) {
       confirm(new Confirmed(apex, Serials.of(draft.soa()), advance.confirmedAt()));
@@ -306,21 +315,22 @@ public final class Upstream implements Subject<UpstreamCommand> {
 
   /** Why a catalog may not add this zone, or null if it may. */
   @Nullable String obstacle(Source member) {
+    try {
+      federation.get().requireOrigin(member.apex(), replica.island());
+    } catch (Refusal foreign) {
+      return foreign.getMessage();
+    }
     Source old = sources.get(member.apex());
-    if (old != null
-        ? !old.isMemberOf(requireNonNull(member.member()).catalog())
-        : zone(member.apex()) != null) {
+    if (isOtherwiseHeld(member.apex())
+        || (old != null
+            ? !old.isMemberOf(requireNonNull(member.member()).catalog())
+            : zone(member.apex()) != null)) {
       return "the zone " + member.apex() + " is here already";
     }
     if (old == null && sourceCount >= MAX_SOURCES) {
       return "an island follows at most " + MAX_SOURCES + " zones";
     }
-    try {
-      federation.get().requireOrigin(member.apex(), replica.island());
-      return null;
-    } catch (Refusal foreign) {
-      return foreign.getMessage();
-    }
+    return null;
   }
 
   private void enrol(Enrol enrol) {
@@ -365,10 +375,16 @@ public final class Upstream implements Subject<UpstreamCommand> {
     }
   }
 
-  /** The island's own zone at an apex. */
+  /** The island's own whole zone at an apex. */
   @Nullable Zone zone(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    return zone != null && zone.info().origin().equals(replica.island()) ? zone : null;
+    return zone != null && zone.whole() && zone.info().origin().equals(replica.island())
+        ? zone
+        : null;
+  }
+
+  private boolean isOtherwiseHeld(Name apex) {
+    return zone(apex) == null && replica.zones().snapshot().get(apex) != null;
   }
 
   private ZoneInfo info(Source source, long confirmedAt) {

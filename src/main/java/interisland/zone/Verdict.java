@@ -1,7 +1,11 @@
 package interisland.zone;
 
+import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Wire;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedSet;
 
 /**
  * All that one zone says about one name, for every type. A partial replica holds these.
@@ -9,6 +13,28 @@ import java.util.List;
  * @param glue the addresses that a delegation needs
  */
 public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
+  /**
+   * The type of a record that lists, two bytes each, the only types that a verdict speaks for. A
+   * verdict without one speaks for all. It is a meta type, so no zone has such a record of its own.
+   */
+  public static final int KNOWN_TYPES = 200;
+
+  public static Rr knownTypes(Name name, SortedSet<Integer> types) {
+    ByteBuffer data = ByteBuffer.allocate(types.size() * Short.BYTES);
+    types.forEach(type -> data.putShort(type.shortValue()));
+    return new Rr(name, KNOWN_TYPES, 0, data.array());
+  }
+
+  /** Whether the data of a {@link #KNOWN_TYPES} record, between two offsets, lists a type. */
+  public static boolean lists(byte[] data, int from, int to, int type) {
+    for (int at = from; at + Short.BYTES <= to; at += Short.BYTES) {
+      if (Wire.u16(data, at) == type) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** What the records are. */
   public enum Kind {
     /** The name's own, or a wildcard's under its name. None, for an empty non-terminal. */

@@ -103,7 +103,8 @@ public final class ZoneRules {
     }
   }
 
-  private static void checkRecord(Rr record) {
+  /** Refuses a record that no zone may hold. */
+  public static void checkRecord(Rr record) {
     int type = record.type();
     if (type < 0 || type > 0xffff || isMeta(type)) {
       throw refusal(record.owner(), "has a record of type " + type + ", which a zone cannot hold");

@@ -170,12 +170,10 @@ class DeliveryTest {
         .isEqualTo(new ZoneInfo("earth", 400_000, confirmed, false));
     long again = sea.now();
     earth.replica.entry(
-        () ->
-            earth
-                .replica
-                .state
-                .zones()
-                .setInfo(apex, new ZoneInfo("earth", 400_000, again, false)));
+        () -> {
+          earth.replica.state.zones().setInfo(apex, new ZoneInfo("earth", 400_000, again, false));
+          earth.feeds.infoChanged(apex);
+        });
     sea.run(61_000);
     assertThat(mars.zone("earth").info().confirmedAt()).isEqualTo(again);
   }

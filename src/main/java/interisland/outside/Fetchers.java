@@ -1,0 +1,53 @@
+package interisland.outside;
+
+import interisland.consensus.ReplicatedLog;
+import interisland.dns.Name;
+import interisland.state.Replica;
+import interisland.upstream.Agenda;
+import interisland.upstream.DnsClient;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs a fetcher for each way out while this node leads. The state loop owns it. */
+public final class Fetchers {
+  private static final long TICK_MS = 50;
+
+  private final Replica replica;
+  private final Outside outside;
+  private final DnsClient client;
+  private final Map<Name, Fetcher> fetchers = new TreeMap<>();
+
+  public Fetchers(Replica replica, Outside outside, DnsClient client) {
+    this.replica = replica;
+    this.outside = outside;
+    this.client = client;
+  }
+
+  /** Call it once the log runs. */
+  public void start() {
+    outside.onDue(
+        (apex, name) -> {
+          Fetcher fetcher = fetchers.get(apex);
+          if (fetcher != null) {
+            fetcher.agenda.add(name, Agenda.AT_ONCE);
+          }
+        });
+    outside.onChange(this::stop);
+    replica.loop().repeat(TICK_MS, this::tick);
+  }
+
+  private void tick() {
+    if (replica.log().role() != ReplicatedLog.Role.LEADER) {
+      stop();
+      return;
+    }
+    for (OutsideZone zone : outside.zones()) {
+      fetchers.computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client)).run();
+    }
+  }
+
+  private void stop() {
+    fetchers.values().forEach(Fetcher::close);
+    fetchers.clear();
+  }
+}

@@ -1,0 +1,313 @@
+package interisland.outside;
+
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.health.Refusal;
+import interisland.ledger.Ledger;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
+import interisland.outside.OutsideZone.Entry;
+import interisland.partial.Partials;
+import interisland.state.Replica;
+import interisland.state.Subject;
+import interisland.store.Keyspace;
+import interisland.upstream.Rows;
+import interisland.zone.Verdict;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** The replicated side of an island's ways out. The state loop owns it. */
+public final class Outside implements Subject<OutsideCommand>, Partials.Resolver {
+  public static final int MAX_WAYS = 100;
+  private static final String FAILING_ALARM = "resolver-failing";
+  private static final String FULL_ALARM = "resolver-full";
+
+  /**
+   * How a way out stands.
+   *
+   * @param names those held or awaited
+   * @param failing held names whose last refresh failed
+   */
+  public record Standing(
+      WayOut way, int serial, int names, int failing, @Nullable String trouble) {}
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Partials partials;
+  private final Supplier<Federation> federation;
+  private final Consumer<Name> infoChanged;
+  private final Rows<Name, WayOut> ways;
+  private final Rows<Name, String> troubles;
+
+  /** The last serial of each way out that was closed. */
+  private final Rows<Name, Integer> endings;
+
+  private final Map<Name, OutsideZone> zones = new TreeMap<>();
+  private BiConsumer<Name, Name> due = (_, _) -> {};
+
+  private Runnable changed = () -> {};
+
+  /** {@code infoChanged} hears when a zone is added or its bound changes. */
+  public Outside(
+      Replica replica,
+      Ledger ledger,
+      Partials partials,
+      Supplier<Federation> federation,
+      Consumer<Name> infoChanged) {
+    this.replica = replica;
+    this.ledger = ledger;
+    this.partials = partials;
+    this.federation = federation;
+    this.infoChanged = infoChanged;
+    ways = new Rows<>(replica.store(), keyspace().key(0), Name.class, WayOut.class);
+    troubles = new Rows<>(replica.store(), keyspace().key(1), Name.class, String.class);
+    endings = new Rows<>(replica.store(), keyspace().key(2), Name.class, Integer.class);
+    partials.resolveWith(this);
+  }
+
+  public List<Standing> standings() {
+    List<Standing> standings = new ArrayList<>();
+    zones.forEach(
+        (apex, zone) ->
+            standings.add(
+                new Standing(
+                    way(apex),
+                    zone.serial(),
+                    zone.size(),
+                    zone.failingCount(),
+                    troubles.get(apex))));
+    return standings;
+  }
+
+  /**
+   * At a restore, once the new epoch has begun: moves each serial past any that may have been
+   * shown.
+   */
+  public void restored(int leap) {
+    zones.values().forEach(zone -> zone.leap(leap));
+  }
+
+  Collection<OutsideZone> zones() {
+    return zones.values();
+  }
+
+  WayOut way(Name apex) {
+    return Objects.requireNonNull(ways.get(apex));
+  }
+
+  @Nullable String trouble(Name apex) {
+    return troubles.get(apex);
+  }
+
+  /** The listener hears when the ways out change, or the state is replaced. */
+  void onChange(Runnable listener) {
+    changed = listener;
+  }
+
+  /** The listener hears the apex and each name that is newly wanted. */
+  void onDue(BiConsumer<Name, Name> listener) {
+    due = listener;
+  }
+
+  @Override
+  public boolean wanted(Name apex, Name name) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null ? null : zone.entry(name);
+    if (zone == null || entry != null) {
+      return entry != null && !entry.abandoned();
+    }
+    if (zone.size() >= way(apex).maxNames()) {
+      return false;
+    }
+    zone.note(name, Entry.SOUND);
+    showAlarms(apex);
+    due.accept(apex, name);
+    return true;
+  }
+
+  @Override
+  public boolean isComing(Name apex, Name name) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null ? null : zone.entry(name);
+    return entry != null && !entry.abandoned();
+  }
+
+  @Override
+  public void unused(Name apex, Name name) {
+    change(
+        apex,
+        name,
+        (zone, _) -> {
+          zone.note(name, null);
+          zone.hold(name, null);
+        });
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.OUTSIDE;
+  }
+
+  @Override
+  public Class<OutsideCommand> commands() {
+    return OutsideCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    Set<Name> apexes = new TreeSet<>(zones.keySet());
+    List.of(ways, troubles, endings).forEach(Rows::reload);
+    zones.clear();
+    ways.all().keySet().forEach(this::load);
+    apexes.addAll(zones.keySet());
+    apexes.forEach(this::showAlarms);
+    changed.run();
+  }
+
+  @Override
+  public Object apply(OutsideCommand command) {
+    switch (command) {
+      case OutsideCommand.Open open -> open(open.way());
+      case OutsideCommand.Close close -> close(close.apex());
+      case OutsideCommand.Preload preload -> {
+        return preload(preload.names());
+      }
+      case OutsideCommand.Resolved(Name apex, Name name, Verdict verdict) ->
+          change(
+              apex,
+              name,
+              (zone, _) -> {
+                zone.note(name, Entry.SOUND);
+                zone.hold(name, verdict);
+              });
+      case OutsideCommand.Failed(Name apex, Name name) ->
+          change(
+              apex,
+              name,
+              (zone, entry) ->
+                  zone.note(
+                      name, entry.equals(Entry.SOUND) ? new Entry(replica.time(), false) : entry));
+      case OutsideCommand.Abandon(Name apex, Name name) ->
+          change(
+              apex,
+              name,
+              (zone, entry) -> {
+                if (entry.failingSince() != 0) {
+                  zone.note(name, new Entry(0, true));
+                  zone.hold(name, null);
+                }
+              });
+      case OutsideCommand.Forgive(Name apex, Name name) ->
+          change(apex, name, (zone, entry) -> zone.note(name, entry.abandoned() ? null : entry));
+      case OutsideCommand.Health health -> {
+        troubles.put(health.apex(), zones.containsKey(health.apex()) ? health.trouble() : null);
+        showAlarms(health.apex());
+      }
+    }
+    return true;
+  }
+
+  /** Does nothing if the name or its way out has gone since the command was proposed. */
+  private void change(Name apex, Name name, BiConsumer<OutsideZone, Entry> change) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null ? null : zone.entry(name);
+    if (zone != null && entry != null) {
+      change.accept(zone, entry);
+      showAlarms(apex);
+    }
+  }
+
+  private void open(WayOut way) {
+    Name apex = way.apex();
+    federation.get().requireOrigin(apex, replica.island());
+    OutsideZone known = zones.get(apex);
+    if (known == null && replica.zones().snapshot().get(apex) != null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " is here already");
+    }
+    if (known == null && zones.size() >= MAX_WAYS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
+    }
+    ways.put(apex, way);
+    troubles.put(apex, null);
+    if (known != null) {
+      known.configure(way);
+    } else {
+      Integer last = endings.put(apex, null);
+      load(apex).create(way, last == null ? 1 : last + 1);
+      partials.replaced(apex);
+    }
+    infoChanged.accept(apex);
+    showAlarms(apex);
+    changed.run();
+  }
+
+  private void close(Name apex) {
+    OutsideZone zone = zones.remove(apex);
+    if (zone == null) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " has no resolver here");
+    }
+    endings.put(apex, zone.serial());
+    zone.erase();
+    ways.put(apex, null);
+    troubles.put(apex, null);
+    ledger.remove(apex);
+    partials.replaced(apex);
+    showAlarms(apex);
+    changed.run();
+  }
+
+  private OutsideZone load(Name apex) {
+    OutsideZone zone = new OutsideZone(replica, partials, apex, keyspace().key(3).raw(apex.wire()));
+    zones.put(apex, zone);
+    return zone;
+  }
+
+  private OutsideCommand.Preloaded preload(List<Name> names) {
+    var result = new OutsideCommand.Preloaded(new ArrayList<>(), new ArrayList<>());
+    for (Name name : names) {
+      Answer answer = Lookup.answer(replica.zones().snapshot(), name, Type.A, replica.time());
+      partials.pin(answer);
+      if (answer.status() == Answer.Status.MISS) {
+        (partials.want(answer.last(), Type.A, false) == null ? result.refused() : result.pending())
+            .add(name);
+      } else if (answer.status() == Answer.Status.REFUSED) {
+        result.refused().add(name);
+      }
+    }
+    return result;
+  }
+
+  private void showAlarms(Name apex) {
+    OutsideZone zone = zones.get(apex);
+    boolean full = zone != null && zone.size() >= way(apex).maxNames();
+    show(
+        FULL_ALARM,
+        apex,
+        full
+            ? "it has its limit of "
+                + way(apex).maxNames()
+                + " names, so new ones are refused; raise it with `interisland resolver add`"
+            : null);
+    show(FAILING_ALARM, apex, troubles.get(apex));
+  }
+
+  private void show(String alarm, Name apex, @Nullable String cause) {
+    if (cause == null) {
+      replica.alarms().clear(alarm, apex.toString());
+    } else {
+      replica.alarms().raise(alarm, apex.toString(), cause);
+    }
+  }
+}

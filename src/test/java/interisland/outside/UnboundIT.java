@@ -1,0 +1,144 @@
+package interisland.outside;
+
+import static interisland.lab.RunningLab.contact;
+import static interisland.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.lab.RunningLab;
+import interisland.lab.Shell;
+import interisland.upstream.StockServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Earth is the way out to a real Unbound, which has local zones only and so never recurses. */
+class UnboundIT {
+  @Test
+  void outsideNamesAreFetchedRefreshedAndPreloaded() throws IOException {
+    List.of("dig", "curl").forEach(Shell::require);
+    try (StockServer unbound = new StockServer(RunningLab.folder("unbound"));
+        RunningLab lab = RunningLab.up("outside", scenario(unbound))) {
+      eventually(
+          () -> assertThat(lab.dig("tharsis-1", "www.example.")).contains("pending ticket="));
+      String ticket = lookUp(lab, "www.example.", "A").path("ticket").asString();
+      eventually(
+          () -> assertThat(lab.curl("earth-2", "/v1/status").out()).contains("resolver-failing"));
+      assertThat(lab.curl("tharsis-1", "/v1/tickets/" + ticket).status()).isEqualTo(202);
+
+      serve(unbound, "192.0.2.1");
+      eventually(
+          () ->
+              assertThat(lab.curl("tharsis-1", "/v1/tickets/" + ticket).out())
+                  .contains("192.0.2.1"));
+      assertThat(lab.dig("tharsis-1", "+short", "www.example.", "MX"))
+          .isEqualTo("10 mail.example.\n");
+      assertThat(lookUp(lab, "www.example.", "AAAA").path("status").asString()).isEqualTo("nodata");
+      assertThat(lab.dig("tharsis-1", "www.example.", "LOC"))
+          .contains("status: SERVFAIL", "EDE: 21");
+      eventually(
+          () -> assertThat(lab.dig("tharsis-1", "nowhere.example.")).contains("status: NXDOMAIN"));
+      eventually(
+          () ->
+              assertThat(lab.dig("tharsis-1", "+short", "large.example.", "TXT")).hasLineCount(20));
+      assertThat(lab.dig("tharsis-1", "broken.example.")).contains("pending ticket=");
+
+      long serial = lookUp(lab, "www.example.", "A").path("serial").asLong();
+      serve(unbound, "192.0.2.2");
+      eventually(
+          () ->
+              assertThat(lab.dig("tharsis-1", "+short", "www.example.")).isEqualTo("192.0.2.2\n"));
+      assertThat(lookUp(lab, "www.example.", "A").path("serial").asLong()).isEqualTo(serial + 1);
+
+      Path names =
+          Files.writeString(
+              unbound.folder.resolve("names"),
+              "\ufeff# Before conjunction\r\n\r\nEarly.Example\r\nalias.example. AAAA\r\n");
+      assertThat(lab.command("preload", names, "--island", "tharsis").status()).isEqualTo(3);
+      assertThat(lab.command("preload", names, "--island", "tharsis", "--wait", 80).ok())
+          .contains("2 held, 0 pending");
+      lab.command("lab", "link", "down", "earth", "tharsis").ok();
+      assertThat(lab.dig("tharsis-1", "+short", "early.example.")).isEqualTo("192.0.2.9\n");
+      assertThat(lab.dig("tharsis-1", "+short", "alias.example.", "AAAA"))
+          .isEqualTo("target.example.\n2001:db8::1\n");
+      assertThat(lab.dig("tharsis-1", "broken.example.")).contains("pending ticket=");
+      assertThat(lab.command("resolver", "list", "--island", "earth").ok())
+          .contains(unbound.address());
+      Files.writeString(names, "fine.example\nhttps://www.example/\n");
+      assertThat(lab.command("preload", names, "--island", "tharsis").err()).contains("names:2:");
+
+      lab.command("lab", "link", "up", "earth", "tharsis").ok();
+      lab.command("resolver", "remove", ".", "--island", "earth").ok();
+      eventually(
+          () -> assertThat(lab.dig("tharsis-1", "www.example.")).contains("status: REFUSED"));
+      lab.command("resolver", "add", ".", unbound.address(), "--types", "LOC", "--island", "earth")
+          .ok();
+      eventually(
+          () ->
+              assertThat(lab.dig("tharsis-1", "+short", "www.example.", "LOC")).contains("52 0 0"));
+      assertThat(lookUp(lab, "www.example.", "A").path("serial").asLong())
+          .isGreaterThan(serial + 1);
+    }
+  }
+
+  private static String scenario(StockServer unbound) {
+    return """
+        speed = 20
+        [islands.earth]
+        suffixes = ["earth.", "."]
+        zones = ["ZONES/earth.zone"]
+        config = {resolvers = [{zone = ".", address = "%s", min_ttl_s = 20}]}
+        [islands.tharsis]
+        nodes = 1
+        suffixes = ["tharsis."]
+        zones = ["ZONES/tharsis.zone"]
+        replicate = ["*."]
+        """
+            .formatted(unbound.address())
+        + contact("earth", "tharsis", 0, 100_000, 5);
+  }
+
+  private static void serve(StockServer unbound, String address) throws IOException {
+    String large =
+        IntStream.range(0, 20)
+            .mapToObj(
+                i -> "  local-data: 'large.example. TXT \"%d%s\"'".formatted(i, "x".repeat(200)))
+            .collect(Collectors.joining("\n"));
+    unbound.run(
+        """
+      server:
+        interface: 127.0.0.1@%d
+        do-ip6: no
+        username: ""
+        chroot: ""
+        pidfile: ""
+        directory: "%s"
+        use-syslog: no
+        module-config: "iterator"
+        do-not-query-address: 0.0.0.0/0
+        local-zone: "." static
+        local-zone: "broken.example." refuse
+        local-data: "www.example. 1 A %s"
+        local-data: "www.example. 1 MX 10 mail.example."
+        local-data: "www.example. 1 LOC 52 0 0 N 4 0 0 E 0m"
+        local-data: "alias.example. 1 CNAME target.example."
+        local-data: "target.example. 1 AAAA 2001:db8::1"
+        local-data: "early.example. 1 A 192.0.2.9"
+      %s
+      remote-control:
+        control-enable: no
+      """
+            .formatted(unbound.port, unbound.folder, address, large),
+        "unbound",
+        "-d",
+        "-c");
+  }
+
+  private static JsonNode lookUp(RunningLab lab, String name, String type) throws IOException {
+    return lab.curl("tharsis-1", "/v1/lookup?name=" + name + "&type=" + type).json();
+  }
+}
