@@ -32,7 +32,7 @@ public final class DirectoryRoutes implements RouteGroup {
   private static final int MAX_DAYS = 36_500;
 
   /** Kept history is about this many times its size on the link. */
-  private static final int HISTORY_PER_LINK_BYTE = 20;
+  private static final int HISTORY_PER_LINK_BYTE = 14;
 
   private final Island island;
   private final Directory directory;

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** Takes an HTTP call's thread to the island's state and back. Every method may block. */
 record Orders(Replica replica, Views views) {
   /** Long enough for the largest zone; a lost majority fails much sooner. */
-  private static final Duration PATIENCE = Duration.ofMinutes(30);
+  static final Duration PATIENCE = Duration.ofMinutes(30);
 
   /** Returns once the command is durable, and every later lookup shows its effect. */
   <R> R give(Command<R> command) {

@@ -2,11 +2,11 @@ package interisland.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteWriter;
 import interisland.config.ZoneSource;
 import interisland.delta.CopyCodec;
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.gateway.Island;
 import interisland.health.Refusal;
@@ -19,6 +19,8 @@ import interisland.ownzone.OwnZoneCommand;
 import interisland.ownzone.OwnZones;
 import interisland.ownzone.ZoneDifference;
 import interisland.state.Views;
+import interisland.update.Transaction;
+import interisland.update.Updater;
 import interisland.zone.Zone;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -27,6 +29,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
 public final class ZoneRoutes implements RouteGroup {
@@ -42,11 +46,13 @@ public final class ZoneRoutes implements RouteGroup {
   private final Island island;
   private final Views views;
   private final Orders orders;
+  private final Updater updater;
   private final SecureRandom random = new SecureRandom();
 
   public ZoneRoutes(Island island, Views views) {
     this.island = island;
     this.views = views;
+    this.updater = new Updater(island.updates(), views);
     this.orders = new Orders(island.state(), views);
   }
 
@@ -80,27 +86,28 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = Orders.zone(call);
     boolean force = call.flag("force");
     boolean dryRun = call.flag("dry_run");
-    requireRoom();
     Zone file = ZoneUpload.read(call, apex);
     for (int attempt = 1; ; attempt++) {
       Zone held = OwnZones.require(Call.await(views.read()).zones(), apex, island.state().island());
       Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
-      try {
-        if (delta.isPresent() && !dryRun) {
-          ByteWriter bytes = new ByteWriter();
-          delta.get().write(bytes);
-          var _ = orders.give(new OwnZoneCommand.Load(held.head().chain(), bytes.toBytes()));
-        }
-      } catch (Refusal refusal) {
-        if (refusal.reason() == Refusal.Reason.CONFLICT && attempt < LOAD_ATTEMPTS) {
-          continue;
-        }
+      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
+      if (refusal != null
+          && refusal.reason() == Refusal.Reason.CONFLICT
+          && attempt < LOAD_ATTEMPTS) {
+        continue;
+      } else if (refusal != null) {
         throw refusal;
       }
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
       return;
     }
+  }
+
+  private @Nullable Refusal apply(Delta delta, Zone base) {
+    List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
+    var transaction = new Transaction(delta.apex(), delta.deletes(), adds, base.head().chain());
+    return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE).refusal();
   }
 
   private void set(Call call) throws IOException {

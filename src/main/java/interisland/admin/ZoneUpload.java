@@ -1,43 +1,61 @@
 package interisland.admin;
 
+import static java.util.Objects.requireNonNull;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
-import interisland.delta.CopyCodec;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.http.Call;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zonefile.ZoneFiles;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Iterator;
 
 /**
- * A zone in a request's body: zone-file text, or with {@code format=copy} the parts of a full copy.
+ * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
  */
 public final class ZoneUpload {
   static final int MAX_TEXT_BYTES = 256 << 20;
   static final int MAX_PART_BYTES = 2 << 20;
 
-  /** About 8 GB of records. */
+  /** About 10 GB of records. */
   static final int MAX_PARTS = 10_000;
 
   private ZoneUpload() {}
 
-  /** Writes each part after its length, and then a zero. */
+  /** Writes parts of whole records, each after its length, and then a zero. */
   public static void write(Zone zone, OutputStream body) throws IOException {
-    var out = new java.io.DataOutputStream(body);
-    for (Iterator<byte[]> parts = CopyCodec.encode(zone); parts.hasNext(); ) {
-      byte[] part = parts.next();
-      out.writeInt(part.length);
-      out.write(part);
+    DataOutputStream out = new DataOutputStream(body);
+    ByteWriter part = new ByteWriter();
+    requireNonNull(zone.soa()).write(part);
+    for (Name name : zone.names()) {
+      for (Rr record : zone.at(name)) {
+        if (part.size() > MAX_PART_BYTES / 2) {
+          flush(part, out);
+        }
+        record.write(part);
+      }
     }
+    flush(part, out);
     out.writeInt(0);
   }
 
+  private static void flush(ByteWriter part, DataOutputStream out) throws IOException {
+    out.writeInt(part.size());
+    out.write(part.toBytes());
+    part.clear();
+  }
+
   static Zone read(Call call, Name apex) throws IOException {
-    if (call.parameter("format").filter("copy"::equals).isPresent()) {
-      return readCopy(new java.io.DataInputStream(call.body()), apex);
+    if (call.parameter("format").filter("records"::equals).isPresent()) {
+      return readRecords(new DataInputStream(call.body()), apex);
     }
     byte[] text = call.body().readNBytes(MAX_TEXT_BYTES + 1);
     if (text.length > MAX_TEXT_BYTES) {
@@ -55,7 +73,7 @@ public final class ZoneUpload {
     return zone;
   }
 
-  private static Zone readCopy(java.io.DataInputStream in, Name apex) throws IOException {
+  private static Zone readRecords(DataInputStream in, Name apex) throws IOException {
     ZoneBuilder builder = new ZoneBuilder(apex);
     try {
       for (int length = in.readInt(), count = 0; length != 0; length = in.readInt()) {
@@ -64,10 +82,12 @@ public final class ZoneUpload {
         }
         byte[] part = new byte[length];
         in.readFully(part);
-        CopyCodec.decode(part, builder::add);
+        for (ByteReader records = new ByteReader(part); records.remaining() > 0; ) {
+          builder.add(Rr.read(records));
+        }
       }
-    } catch (MalformedException | java.io.EOFException e) {
-      throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole copy of a zone: " + e);
+    } catch (MalformedException | EOFException e) {
+      throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole zone: " + e);
     }
     return builder.finish();
   }

@@ -50,7 +50,7 @@ final class ZoneCommands {
             step(large, "[3/3] waiting for the island");
           },
           call,
-          Stream.concat(Stream.of("zone", zone.apex(), "format", "copy"), Arrays.stream(query))
+          Stream.concat(Stream.of("zone", zone.apex(), "format", "records"), Arrays.stream(query))
               .toArray());
     }
 

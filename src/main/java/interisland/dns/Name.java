@@ -1,7 +1,6 @@
 package interisland.dns;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
 import interisland.codec.MalformedException;
 import interisland.health.Refusal;
 import java.io.IOException;
@@ -10,8 +9,14 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.TextParseException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.StreamWriteCapability;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** An absolute domain name in lower-case, uncompressed wire form. It sorts in DNSSEC order. */
+@JsonSerialize(using = Name.Writer.class)
 public final class Name implements Comparable<Name> {
   public static final int MAX_BYTES = 255;
   public static final int MAX_LABEL_BYTES = 63;
@@ -54,7 +59,24 @@ public final class Name implements Comparable<Name> {
     return new Name(wire);
   }
 
+  /** Reads what {@link Writer} wrote. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  private static Name read(Object value) {
+    return value instanceof byte[] bytes ? fromWire(bytes) : of(value.toString());
+  }
+
+  /** Writes the wire form in CBOR, and text in JSON. */
+  static final class Writer extends ValueSerializer<Name> {
+    @Override
+    public void serialize(Name name, JsonGenerator out, SerializationContext context) {
+      if (out.has(StreamWriteCapability.CAN_WRITE_BINARY_NATIVELY)) {
+        out.writeBinary(name.wire);
+      } else {
+        out.writeString(name.toString());
+      }
+    }
+  }
+
   public static Name fromWire(byte[] bytes) {
     return fromWire(bytes, 0);
   }
@@ -111,7 +133,6 @@ public final class Name implements Comparable<Name> {
   }
 
   /** The bytes themselves, which must not be changed. */
-  @JsonValue
   public byte[] wire() {
     return wire;
   }

@@ -13,6 +13,7 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -141,6 +142,9 @@ final class Registry {
     List<String> keys = origin == null ? List.of() : origin.keys();
     if (!keys.containsAll(feed.state.keys)) {
       feed.touched.addAll(feed.copies.dropAllKept());
+    }
+    if (!feed.own && !feed.state.keys.isEmpty() && Collections.disjoint(keys, feed.state.keys)) {
+      feed.endSession(); // it was rebuilt or restored, and may not know that we follow it
     }
     feed.state.keys = keys;
   }

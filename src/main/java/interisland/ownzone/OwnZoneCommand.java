@@ -16,9 +16,6 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
   record Add(Name apex, long upload, int index, byte[] part, boolean last, long staleAfterMs)
       implements OwnZoneCommand {}
 
-  /** Applies an exact {@link interisland.dns.Delta}, unless the zone has left this chain hash. */
-  record Load(byte[] baseChain, byte[] delta) implements OwnZoneCommand {}
-
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
 
   record Remove(Name apex) implements OwnZoneCommand {}

@@ -2,16 +2,13 @@ package interisland.ownzone;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
 import interisland.delta.CopyCodec;
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
 import interisland.health.Refusal;
-import interisland.ledger.Draft;
 import interisland.ledger.Ledger;
 import interisland.state.Replica;
 import interisland.state.Subject;
@@ -22,12 +19,11 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Adds, reloads and removes the zones that an island is the origin of. The state loop owns it. */
+/** Adds and removes the zones that an island is the origin of. The state loop owns it. */
 public final class OwnZones implements Subject<OwnZoneCommand> {
   public static final long MIN_STALE_AFTER_MS = 1000;
   public static final long MAX_STALE_AFTER_MS = Duration.ofDays(36_500).toMillis();
@@ -92,8 +88,6 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   public Object apply(OwnZoneCommand command) {
     return switch (command) {
       case OwnZoneCommand.Add add -> add(add);
-      case OwnZoneCommand.Load load ->
-          load(load.baseChain(), Delta.read(new ByteReader(load.delta())));
       case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
       case OwnZoneCommand.Remove(Name apex) -> remove(apex);
     };
@@ -179,20 +173,6 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     return serial(built);
   }
 
-  private int load(byte[] baseChain, Delta delta) {
-    if (!Arrays.equals(editable(delta.apex()).head().chain(), baseChain)) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the zone "
-              + delta.apex()
-              + " was updated while the file was compared with it; nothing was loaded");
-    }
-    Draft draft = ledger.draft(delta.apex());
-    draft.apply(delta);
-    ledger.commit(draft);
-    return delta.serial();
-  }
-
   private int setBound(Name apex, long staleAfterMs) {
     checkBound(staleAfterMs);
     Zone zone = own(apex);
@@ -226,7 +206,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     if (!zone.whole() || zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
-          "the zone " + apex + " is copied from another server, so it cannot be changed here");
+          "the zone " + apex + " is copied from another server, so it cannot be removed this way");
     }
     return zone;
   }

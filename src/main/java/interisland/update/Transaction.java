@@ -4,8 +4,10 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.health.Refusal;
 import interisland.ledger.Draft;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.xbill.DNS.Type;
 
@@ -13,14 +15,29 @@ import org.xbill.DNS.Type;
  * One atomic change to a zone: the deletions, then the additions. It need not be exact. Deleting an
  * absent record or adding a present one does nothing, a deletion ignores the TTL, and an addition
  * gives its TTL to its whole set.
+ *
+ * @param base if not empty, the chain hash of the only version that it may be applied to
  */
-public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds) {
+public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] base) {
+  private static final byte[] ANY_BASE = {};
+
+  public Transaction(Name zone, List<Rr> deletes, List<Rr> adds) {
+    this(zone, deletes, adds, ANY_BASE);
+  }
+
   static Transaction read(ByteReader in) {
-    return new Transaction(Name.fromWire(in.sized()), readList(in), readList(in));
+    return new Transaction(Name.fromWire(in.sized()), readList(in), readList(in), in.sized());
   }
 
   /** Gathers its edits, which are yet to be applied. */
   Change over(Draft draft) {
+    if (base.length > 0 && !Arrays.equals(base, draft.head().chain())) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the zone "
+              + zone
+              + " was updated after this change was worked out; nothing was changed");
+    }
     Change change = new Change(draft);
     deletes.forEach(change::delete);
     for (Rr record : adds) {
@@ -39,6 +56,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds) {
       out.varint(records.size());
       records.forEach(record -> record.write(out));
     }
+    out.sized(base);
   }
 
   private static List<Rr> readList(ByteReader in) {

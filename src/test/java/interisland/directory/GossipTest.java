@@ -38,7 +38,7 @@ class GossipTest {
       parties.at(5).begin(parties.newKey().privateText());
       parties.cutOff.add("p2");
       parties.passDays(100);
-      assertThat(parties.at(0).status().waitingFor()).containsExactly("p2");
+      assertThat(parties.at(0).status().waitingFor()).containsExactly("p2", "p5", "p6");
       parties.cutOff.clear();
       parties.passDays(20);
       // Cut off again, it misses the authority's retirement and all that the new key signs.
@@ -100,6 +100,12 @@ class GossipTest {
             Amendments.bodies(export).stream().filter(Statement.Keys.class::isInstance).toList(),
             export);
     parties.at(2).gossip().renew(parties.now);
+    parties.passDays(5);
+    assertThat(parties.book(2).federation()).isEqualTo(export);
+    // The authority's word cannot reach a party that hears only p2, so it needs the order too.
+    assertThat(parties.book(3).federation()).isNotEqualTo(export);
+    parties.book(3).overrule(List.of(new Statement.Keys("p2", Parties.entry(2).keys())), export);
+    parties.at(3).gossip().renew(parties.now);
     parties.passDays(5);
     parties.assertAgreed();
     parties.at(2).begin(parties.newKey().privateText());
