@@ -24,8 +24,13 @@ final class Applier {
     void failed(LogStore source, RuntimeException cause);
   }
 
-  /** Checkpoints that are not asked for take at most a tenth of the time. */
+  /** While work goes on, checkpoints that are not asked for take at most a tenth of the time. */
   private static final int REST_PER_CHECKPOINT = 9;
+
+  /** A burst is over once applying takes less than a twentieth of this time. */
+  private static final long LULL_MS = 200;
+
+  private static final long LULL_WORK_NANOS = LULL_MS * 1_000_000 / 20;
 
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -235,6 +240,7 @@ final class Applier {
                           bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
                           nanosSinceCheckpoint = Math.max(0, nanosSinceCheckpoint - nanos);
                           rest((around.state().nanos() - start) * REST_PER_CHECKPOINT);
+                          awaitLull(restUntilNanos);
                         });
               } catch (UncheckedIOException e) {
 
@@ -247,6 +253,27 @@ final class Applier {
                         });
                 around.raft().execute(() -> listener.checkpointFailed(e));
                 data.discard(folder, around.background());
+              }
+            });
+  }
+
+  /** Ends a rest early once a burst is over that a restart would be slow to replay. */
+  private void awaitLull(long restEnd) {
+    long before = nanosSinceCheckpoint;
+    around
+        .state()
+        .schedule(
+            LULL_MS,
+            () -> {
+              if (restEnd != restUntilNanos || around.state().nanos() - restEnd >= 0) {
+                return;
+              }
+              if (before >= policy.applyMs() * 1_000_000
+                  && nanosSinceCheckpoint - before < LULL_WORK_NANOS) {
+                restUntilNanos = around.state().nanos();
+                wake();
+              } else {
+                awaitLull(restEnd);
               }
             });
   }
