@@ -141,6 +141,10 @@ final class Gossip {
 
   private void receive(Peer peer, Notice notice) {
     if (notice.life() < peer.life) {
+      // Unless this is a late copy, it has lost its disk and its clock is behind its last life.
+      if (!(notice.body() instanceof Notice.Receipt)) {
+        post(peer.name, new Notice.Receipt(peer.life, peer.read));
+      }
       return;
     }
     if (notice.life() > peer.life && peer.life != 0) {
@@ -153,6 +157,8 @@ final class Gossip {
       case Notice.Receipt receipt -> {
         if (receipt.theirLife() == life) {
           peer.confirmed = Math.max(peer.confirmed, Math.min(receipt.position(), book.log.end()));
+        } else if (receipt.theirLife() > life) {
+          renew(receipt.theirLife() + 1);
         }
       }
       case Notice.KeysQuestion _ -> answerKeys(peer.name);

@@ -137,7 +137,9 @@ final class Receiver {
             feed.catalog.rootAfter(change),
             told.signature());
     context.verify(feed.origin, beat.statement(feed.origin), beat.signature());
-    if (sameEpoch && told.number() == state.beat.number()) {
+    if (!feed.listed() && holdsLaterEpoch(feed, told.epoch())) {
+      feed.abandonSession();
+    } else if (sameEpoch && told.number() == state.beat.number()) {
       if (!Arrays.equals(beat.root(), state.beat.root())) {
         throw new MalformedException("one heartbeat has two zone lists");
       }
@@ -151,6 +153,12 @@ final class Receiver {
     } else {
       state.offeredEpoch = told.epoch();
     }
+  }
+
+  /** Replies come straight from the origin, and may be of a life that a hub has not yet adopted. */
+  private boolean holdsLaterEpoch(Feed feed, long epoch) {
+    return context.editor().snapshot().all().stream()
+        .anyMatch(zone -> zone.info().origin().equals(feed.origin) && zone.head().epoch() > epoch);
   }
 
   private static Catalog.Change change(Feed feed, Message.Bulletin bulletin, boolean sameEpoch) {

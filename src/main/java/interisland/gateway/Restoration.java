@@ -105,6 +105,7 @@ public record Restoration(
               check(state);
               state.found(epoch, epoch);
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
+              made.post().restored();
               made.feeds().restored();
               made.partials().restored();
               made.outside().restored(leap);

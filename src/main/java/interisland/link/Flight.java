@@ -17,6 +17,10 @@ public record Flight(
     return index + symbol - sequence;
   }
 
+  Flight sentBy(long time) {
+    return new Flight(neighbour, session, sequence, lane, index, count, Math.min(sentAt, time));
+  }
+
   Flight extended(long now) {
     return new Flight(neighbour, session, sequence, lane, index, count + 1, now);
   }

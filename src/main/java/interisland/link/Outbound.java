@@ -19,8 +19,6 @@ final class Outbound {
 
   private static final long MAX_FLIGHT_PAUSE_MS = 250;
 
-  private record Timed(long from, Optional<Timing.Answer> answer) {}
-
   /** Hears what becomes of parcels. */
   interface Outcomes {
     void begun(Flight flight);
@@ -37,7 +35,7 @@ final class Outbound {
   private final Outcomes outcomes;
   private final NavigableMap<Long, Flight> flights = new TreeMap<>();
   private final Ranges unconfirmed = new Ranges();
-  private final Map<Long, Timed> answers = new HashMap<>();
+  private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
   Encoder encoder;
   private @Nullable Flight growing;
   private long arrived = -1;
@@ -132,8 +130,13 @@ final class Outbound {
   Optional<Timing.Answer> expire(Timing timing, long now) {
     Optional<Timing.Answer> expired = Optional.empty();
     while (!flights.isEmpty()) {
+      if (requireNonNull(flights.firstEntry()).getValue().sentAt() > now) {
+        // A clock was ahead, ours or an earlier leader's, so these are timed from now.
+        flights.replaceAll((_, each) -> each.sentBy(now));
+        answers.clear();
+      }
       Flight flight = requireNonNull(flights.firstEntry()).getValue();
-      Timing.Answer answer = answer(flight, timing, now).orElse(null);
+      Timing.Answer answer = answer(flight, timing).orElse(null);
       if (answer == null) {
         settle(flight.sequence(), flight.end(), true);
       } else if (now < answer.overdue()
@@ -155,9 +158,7 @@ final class Outbound {
       if (left <= run.to() - run.from()) {
         var entry = flights.floorEntry(run.from() + left - 1);
         return entry != null
-            && answer(entry.getValue(), timing, now)
-                .filter(due -> due.earliest() <= now)
-                .isPresent();
+            && answer(entry.getValue(), timing).filter(due -> due.earliest() <= now).isPresent();
       }
       left -= run.to() - run.from();
     }
@@ -172,15 +173,8 @@ final class Outbound {
     return unconfirmed.size();
   }
 
-  /** A flight stamped by a clock that was ahead, ours or an earlier leader's, is timed from now. */
-  private Optional<Timing.Answer> answer(Flight flight, Timing timing, long now) {
-    Timed timed = answers.get(flight.sequence());
-    if (timed == null || timed.from > now) {
-      long from = Math.min(flight.sentAt(), now);
-      timed = new Timed(from, timing.answer(from));
-      answers.put(flight.sequence(), timed);
-    }
-    return timed.answer;
+  private Optional<Timing.Answer> answer(Flight flight, Timing timing) {
+    return answers.computeIfAbsent(flight.sequence(), _ -> timing.answer(flight.sentAt()));
   }
 
   private void settle(long from, long to, boolean released) {

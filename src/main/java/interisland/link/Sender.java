@@ -113,7 +113,16 @@ final class Sender implements Outbound.Outcomes {
       return new Frame.Probe(false);
     }
     if (silent && shortHop) {
-      return null;
+      // It may be silent only because its plan has run out, and a notice brings it the next.
+      return lanes.stream()
+          .filter(
+              lane ->
+                  lane.priority() == Parcel.NOTICE_PRIORITY
+                      && lane.destination().equals(neighbour)
+                      && backlog.count(lane) > 0)
+          .findFirst()
+          .map(lane -> take(lane, timing, now))
+          .orElse(null);
     }
     int covered = current.encoder.size(now);
     if (covered == 0) {
@@ -194,19 +203,25 @@ final class Sender implements Outbound.Outcomes {
       int priority = lanes.getFirst().priority();
       long equals = lanes.stream().takeWhile(lane -> lane.priority() == priority).count();
       Lane lane = lanes.get((int) (taken / TURN % equals));
-      OptionalLong index = backlog.take(lane);
-      if (index.isEmpty()) {
-        lanes.remove(lane);
-        continue;
+      Frame source = take(lane, timing, now);
+      if (source != null) {
+        return source;
       }
+      lanes.remove(lane);
+    }
+    return null;
+  }
+
+  /** Null if the lane is empty. */
+  private @Nullable Frame take(Lane lane, Timing timing, long now) {
+    for (OptionalLong index = backlog.take(lane); index.isPresent(); index = backlog.take(lane)) {
       byte[] parcel = custody.read(lane, index.getAsLong());
-      if (parcel == null) {
-        released(lane, index.getAsLong(), index.getAsLong() + 1);
-        continue;
+      if (parcel != null) {
+        taken++;
+        redundancy.sourceSent(now, Parcel.read(parcel), timing.roundTrip());
+        return current.send(lane, index.getAsLong(), parcel, now);
       }
-      taken++;
-      redundancy.sourceSent(now, Parcel.read(parcel), timing.roundTrip());
-      return current.send(lane, index.getAsLong(), parcel, now);
+      released(lane, index.getAsLong(), index.getAsLong() + 1);
     }
     return null;
   }

@@ -139,6 +139,14 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     };
   }
 
+  /**
+   * At a restore, once the new epoch has begun: restarts all streams and tells their readers. Told
+   * later, they would repeat whatever they had written in the meantime.
+   */
+  public void restored() {
+    List.copyOf(correspondents.all()).forEach(them -> mail.acknowledge(them.island));
+  }
+
   /** Call on the state loop; it ends on the link's. */
   public CompletableFuture<PostStatus> status() {
     List<PostStatus.Destination> destinations =

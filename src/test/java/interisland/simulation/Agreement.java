@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 final class Agreement {
   /** No simulated fault can give cause for these. */
   private static final Set<String> NEVER =
-      Set.of("forked-history", "bad-letter", "peer-protocol", "old-epoch");
+      Set.of("forked-history", "bad-letter", "peer-protocol", "old-epoch", "rolled-back");
 
   private final Site site;
   private final Referee referee;

@@ -3,6 +3,7 @@ package interisland.simulation;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -36,12 +37,13 @@ final class Convergence {
   }
 
   /** Allows a quarter of an hour of mission time, and in a fast world many contacts. */
-  void await() {
+  void await(Runnable eachPoll) {
     long end = world.millis() + Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
     for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {
         throw owed;
       }
+      eachPoll.run();
     }
     for (Site site : world.sites()) {
       compareWithModel(site.voters().getFirst());
@@ -114,6 +116,13 @@ final class Convergence {
                     + machine));
       }
     }
+    Federation known = island.directory().federation();
+    if (island.directory().status().rotation().equals("announced") || !known.equals(authority())) {
+      return Optional.of(
+          new Violation(
+              Invariant.PROGRESS,
+              machine + " never agrees on keys and plans: " + island.directory().status()));
+    }
     Optional<String> waiting = trial.hosts(machine.site).holders.anyWaiting();
     if (waiting.isPresent() || island.tickets().open() > 0) {
       return Optional.of(
@@ -125,6 +134,10 @@ final class Convergence {
         .filter(alarm -> !LINGERING.contains(alarm.kind()))
         .findFirst()
         .map(alarm -> new Violation(Invariant.NO_FALSE_ALARM, machine + " never clears " + alarm));
+  }
+
+  private Federation authority() {
+    return world.sites().getFirst().voters().getFirst().gateway().island().directory().federation();
   }
 
   /** Every record of a whole zone, and every held name of a partial one. */

@@ -40,7 +40,9 @@ final class Faults {
     RELAY_WIPE,
     RELAY_FULL,
     SUBSCRIPTION_CHANGE,
-    RESTORE
+    RESTORE,
+    PLAN_CHANGE,
+    KEY_ROTATION
   }
 
   private static final long ROOMY_BYTES = 1L << 40;
@@ -68,6 +70,14 @@ final class Faults {
     random = world.random;
     double share = workload.pick(List.of(0.1, 0.25, 0.5, 1.0));
     Stream.of(Kind.values()).filter(_ -> random.nextDouble() < share).forEach(kinds::add);
+    if (kinds.contains(Kind.RESTORE)) {
+      // A restored island trusts the clocks to say when its replicas are current, and a backup
+      // from before a rotation needs its key to be entered by hand.
+      kinds.removeAll(
+          random.nextBoolean()
+              ? List.of(Kind.RESTORE)
+              : List.of(Kind.CLOCK_JUMP, Kind.KEY_ROTATION));
+    }
   }
 
   void strike() {
@@ -171,9 +181,10 @@ final class Faults {
       }
       case RELAY_CRASH, RELAY_WIPE, RELAY_FULL -> strikeRelay(kind);
       case SUBSCRIPTION_CHANGE -> trial.operator.changeSubscription(machine);
+      case PLAN_CHANGE -> trial.operator.changePlan();
+      case KEY_ROTATION -> trial.operator.rotateKey(machine);
       case RESTORE -> {
-        // A restored island trusts the clocks to tell it when its replicas are current.
-        if (!kinds.contains(Kind.CLOCK_JUMP) && trial.operator.backUpOrRestore(machine)) {
+        if (trial.operator.backUpOrRestore(machine)) {
           site.machines().forEach(copies::remove);
           forgetful.remove(site);
           changingUntil.remove(site);
@@ -267,7 +278,7 @@ final class Faults {
       Orbiter relay = workload.pick(world.relays());
       switch (kind) {
         case RELAY_CRASH -> relay.kill();
-        case RELAY_WIPE -> relay.wipe();
+        case RELAY_WIPE -> relay.wipe(trial.operator.federationFile());
         default -> relay.diskNearlyFull = true;
       }
       undo(

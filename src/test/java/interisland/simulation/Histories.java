@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
 import interisland.ledger.Step;
@@ -117,7 +118,9 @@ final class Histories {
               @Override
               public void replaced(Name apex) {
                 Zone copy = island.state().zones().snapshot().get(apex);
-                if (copy != null && copy.whole()) {
+                if (copy != null
+                    && copy.whole()
+                    && ZonePattern.anyMatches(machine.site.blueprint.replicate(), apex)) {
                   long sequence = copy.head().sequence();
                   Replica replica = new Replica(machine.site.name(), apex);
                   long held = reached.getOrDefault(replica, sequence);

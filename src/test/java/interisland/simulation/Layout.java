@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.config.Scenario.Noise;
+import interisland.config.Scenario.NoisyContact;
 import interisland.consensus.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -12,6 +13,8 @@ import interisland.gateway.Genesis.OwnZone;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.ZoneBuilder;
 import interisland.zonefile.RecordText;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,6 +148,29 @@ final class Layout {
     } else {
       link(one, other);
     }
+  }
+
+  /** One more link, straight between two islands, for a later plan. */
+  List<NoisyContact> drawShortcut() {
+    List<String> ends = new ArrayList<>(islands);
+    Collections.shuffle(ends, random);
+    boolean linked =
+        blueprint.contacts.stream()
+            .anyMatch(
+                each ->
+                    each.contact().from().equals(ends.getFirst())
+                        && each.contact().to().equals(ends.getLast()));
+    return linked
+        ? List.of()
+        : new Blueprint()
+            .link(
+                ends.getFirst(),
+                ends.getLast(),
+                new Hours(0, PLAN_MS, 0, PLAN_MS),
+                (long) (1_000_000 / blueprint.speed),
+                missionMs(1, 100),
+                Noise.NONE)
+            .contacts;
   }
 
   private void link(String one, String other) {

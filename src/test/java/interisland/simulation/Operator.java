@@ -2,26 +2,36 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.consensus.Member;
+import interisland.config.Scenario.NoisyContact;
+import interisland.directory.DirectoryCommand;
 import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
 import interisland.feed.FeedCommand;
 import interisland.feed.FeedStatus;
 import interisland.gateway.Restoration;
+import interisland.plan.Contact;
+import interisland.state.Command;
 import interisland.store.Folders;
 import interisland.store.MemoryDisk;
 import interisland.trust.CheapCurves;
+import interisland.trust.PartyKey;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Gives the orders that people would: subscriptions, backups, restores and adoptions. */
+/**
+ * Gives the orders that people would: subscriptions, plans, keys, backups, restores and adoptions.
+ */
 final class Operator {
   private static final int MAX_RESTORES = 3;
 
   private final Trial trial;
   private final World world;
   private final Map<Site, Path> backups = new HashMap<>();
+  private @Nullable List<NoisyContact> shortcut;
   private int restores;
 
   Operator(Trial trial) {
@@ -49,7 +59,65 @@ final class Operator {
         trial.histories.copiesMaySkip = true;
         trial.requests.namesMayGo = true;
       }
-      trial.referee.expect(through, island.state().propose(order), _ -> {});
+      order(through, order);
+    }
+  }
+
+  /** The authority adds a link to the plan, or takes it away again, which moves the hubs. */
+  void changePlan() {
+    if (shortcut == null) {
+      shortcut = trial.layout.drawShortcut();
+      world.space.open(shortcut);
+    }
+    List<Contact> plan = new ArrayList<>(world.federation().contacts());
+    if (world.random.nextInt(3) > 0) {
+      shortcut.forEach(noisy -> plan.add(noisy.contact()));
+    }
+    trial.requests.namesMayGo = true; // a hub that is no longer one gives up whole zones
+    trial.referee.note("the plan has " + plan.size() + " contacts");
+    order(
+        trial.layout.workload.pick(world.sites().getFirst().machines()),
+        new DirectoryCommand.SetPlan(plan, false));
+  }
+
+  /** What a relay with a new disk is given: the founding file, with every key announced so far. */
+  Federation federationFile() {
+    return new Federation(
+        world.federation().parties().stream()
+            .map(
+                party ->
+                    party.withKeys(
+                        world
+                            .machines()
+                            .filter(
+                                machine -> machine.gateway().island().state().view().position() > 0)
+                            .map(
+                                machine ->
+                                    requireNonNull(
+                                            machine
+                                                .gateway()
+                                                .island()
+                                                .directory()
+                                                .federation()
+                                                .party(party.name()))
+                                        .keys())
+                            .reduce(
+                                party.keys(),
+                                (one, other) -> other.size() > one.size() ? other : one)))
+            .toList(),
+        world.federation().contacts());
+  }
+
+  void rotateKey(Machine through) {
+    PartyKey key = PartyKey.generate(CheapCurves.INSTANCE, world.random);
+    trial.requests.addKey(through.site.name(), key);
+    order(through, new DirectoryCommand.Rotate(key.privateText()));
+  }
+
+  /** An order may be refused or lost. */
+  private void order(Machine through, Command<?> command) {
+    if (through.serves()) {
+      trial.referee.expect(through, through.gateway().island().state().propose(command), _ -> {});
     }
   }
 
@@ -64,12 +132,7 @@ final class Operator {
       return true;
     }
     if (machine.serves() && machine.disk.freeBytes() > 0 && world.random.nextInt(4) == 0) {
-      site.machines().forEach(Machine::kill);
-      restore(
-          site,
-          copy(Restoration.salvage(site.name(), machine.disk, CheapCurves.INSTANCE).checkpoint()),
-          List.of(machine));
-      return true;
+      return salvage(machine);
     }
     if (machine.serves()) {
       trial.referee.expect(
@@ -85,7 +148,22 @@ final class Operator {
     return false;
   }
 
-  private static Path copy(Path checkpoint) {
+  /** Gives up if the survivor's log may end in transactions that the model never saw applied. */
+  private boolean salvage(Machine survivor) {
+    Site site = survivor.site;
+    long position = survivor.gateway().island().state().position();
+    survivor.kill();
+    Restoration.Salvaged salvaged =
+        Restoration.salvage(site.name(), survivor.disk, CheapCurves.INSTANCE);
+    if (salvaged.position() > position) {
+      survivor.start();
+      return false;
+    }
+    restore(site, copy(salvaged.checkpoint()), List.of(survivor));
+    return true;
+  }
+
+  static Path copy(Path checkpoint) {
     Path copy = new MemoryDisk().root().resolve("backup");
     Folders.copy(checkpoint, copy);
     return copy;
@@ -93,32 +171,15 @@ final class Operator {
 
   private void restore(Site site, Path checkpoint, List<Machine> onto) {
     trial.referee.note(site.name() + " is restored onto " + onto);
-    for (Machine machine : site.machines()) {
-      machine.kill();
-      machine.disk = new MemoryDisk();
-    }
-    world.skip(1);
-    List<Member> founders = onto.stream().map(machine -> machine.member).toList();
-    var restoration =
-        new Restoration(
-            site.name(),
-            world.now(),
-            founders,
-            Restoration.leapAfter(++restores * World.HOUR),
-            Map.of());
-    var outcomes =
-        onto.stream()
-            .map(machine -> restoration.found(machine.disk, checkpoint, CheapCurves.INSTANCE))
-            .toList();
-    for (Restoration.Renewed renewed : outcomes.getFirst().zones()) {
+    for (Restoration.Renewed renewed :
+        site.restore(checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR)).zones()) {
       ZoneModel zone = trial.layout.model.zone(renewed.apex());
       zone.restore(world.now(), requireNonNull(zone.withSerial(renewed.before())), renewed.after());
     }
-    site.refounded(founders);
+
     trial.hosts(site).holders.restored();
     trial.histories.copiesMaySkip = true;
     trial.requests.namesMayGo = true;
-    onto.forEach(Machine::start);
   }
 
   /** Adopts each new epoch that an island says is on offer. */
@@ -133,10 +194,7 @@ final class Operator {
                   if (origin.offeredEpoch() != null) {
                     trial.referee.note(
                         leader + " adopts " + origin.origin() + " " + origin.offeredEpoch());
-                    trial.referee.expect(
-                        leader,
-                        island.state().propose(new FeedCommand.Adopt(origin.origin())),
-                        _ -> {});
+                    order(leader, new FeedCommand.Adopt(origin.origin()));
                   }
                 }
               });

@@ -2,20 +2,15 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.directory.RelayDirectory;
 import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.health.Alarms;
 import interisland.link.Link;
-import interisland.link.Topology;
-import interisland.plan.Routes;
 import interisland.relay.Relay;
 import interisland.store.MemoryStore;
 import interisland.time.Loop;
 import interisland.trust.CheapCurves;
-import interisland.trust.Keyring;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A relay's computer, which can crash, lose its store and start again. */
@@ -57,9 +52,17 @@ public final class Orbiter {
               world.random.split(),
               alarms,
               world.space.wire(name, 0, life::isAlive));
+      var directory =
+          new RelayDirectory(
+              name,
+              federation,
+              List.of(CheapCurves.key(name)),
+              store,
+              CheapCurves.INSTANCE,
+              around);
       running =
           new Running(
-              life, loop, new Relay(topology(), store, () -> diskNearlyFull, around), alarms);
+              life, loop, Relay.informed(directory, store, () -> diskNearlyFull, around), alarms);
     }
   }
 
@@ -71,18 +74,11 @@ public final class Orbiter {
     }
   }
 
-  /** Kills the process and empties its disk. */
-  public void wipe() {
+  /** Kills the process, empties its disk, and gives it this federation file. */
+  public void wipe(Federation file) {
+    federation = file;
     kill();
     store = new MemoryStore();
-  }
-
-  /** Gives it another federation file. */
-  public void use(Federation next) {
-    federation = next;
-    if (running != null) {
-      running.relay.use(topology());
-    }
   }
 
   /** The process, which must be running. */
@@ -99,15 +95,6 @@ public final class Orbiter {
                 + " parcels, "
                 + running.relay.link().status()
                 + running.alarms.active());
-  }
-
-  private Topology topology() {
-    Map<String, List<String>> keys =
-        federation.parties().stream().collect(Collectors.toMap(Party::name, Party::keys));
-    return new Topology(
-        federation,
-        new Routes(federation.contacts()),
-        new Keyring(name, List.of(CheapCurves.key(name)), keys));
   }
 
   @Override

@@ -7,7 +7,10 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.link.Parcel;
+import interisland.trust.CheapCurves;
 import interisland.trust.Keyring;
+import interisland.trust.PartyKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +41,8 @@ final class Requests {
   private final World world;
   private final Model model;
   private final Referee referee;
+  private final Map<String, List<PartyKey>> keys = new HashMap<>();
+  private final Map<String, Keyring> keyrings = new HashMap<>();
   private final Map<Stream, NavigableMap<Long, byte[]>> pieces = new HashMap<>();
   private final Map<Stream, Long> nextPiece = new HashMap<>();
   private final Map<Stream, ByteWriter> letters = new HashMap<>();
@@ -50,7 +55,26 @@ final class Requests {
     this.world = world;
     this.model = model;
     this.referee = referee;
+    world.sites().forEach(site -> addKey(site.name(), CheapCurves.key(site.name())));
     world.space.tap = (party, datagram) -> referee.guard(() -> read(party, datagram));
+  }
+
+  /** Notes a key that an island may come to use. */
+  void addKey(String island, PartyKey key) {
+    keys.computeIfAbsent(island, _ -> new ArrayList<>()).add(key);
+    keyrings.clear();
+  }
+
+  private Keyring keyring(String island) {
+    return keyrings.computeIfAbsent(
+        island,
+        _ -> {
+          Map<String, List<String>> listed = new HashMap<>();
+          keys.forEach(
+              (party, its) ->
+                  listed.put(party, its.stream().map(key -> key.publicKey().text()).toList()));
+          return new Keyring(island, requireNonNull(keys.get(island)), listed);
+        });
   }
 
   private void read(String sender, byte[] datagram) {
@@ -64,8 +88,8 @@ final class Requests {
     Parcel parcel = Parcel.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES));
     String to = party(parcel.destination());
     byte[] plain =
-        party(parcel.source()).equals(sender)
-            ? world.site(to).keyring().open(sender, SHEET_CONTEXT, parcel.sealed()).orElse(null)
+        party(parcel.source()).equals(sender) && keys.containsKey(to) && keys.containsKey(sender)
+            ? keyring(to).open(sender, SHEET_CONTEXT, parcel.sealed()).orElse(null)
             : null;
     if (plain == null) {
       return;

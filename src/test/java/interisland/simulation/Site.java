@@ -7,13 +7,13 @@ import interisland.consensus.Founding;
 import interisland.consensus.Member;
 import interisland.consensus.ReplicatedLog;
 import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.gateway.Genesis;
+import interisland.gateway.Restoration;
 import interisland.peer.MemoryNetwork;
 import interisland.state.View;
+import interisland.store.MemoryDisk;
 import interisland.ticket.Tickets;
 import interisland.trust.CheapCurves;
-import interisland.trust.Keyring;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One island of a {@link World}: its machines and the network between them. */
 public final class Site {
@@ -35,7 +34,6 @@ public final class Site {
   private List<Member> voters;
   private long votersAt;
   private double fenceLoss;
-  private @Nullable Keyring keyring;
 
   Site(World world, Blueprint.Island blueprint) {
     this.world = world;
@@ -71,17 +69,27 @@ public final class Site {
   }
 
   void found(Genesis genesis, List<Genesis> seededWith) {
-    keyring =
-        CheapCurves.keyring(
-            name(), genesis.federation().parties().stream().map(Party::name).toList());
+
     Path first = genesis.found(machines.getFirst().disk, CheapCurves.INSTANCE, seededWith);
     machines.stream().skip(1).forEach(machine -> Founding.foundLike(machine.disk, first));
   }
 
-  /** Notes that these machines' disks now hold a new cluster. */
-  void refounded(List<Member> founders) {
-    voters = founders;
+  /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
+  Restoration.Outcome restore(Path checkpoint, List<Machine> onto, int leap) {
+    for (Machine machine : machines) {
+      machine.kill();
+      machine.disk = new MemoryDisk();
+    }
+    world.skip(1);
+    voters = onto.stream().map(machine -> machine.member).toList();
     votersAt = 0;
+    var restoration = new Restoration(name(), world.now(), voters, leap, Map.of());
+    var outcomes =
+        onto.stream()
+            .map(machine -> restoration.found(machine.disk, checkpoint, CheapCurves.INSTANCE))
+            .toList();
+    onto.forEach(Machine::start);
+    return outcomes.getFirst();
   }
 
   public String name() {
@@ -119,11 +127,6 @@ public final class Site {
             machine ->
                 machine.isUp() && machine.gateway().cluster().role() == ReplicatedLog.Role.LEADER)
         .findFirst();
-  }
-
-  /** Opens what is sealed for this island. */
-  Keyring keyring() {
-    return requireNonNull(keyring);
   }
 
   List<Member> members() {

@@ -24,6 +24,9 @@ final class Trial {
       long tickets,
       long requests) {}
 
+  /** Multiples of this go on to a year's {@link Exile}. */
+  static final int EXILE_EVERY = 50;
+
   final Layout layout;
   final World world;
   final Referee referee;
@@ -34,6 +37,7 @@ final class Trial {
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
   private final List<Agreement> agreements = new ArrayList<>();
   private final RandomGenerator random;
+  private final boolean exiles;
   private int bulkLeft;
   private boolean loaded;
 
@@ -46,6 +50,7 @@ final class Trial {
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
     operator = new Operator(this);
+    exiles = seed % EXILE_EVERY == 0;
     bulkLeft = layout.bulky ? 2 : 0;
     for (Site site : world.sites()) {
       Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
@@ -79,7 +84,10 @@ final class Trial {
       load(random.nextInt(4000, 10_000), true);
       faults.heal();
       referee.note("the faults have ended");
-      new Convergence(this).await();
+      if (exiles) {
+        new Exile(this).play();
+      }
+      new Convergence(this).await(() -> {});
       agreements.forEach(Agreement::compareStores);
       world.run(0);
     } catch (Violation violation) {

@@ -4,60 +4,276 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.config.Scenario.Noise;
+import interisland.directory.DirectoryCommand;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.feed.FeedCommand;
 import interisland.gateway.Genesis.OwnZone;
+import interisland.simulation.Blueprint.Hours;
+import interisland.state.Command;
+import interisland.ticket.Requester;
+import interisland.trust.CheapCurves;
 import interisland.update.Transaction;
 import interisland.zone.Zone;
 import interisland.zonefile.RecordText;
 import interisland.zonefile.ZoneFiles;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
+/** Short stories in small worlds. All but the first pin a fault that random seeds can find. */
 class WorldTest {
   private static final Name EARTH = Name.of("earth.");
+  private static final long LIGHT_MS = World.MINUTE;
+
+  private int updates;
 
   @Test
   void anUpdateCrossesARelayToEveryNode() {
+    World world = start(byRelay(3, true).seeded(false));
+
+    update(world);
+
+    assertArrives(world, 40_000);
+  }
+
+  @Test
+  void whatARelayLostComesAgainAfterTheClockIsSetBack() {
+    World world = start(byRelay(1, true));
+    world.space.direction("orbiter", "tharsis").down = true;
+    first(world, "earth").clockErrorMs = 10 * World.HOUR;
+    update(world);
+    world.run(5000);
+
+    first(world, "earth").clockErrorMs = 0;
+    world.relays().getFirst().wipe(world.federation());
+    world.relays().getFirst().start();
+    world.space.direction("orbiter", "tharsis").down = false;
+
+    assertArrives(world, 40_000);
+  }
+
+  @Test
+  void whatTheLinkLostComesAgainAfterTheClockIsSetBack() {
+    World world = start(byRelay(1, true));
+    world.space.cutOff("earth", true);
+    first(world, "earth").clockErrorMs = 10 * World.HOUR;
+    for (int i = 0; i < 20; i++) {
+      update(world);
+      world.run(150);
+    }
+
+    first(world, "earth").clockErrorMs = 0;
+    first(world, "earth").kill();
+    first(world, "earth").start();
+    world.run(3000); // the repairs for its last parcels are lost too
+    world.space.cutOff("earth", false);
+
+    assertArrives(world, 20_000);
+  }
+
+  @Test
+  void aPartialReplicaStaysFreshAfterItsOriginsClockIsSetBack() {
+    World world = start(byRelay(1, false));
+    miss(world);
+    first(world, "earth").clockErrorMs = 10 * World.HOUR;
+    world.run(8000);
+
+    first(world, "earth").clockErrorMs = 0;
+    world.run(30_000);
+
+    var zones = first(world, "tharsis").gateway().fence().latest().zones();
+    assertThat(zones.ageMs(requireNonNull(zones.get(EARTH)), world.now()))
+        .isLessThan(5 * World.MINUTE);
+  }
+
+  @Test
+  void anOrderRepeatedWithinTheRoundTripStillTakesEffect() {
+    World world = start(byRelay(1, true));
+    world.outside.repeat(500, () -> order(world, "tharsis", new FeedCommand.Refill(EARTH)));
+    world.run(1000);
+
+    update(world);
+
+    assertArrives(world, 20_000);
+  }
+
+  @Test
+  void aRestoredIslandAsksForEachHeldNameOnce() {
+    World world = start(byRelay(1, false));
+    miss(world);
+    world.run(8000);
+    world.space.direction("tharsis", "orbiter").down = true;
+    world.run(6000);
+    world.space.cutOff("tharsis", true);
+    long before = first(world, "tharsis").gateway().island().partials().requestsSent();
+
+    restore(world, "tharsis");
+    world.run(3000);
+    world.space.cutOff("tharsis", false);
+    world.run(20_000);
+
+    assertThat(first(world, "tharsis").gateway().island().partials().requestsSent())
+        .isEqualTo(before + 1);
+  }
+
+  @Test
+  void aNewPlanReachesASilentNeighbourWhosePlanHasRunOut() {
+    Hours day = new Hours(0, World.DAY, 0, World.DAY);
+    World world = start(islands(1, true).link("earth", "tharsis", day, 64_000, 10, Noise.NONE));
+    var later =
+        new Blueprint().link("earth", "tharsis", Hours.ALWAYS, 64_000, 10, Noise.NONE).contacts;
+    world.space.open(later);
+    world.space.cutOff("tharsis", true);
+    order(
+        world,
+        "earth",
+        new DirectoryCommand.SetPlan(later.stream().map(each -> each.contact()).toList(), false));
+    update(world);
+    world.run(5000);
+    world.skip(2 * World.DAY);
+    world.run(5000);
+
+    world.space.cutOff("tharsis", false);
+
+    assertArrives(world, 40_000);
+  }
+
+  @Test
+  void aRelayWithANewDiskAndASlowClockStillPassesKeysOn() {
+    World world = start(byRelay(1, true));
+    world.skip(2 * World.DAY);
+    Orbiter relay = world.relays().getFirst();
+    relay.kill();
+    relay.start();
+    world.run(10_000);
+    relay.wipe(world.federation());
+    relay.clockErrorMs = -World.DAY;
+    relay.start();
+
+    order(world, "earth", new DirectoryCommand.Rotate(CheapCurves.key("another").privateText()));
+    world.run(60_000);
+
+    assertThat(first(world, "earth").gateway().island().directory().status().rotation())
+        .isEqualTo("switched");
+  }
+
+  @Test
+  void aHubsOldEpochDoesNotReplaceAnswersFromTheNew() {
+    World world =
+        start(
+            islands(1, false)
+                .island(
+                    new Blueprint.Island(
+                        "hub",
+                        1,
+                        List.of(Name.of("hub.")),
+                        List.of(),
+                        List.of(ZonePattern.of("earth.")),
+                        true))
+                .link("earth", "hub", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                .link("hub", "tharsis", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                .link("earth", "tharsis", Hours.ALWAYS, 64_000, LIGHT_MS, Noise.NONE));
+    world.run(5000);
+    first(world, "hub").kill();
+    restore(world, "earth");
+    miss(world);
+    assertThat(world.runUntil(() -> replica(first(world, "tharsis")) != null, 40_000)).isTrue();
+    long shown = requireNonNull(replica(first(world, "tharsis"))).head().epoch();
+    assertThat(shown).isGreaterThan(World.START);
+
+    first(world, "hub").start();
+
+    assertThat(
+            world.runUntil(
+                () -> requireNonNull(replica(first(world, "tharsis"))).head().epoch() < shown,
+                40_000))
+        .isFalse();
+  }
+
+  private static Blueprint islands(int nodes, boolean whole) {
     Zone zone =
         ZoneFiles.parse(
             "earth. 300 IN SOA ns.earth. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.earth.\n",
             "earth");
-    Blueprint blueprint =
-        new Blueprint()
-            .speed(60)
-            .seeded(false)
-            .island(
-                new Blueprint.Island(
-                    "earth",
-                    3,
-                    List.of(EARTH),
-                    List.of(new OwnZone(zone, World.DAY)),
-                    List.of(),
-                    true))
-            .island(
-                new Blueprint.Island(
-                    "tharsis",
-                    3,
-                    List.of(Name.of("tharsis.")),
-                    List.of(),
-                    List.of(ZonePattern.of("earth.")),
-                    true))
-            .relay("orbiter")
-            .link("earth", "orbiter", Blueprint.Hours.ALWAYS, 64_000, 4 * World.MINUTE, Noise.NONE)
-            .link("orbiter", "tharsis", Blueprint.Hours.ALWAYS, 64_000, 10, Noise.NONE);
-    World world = new World(blueprint, 1).start();
-    Rr added = RecordText.parse("www.earth. 300 IN A 10.0.0.1");
+    return new Blueprint()
+        .speed(60)
+        .island(
+            new Blueprint.Island(
+                "earth",
+                nodes,
+                List.of(EARTH),
+                List.of(new OwnZone(zone, World.DAY)),
+                List.of(),
+                true))
+        .island(
+            new Blueprint.Island(
+                "tharsis",
+                nodes,
+                List.of(Name.of("tharsis.")),
+                List.of(),
+                whole ? List.of(ZonePattern.of("earth.")) : List.of(),
+                true));
+  }
 
-    var update = List.of(new Transaction(EARTH, List.of(), List.of(added)));
-    world.await(world.site("earth").machines().getFirst().gateway().updater().apply(update));
-    world.run(40_000);
+  private static Blueprint byRelay(int nodes, boolean whole) {
+    return islands(nodes, whole)
+        .relay("orbiter")
+        .link("earth", "orbiter", Hours.ALWAYS, 64_000, LIGHT_MS, Noise.NONE)
+        .link("orbiter", "tharsis", Hours.ALWAYS, 64_000, 10, Noise.NONE);
+  }
 
-    for (Machine machine : world.site("tharsis").machines()) {
-      Zone replica =
-          requireNonNull(world.await(machine.gateway().fence().read()).zones().get(EARTH));
-      assertThat(replica.at(added.owner())).containsExactly(added);
+  private static World start(Blueprint blueprint) {
+    return new World(blueprint, 1).start();
+  }
+
+  private static Machine first(World world, String island) {
+    return world.site(island).machines().getFirst();
+  }
+
+  private static @Nullable Zone replica(Machine machine) {
+    return machine.gateway().fence().latest().zones().get(EARTH);
+  }
+
+  private static void order(World world, String island, Command<?> command) {
+    var _ = first(world, island).gateway().island().state().propose(command);
+  }
+
+  private static void miss(World world) {
+    Requester host = TicketHolders.REQUESTERS.getFirst();
+    world.await(
+        first(world, "tharsis").gateway().desk().issue(host, Name.of("www.earth."), Type.A, false));
+  }
+
+  private static void restore(World world, String island) {
+    try (var pinned = world.await(first(world, island).gateway().cluster().pinCheckpoint())) {
+      world
+          .site(island)
+          .restore(Operator.copy(pinned.folder()), world.site(island).machines(), 1000);
     }
+  }
+
+  private void update(World world) {
+    Rr added = RecordText.parse("www.earth. 300 IN A 10.0.0." + ++updates);
+    world.await(
+        first(world, "earth")
+            .gateway()
+            .updater()
+            .apply(List.of(new Transaction(EARTH, List.of(), List.of(added)))));
+  }
+
+  private void assertArrives(World world, long withinMs) {
+    BooleanSupplier everywhere =
+        () ->
+            world.site("tharsis").machines().stream()
+                .map(machine -> Optional.ofNullable(replica(machine)).filter(Zone::whole))
+                .allMatch(
+                    zone ->
+                        zone.isPresent() && zone.get().at(Name.of("www.earth.")).size() == updates);
+    assertThat(world.runUntil(everywhere, withinMs)).as("all updates are at every node").isTrue();
   }
 }

@@ -1,0 +1,78 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import interisland.store.MemoryDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The fixed seeds that every build runs. {@code bin/simulate} runs any others. */
+class SimulationTest {
+  private static final int SEEDS = 150;
+
+  @Test
+  void keepsEveryPromiseUnderRandomFaults() {
+    Campaign campaign = new Campaign();
+    List<String> failures = new ArrayList<>();
+
+    campaign.run(0, SEEDS, 2, failures::add);
+
+    assertThat(failures).as("replay one with bin/simulate SEED").isEmpty();
+    for (String work :
+        List.of("faults", "answers", "stale", "timed", "updates", "tickets", "requests")) {
+      assertThat(campaign.total(work)).as(work).isGreaterThan(5 * SEEDS);
+    }
+  }
+
+  @Test
+  void anIslandAnswersThroughAYearCutOffAndThenCatchesUp() {
+    for (int seed = SEEDS; seed < SEEDS + 4 * Trial.EXILE_EVERY; seed += Trial.EXILE_EVERY) {
+      Trial trial = new Trial(seed, _ -> {});
+      trial.play();
+
+      Hosts exiled = trial.hosts(trial.world.sites().getLast());
+      assertThat(trial.world.now() - World.START).isGreaterThan(365 * World.DAY);
+      assertThat(exiled.answers.stale).as("stale answers in seed %d", seed).isPositive();
+      assertThat(exiled.timed).as("timed local answers in seed %d", seed).isPositive();
+    }
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 1; seed <= 12; seed++) {
+      List<String> first = new ArrayList<>();
+      List<String> second = new ArrayList<>();
+
+      assertThat(new Trial(seed, first::add).play()).isEqualTo(new Trial(seed, second::add).play());
+      assertThat(first).isEqualTo(second);
+    }
+  }
+
+  @Test
+  void aFailureReplaysExactly() {
+    assertThat(failWithAllDisksRolledBack()).isEqualTo(failWithAllDisksRolledBack());
+  }
+
+  /** No island can survive this fault, so the run must fail. */
+  private static String failWithAllDisksRolledBack() {
+    Trial trial = new Trial(1, _ -> {});
+    for (Machine machine : trial.world.machines().toList()) {
+      MemoryDisk old = machine.disk.snapshot();
+      trial.world.outside.schedule(
+          3000,
+          () -> {
+            machine.kill();
+            machine.disk = old;
+            machine.start();
+          });
+    }
+    Violation violation = catchThrowableOfType(Violation.class, trial::play);
+    return violation.getMessage()
+        + " at "
+        + trial.world.millis()
+        + ", trace "
+        + trial.world.trace();
+  }
+}
