@@ -89,6 +89,11 @@ public final class ZoneRoutes implements RouteGroup {
     Zone file = ZoneUpload.read(call, apex);
     for (int attempt = 1; ; attempt++) {
       Zone held = OwnZones.require(Call.await(views.read()).zones(), apex, island.state().island());
+      if (!held.whole()) {
+        throw new Refusal(
+            Refusal.Reason.FORBIDDEN,
+            "the zone " + apex + " is filled name by name, and cannot be loaded");
+      }
       Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
       Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
       if (refusal != null

@@ -40,7 +40,8 @@ public record Island(
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(post.notices());
-    state.add(new OwnZones(state, ledger, directory::federation, feeds::infoChanged));
+    state.add(
+        new OwnZones(state, ledger, directory::federation, feeds::infoChanged, upstream::follows));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     Outside outside =

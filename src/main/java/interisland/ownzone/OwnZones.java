@@ -20,6 +20,7 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +45,16 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   private final Ledger ledger;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
+  private final Predicate<Name> followsPrimary;
   private @Nullable Building building;
 
   public OwnZones(
-      Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
+      Replica replica,
+      Ledger ledger,
+      Supplier<Federation> federation,
+      Consumer<Name> infoChanged,
+      Predicate<Name> followsPrimary) {
+    this.followsPrimary = followsPrimary;
     this.replica = replica;
     this.ledger = ledger;
     this.federation = federation;
@@ -102,6 +109,10 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     Name apex = add.apex();
     checkBound(add.staleAfterMs());
     federation.get().requireOrigin(apex, replica.island());
+    if (followsPrimary.test(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, "the zone " + apex + " is copied from another server");
+    }
     if (replica.zones().snapshot().get(apex) != null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
