@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,10 @@ final class UdpWorker implements AutoCloseable {
 
   private static final long GAP_NANOS_PER_QUERY = Integer.getInteger("trial.each", 25) * 1000L;
   private static final long MAX_GAP_NANOS = Integer.getInteger("trial.gap", 250) * 1000L;
+
+  /** Lookups with the answerer while the node is behind. More are refused. */
+  static final int MAX_HANDED_OVER = 512;
+
   private static final int FLOOR_SLOTS = 16;
 
   private static final int QUERIES = 0;
@@ -57,6 +62,7 @@ final class UdpWorker implements AutoCloseable {
   private final Rounds rounds;
   private final Respondent respondent;
   private final Thread thread;
+  private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
 
   /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
   private final Deque<Batch> spare = new ArrayDeque<>();
@@ -174,8 +180,10 @@ final class UdpWorker implements AutoCloseable {
         answerer.counters().add(Counters.Event.IGNORED, 1);
       } else if (batch.isCut(slot)) {
         askForTcp(batch, slot);
-      } else if (kind != Query.Kind.PLAIN || behind) {
+      } else if (kind != Query.Kind.PLAIN) {
         answerer.handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)));
+      } else if (behind) {
+        handOver(batch, slot, query);
       } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
         slots[lookups++] = slot;
       } else {
@@ -209,6 +217,21 @@ final class UdpWorker implements AutoCloseable {
       reply(batch, slot);
     } else {
       reply.thenCompose(replies::send);
+    }
+  }
+
+  /**
+   * A node that is short of CPU is both behind and slow to pass queries on, so they are counted.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
+  private void handOver(Batch batch, int slot, Query query) {
+    if (handedOver.tryAcquire()) {
+      answerer
+          .handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)))
+          .whenComplete((_, _) -> handedOver.release());
+    } else {
+      respondent.notCurrent(query);
+      reply(batch, slot);
     }
   }
 

@@ -80,6 +80,29 @@ class DnsServerTest {
   }
 
   @Test
+  void aNodeTooBusyToPassQueriesOnRefusesThemRatherThanQueueThemAll() throws Exception {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    try (SocketIsland island = new SocketIsland(3)) {
+      View view = island.next();
+      island.nodes.subList(1, 3).forEach(node -> node.fence.publish(view));
+      for (SocketIsland.Node node : island.nodes.subList(1, 3)) {
+        node.fence.readAtLeast(view.position()).join();
+      }
+      SocketIsland.Node behind = island.nodes.getFirst();
+      behind.loop.execute(resumed::join);
+      try (DatagramSocket client = DnsClient.udp(behind.address())) {
+        for (int i = 0; i < 4 * UdpWorker.MAX_HANDED_OVER; i++) {
+          DnsClient.send(client, SOA);
+          Thread.sleep(i % 32 == 0 ? 1 : 0);
+        }
+        assertThat(DnsClient.receive(client).getRcode()).isEqualTo(Rcode.REFUSED);
+      } finally {
+        resumed.complete(true);
+      }
+    }
+  }
+
+  @Test
   void twoOfThreeAnswerAndOneAloneRefuses() throws Exception {
     try (SocketIsland island = new SocketIsland(3)) {
       InetSocketAddress first = island.nodes.getFirst().address();
