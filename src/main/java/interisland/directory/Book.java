@@ -101,7 +101,7 @@ final class Book {
   }
 
   List<String> ownKeys() {
-    return requireNonNull(federation().party(self)).keys();
+    return topology().party(self).keys();
   }
 
   long keysVersion(String party) {

@@ -70,6 +70,11 @@ final class Catalog {
     return bounds.isEmpty() ? Long.MAX_VALUE : bounds.firstKey();
   }
 
+  boolean hasChangedAfter(long version) {
+    return (!byVersion.isEmpty() && byVersion.getLast().version() > version)
+        || (!delisted.rows().isEmpty() && !delistedAfter(version).isEmpty());
+  }
+
   List<Row> changedAfter(long version) {
     return byVersion.tailSet(new Stamp(version, Long.MAX_VALUE), false).stream()
         .map(Stamp::id)

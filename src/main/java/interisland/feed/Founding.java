@@ -57,24 +57,34 @@ final class Founding {
       Map<String, List<ZonePattern>> patterns) {
     Topology topology = registry.topology();
 
-    Map<String, SortedMap<String, List<ZonePattern>>> result = new TreeMap<>();
+    Map<String, Map<String, List<ZonePattern>>> wanted = new TreeMap<>();
     patterns.forEach(
         (island, chosen) ->
             topology
                 .byOrigin(chosen)
                 .forEach(
-                    (origin, relevant) -> {
-                      for (String at = island; !at.equals(origin); ) {
-                        String next = topology.upstream(origin, at);
-                        if (next.equals(context.island())) {
-                          result
-                              .computeIfAbsent(origin, key -> new TreeMap<>())
-                              .computeIfAbsent(at, key -> new ArrayList<>())
-                              .addAll(relevant);
-                        }
-                        at = next;
-                      }
-                    }));
+                    (origin, relevant) ->
+                        wanted
+                            .computeIfAbsent(origin, _ -> new TreeMap<>())
+                            .put(island, relevant)));
+
+    // One origin at a time, since each has its own tree and few trees are kept.
+    Map<String, SortedMap<String, List<ZonePattern>>> result = new TreeMap<>();
+    wanted.forEach(
+        (origin, islands) ->
+            islands.forEach(
+                (island, relevant) -> {
+                  for (String at = island; !at.equals(origin); ) {
+                    String next = topology.upstream(origin, at);
+                    if (next.equals(context.island())) {
+                      result
+                          .computeIfAbsent(origin, key -> new TreeMap<>())
+                          .computeIfAbsent(at, key -> new ArrayList<>())
+                          .addAll(relevant);
+                    }
+                    at = next;
+                  }
+                }));
     return result;
   }
 

@@ -20,6 +20,7 @@ final class Leader {
   private final Inbox inbox;
   private final CopyMaker copyMaker;
   private final Sender sender;
+  private final Crowding crowding;
   private final Set<FeedCommand> proposed = new HashSet<>();
 
   Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
@@ -28,13 +29,15 @@ final class Leader {
     this.reporter = reporter;
     this.inbox = inbox;
     copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
-    sender = new Sender(context, copyMaker);
+    crowding = new Crowding(context);
+    sender = new Sender(context, copyMaker, crowding);
   }
 
   void lead() {
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
+    crowding.count(registry.get().feeds.values());
     for (Feed feed : registry.get().feeds.values()) {
       if (feed.own && isBeatDue(feed)) {
         // The heartbeat goes first, so that a subscriber sees how far it has to go.
@@ -43,7 +46,7 @@ final class Leader {
         pump(feed);
       }
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
-        if (reporter.isDue(feed)) {
+        if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
         }
         resume(feed.origin);
@@ -64,12 +67,15 @@ final class Leader {
     }
   }
 
+  static long usualBeatPause(Context context) {
+    return context.atLeast(BEAT_PAUSE_MS, BEAT_PAUSE_REAL_MS);
+  }
+
   /** Heartbeats are made only while one could leave, and often enough for the shortest bound. */
   private boolean isBeatDue(Feed own) {
-    long usual = context.atLeast(BEAT_PAUSE_MS, BEAT_PAUSE_REAL_MS);
     long pause =
         context.atLeast(
-            Math.min(usual, own.catalog.shortestBoundMs() / BEATS_A_BOUND),
+            Math.min(usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
             SHORTEST_BEAT_PAUSE_REAL_MS);
     return context.since(own.state.beat.time()) >= pause
         && own.subscribers.keySet().stream()

@@ -45,6 +45,9 @@ final class Pipeline {
   /** The zone at which the next segment starts, so that all get their turns. */
   long nextZone;
 
+  /** The mission time at which a bulletin was last planned. */
+  long bulletinAt;
+
   boolean isFull() {
     return jobs.size() >= MAX_LETTERS;
   }
@@ -76,6 +79,9 @@ final class Pipeline {
   void add(Context context, Feed feed, Subscriber subscriber, Plan plan, Runnable committed) {
     long generation = subscriber.state.generation;
     long listFrom = listSent(subscriber);
+    if (plan.listTo() != listFrom) {
+      bulletinAt = context.replica().clock().now();
+    }
     Job job = new Job(plan);
     jobs.add(job);
     context.inBackground(

@@ -38,8 +38,12 @@ final class Reporter {
     this.topology = topology;
   }
 
-  /** For the leader: whether to propose a report now. */
-  boolean isDue(Feed feed) {
+  /**
+   * For the leader: whether to propose a report now.
+   *
+   * @param quietMs how long the upstream may keep back heartbeats
+   */
+  boolean isDue(Feed feed, long quietMs) {
     Feed.State state = feed.state;
     String upstream = upstream(feed);
     if (!upstream.equals(state.upstream)) {
@@ -55,7 +59,7 @@ final class Reporter {
     boolean due =
         state.unreported.isEmpty()
             ? context.since(Math.max(state.heardAt, state.reportedAt))
-                >= context.atLeast(SILENCE_MS, SILENCE_REAL_MS)
+                >= context.atLeast(SILENCE_MS, SILENCE_REAL_MS) + 2 * quietMs
             : state.unreported.size() >= ZONES_A_REPORT
                 || context.since(state.reportedAt)
                     >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS);

@@ -35,8 +35,10 @@ final class Sender {
 
   private final Context context;
   private final CopyMaker copyMaker;
+  private final Crowding crowding;
 
-  Sender(Context context, CopyMaker copyMaker) {
+  Sender(Context context, CopyMaker copyMaker, Crowding crowding) {
+    this.crowding = crowding;
     this.context = context;
     this.copyMaker = copyMaker;
   }
@@ -47,8 +49,9 @@ final class Sender {
         && !subscriber.state.suspended
         && !subscriber.state.opening
         && context.replica().log().role() == ReplicatedLog.Role.LEADER
-        && subscriber.equals(feed.subscribers.get(subscriber.island))
         && (!subscriber.due.isEmpty() || pipeline.listSent(subscriber) != feed.state.version)
+        && subscriber.equals(feed.subscribers.get(subscriber.island))
+        && !crowding.canWait(feed, subscriber)
         && hasRoom(subscriber, Lane.QUICK)) {
       Pipeline.Plan plan = plan(feed, subscriber);
       if (plan == null) {

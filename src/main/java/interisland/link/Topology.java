@@ -67,7 +67,12 @@ public final class Topology {
 
   /** The node number of this party, or of one that it {@link #knows}. */
   public long number(String party) {
-    return requireNonNull(byName.get(party), party).number();
+    return party(party).number();
+  }
+
+  /** A party that is in the federation. */
+  public Party party(String name) {
+    return requireNonNull(byName.get(name), name);
   }
 
   public Optional<String> name(long number) {

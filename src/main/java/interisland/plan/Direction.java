@@ -21,10 +21,13 @@ final class Direction {
   /** For each contact, the latest end among it and those before it, so the past can be skipped. */
   private final long[] latestEnds;
 
+  private final long typicalMs;
+
   Direction(List<Contact> unsorted) {
     contacts = unsorted.stream().sorted(Comparator.comparingLong(Contact::startMs)).toList();
     from = contacts.getFirst().from();
     to = contacts.getFirst().to();
+    typicalMs = contacts.stream().mapToLong(Direction::typicalMs).min().orElseThrow();
     latestEnds = contacts.stream().mapToLong(Direction::lastEnd).toArray();
     for (int i = 1; i < latestEnds.length; i++) {
       latestEnds[i] = Math.max(latestEnds[i], latestEnds[i - 1]);
@@ -78,7 +81,7 @@ final class Direction {
 
   /** The light time plus the mean wait for a window: a cost that does not depend on the time. */
   long typicalMs() {
-    return contacts.stream().mapToLong(Direction::typicalMs).min().orElseThrow();
+    return typicalMs;
   }
 
   private static long typicalMs(Contact contact) {

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  */
 public final class Routes {
   static final long SLOT_MS = 4000;
-  private static final int MAX_CACHED_SEARCHES = 512;
+  private static final int MAX_CACHED_SEARCHES = 64;
 
   private record Search(String from, long time, long bytes, Set<String> avoid) {}
 
@@ -78,6 +78,9 @@ public final class Routes {
    * itself and for a party that no contacts lead to.
    */
   public Optional<String> upstream(String origin, String party, Predicate<String> canServe) {
+    if (feedTrees.size() >= MAX_CACHED_SEARCHES) {
+      feedTrees.clear();
+    }
     Tree tree =
         feedTrees.computeIfAbsent(
             origin,

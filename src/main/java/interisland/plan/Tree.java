@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cheapest ways from one party to all others, by Dijkstra's search. Ties go to fewer hops, then
- * to the earlier name, so every node finds the same tree. Immutable once built.
+ * to the earlier name, so every node finds the same tree. It grows only as far as the parties asked
+ * for, so a near one costs the same in any federation. Any thread may use it.
  */
 final class Tree {
   static final long NEVER = Long.MAX_VALUE;
@@ -27,42 +28,57 @@ final class Tree {
           .thenComparingInt(Reach::hops)
           .thenComparing(Reach::party);
 
+  private final Plan plan;
+  private final Crossing crossing;
   private final Map<String, Reach> best = new HashMap<>();
+  private final PriorityQueue<Reach> queue = new PriorityQueue<>(ORDER);
 
   Tree(Plan plan, String root, long start, Crossing crossing) {
-    var queue = new PriorityQueue<>(ORDER);
+    this.plan = plan;
+    this.crossing = crossing;
     queue.add(new Reach(root, start, 0, null));
     best.put(root, queue.element());
+  }
+
+  /** Searches on until nothing still queued could better the party's way. */
+  private @Nullable Reach reach(String party) {
     while (!queue.isEmpty()) {
+      Reach found = best.get(party);
+      if (found != null && ORDER.compare(found, queue.element()) <= 0) {
+        return found;
+      }
       Reach here = queue.remove();
-      if (!here.equals(best.get(here.party))) {
+      if (here.equals(best.get(here.party))) {
+        leave(here);
+      }
+    }
+    return best.get(party);
+  }
+
+  private void leave(Reach here) {
+    for (Direction direction : plan.leaving(here.party)) {
+      Reach known = best.get(direction.to);
+      if (known != null && known.time < here.time) {
         continue;
       }
-      for (Direction direction : plan.leaving(here.party)) {
-        Reach known = best.get(direction.to);
-        if (known != null && known.time < here.time) {
-          continue;
-        }
-        var there =
-            new Reach(
-                direction.to, crossing.arrival(direction, here.time), here.hops + 1, direction);
-        if (there.time != NEVER && (known == null || ORDER.compare(there, known) < 0)) {
-          best.put(there.party, there);
-          queue.add(there);
-        }
+      var there =
+          new Reach(direction.to, crossing.arrival(direction, here.time), here.hops + 1, direction);
+      if (there.time != NEVER && (known == null || ORDER.compare(there, known) < 0)) {
+        best.put(there.party, there);
+        queue.add(there);
       }
     }
   }
 
-  long arrival(String party) {
-    Reach reach = best.get(party);
+  synchronized long arrival(String party) {
+    Reach reach = reach(party);
     return reach == null ? NEVER : reach.time;
   }
 
   /** From the root to the party; empty for the root itself and for a party that is not reached. */
-  List<Direction> path(String party) {
+  synchronized List<Direction> path(String party) {
     List<Direction> backwards = new ArrayList<>();
-    for (Reach reach = best.get(party);
+    for (Reach reach = reach(party);
         reach != null && reach.by != null;
         reach = best.get(reach.by.from)) {
       backwards.add(reach.by);

@@ -1,0 +1,67 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.config.Scenario;
+import interisland.dns.Name;
+import interisland.lab.FederationSketch;
+import interisland.zone.Zones;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Generated federations, in which many feeds share a link. */
+class CrowdTest {
+  private static World world(Path folder, int islands, double speed) throws IOException {
+    var sketch = new FederationSketch(islands, 1, 10, 10, 0, 0, speed, 1);
+    return new World(Traffic.blueprint(Scenario.read(sketch.write(folder)), islands), 1).start();
+  }
+
+  @Test
+  void idleHeartbeatsAreThinnedAndStillKeepZonesFresh(@TempDir Path folder) throws IOException {
+    World world = world(folder, 26, 60);
+    var earth = world.site("earth").machines().getFirst().gateway().island();
+    var heard = new HashSet<String>();
+    for (int minute = 0; minute < 120; minute++) {
+      world.run(1000);
+      earth.feeds().status().origins().stream()
+          .filter(origin -> origin.origin().startsWith("outpost"))
+          .forEach(origin -> heard.add(origin.origin() + " " + origin.lastHeartbeat()));
+    }
+
+    // Each outpost makes about 40 in two hours, and a turn comes every six minutes.
+    assertThat(heard.size()).isBetween(24 * 4, 24 * 12);
+    Zones zones = earth.state().view().zones();
+    assertThat(IntStream.rangeClosed(1, 24))
+        .allSatisfy(
+            number -> {
+              var zone = requireNonNull(zones.get(Name.of("outpost" + number + ".")));
+              assertThat(zones.ageMs(zone, world.now())).isLessThan(70 * World.MINUTE);
+            });
+  }
+
+  @Test
+  void aDeadRelayAndASilentIslandHoldNobodyBack(@TempDir Path folder) throws IOException {
+    World world = world(folder, 8, 60);
+    Set<String> dead = Set.of("orbiter1a", "outpost1");
+    dead.forEach(party -> world.space().cutOff(party, true));
+    Traffic traffic = new Traffic(world, dead);
+
+    traffic.run(2 * World.HOUR);
+
+    assertThat(traffic.settle(3 * World.HOUR)).isTrue();
+    assertThat(traffic.arrivals(true)).hasSize(12 * 6);
+
+    world.skip(31 * World.DAY);
+    Machine hub = world.site("hub1").machines().getFirst();
+    world.run(180_000);
+    assertThat(hub.alarms().active())
+        .extracting(alarm -> alarm.kind() + " " + alarm.subject())
+        .containsExactly("history-held outpost1");
+  }
+}

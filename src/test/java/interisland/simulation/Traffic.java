@@ -1,0 +1,174 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.config.Scenario;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
+import interisland.gateway.Genesis.OwnZone;
+import interisland.ledger.Ledger;
+import interisland.plan.Routes;
+import interisland.update.Transaction;
+import interisland.zone.Head;
+import interisland.zonefile.RecordText;
+import interisland.zonefile.ZoneFiles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Updates at every island of a generated federation, and when each reached each subscriber. Earth
+ * adds 200 names every ten minutes, and every other island one name an hour.
+ */
+final class Traffic {
+  /**
+   * One transaction at one subscriber.
+   *
+   * @param leastMs the earliest arrival that the plan allows, round the dead parties
+   */
+  record Arrival(String origin, String island, long atMs, long tookMs, long leastMs) {
+    double ratio() {
+      return (double) tookMs / (double) leastMs;
+    }
+  }
+
+  private record Written(long at, int edits) {}
+
+  private record Seen(String origin, String island, int index, long at) {}
+
+  private static final String EARTH = "earth";
+  private static final int EARTH_EDITS = 200;
+  private static final int BYTES_AN_EDIT = 8;
+  private static final int BYTES_A_LETTER = 300;
+
+  private final World world;
+  private final Set<String> dead;
+  private final Routes routes;
+  private final List<Site> living;
+  private final Map<String, List<Written>> written = new HashMap<>();
+  private final List<Seen> seen = new ArrayList<>();
+  private long owed;
+
+  Traffic(World world, Set<String> dead) {
+    this.world = world;
+    this.dead = dead;
+    routes = new Routes(world.federation().contacts());
+    living = world.sites().stream().filter(site -> !dead.contains(site.name())).toList();
+    living.forEach(this::watch);
+  }
+
+  /** Only the first so many outposts follow Earth's zone. */
+  static Blueprint blueprint(Scenario scenario, int followers) {
+    Blueprint blueprint = new Blueprint().speed(scenario.speed());
+    for (Scenario.Island island : scenario.islands()) {
+      List<OwnZone> zones =
+          island.zones().stream()
+              .map(source -> new OwnZone(ZoneFiles.read(source.path()), source.staleAfterMs()))
+              .toList();
+      boolean follows =
+          !island.name().startsWith("outpost")
+              || Integer.parseInt(island.name().replace("outpost", "")) <= followers;
+      List<ZonePattern> patterns =
+          follows ? island.replicate().stream().map(ZonePattern::of).toList() : List.of();
+      blueprint.island(
+          new Blueprint.Island(
+              island.name(), island.nodes(), island.suffixes(), zones, patterns, true));
+    }
+    scenario.relays().forEach(blueprint::relay);
+    Scenario.Noise noise = scenario.contacts().getFirst().noise();
+    scenario
+        .plan(World.START)
+        .forEach(contact -> blueprint.contacts.add(new Scenario.NoisyContact(contact, noise)));
+    return blueprint;
+  }
+
+  /** Writes for this much mission time. */
+  void run(long missionMs) {
+    for (Site site : living) {
+      boolean earth = site.name().equals(EARTH);
+      long pause = earth ? 10 * World.MINUTE : World.HOUR;
+      Name apex = Name.of(site.name() + ".");
+      long subscribers =
+          living.stream()
+              .filter(
+                  other ->
+                      !other.equals(site)
+                          && ZonePattern.anyMatches(other.blueprint.replicate(), apex))
+              .count();
+      for (long at = world.random.nextLong(pause); at < missionMs; at += pause) {
+        owed += subscribers;
+        world.outside.schedule(
+            (long) ((double) at / world.speed), () -> write(site, earth ? EARTH_EDITS : 1));
+      }
+    }
+    world.run((long) ((double) missionMs / world.speed));
+  }
+
+  /** Whether every transaction reaches every living subscriber within this much mission time. */
+  boolean settle(long missionMs) {
+    return world.runUntil(() -> seen.size() == owed, (long) ((double) missionMs / world.speed));
+  }
+
+  List<Arrival> arrivals(boolean fromEarth) {
+    return seen.stream()
+        .filter(each -> each.origin.equals(EARTH) == fromEarth)
+        .map(this::timed)
+        .toList();
+  }
+
+  private Arrival timed(Seen each) {
+    Written source = requireNonNull(written.get(each.origin)).get(each.index);
+    long bytes = BYTES_A_LETTER + (long) BYTES_AN_EDIT * source.edits;
+    long least =
+        routes.route(each.origin, each.island, source.at, bytes, dead).orElseThrow().arrivalMs();
+    return new Arrival(
+        each.origin, each.island, source.at - World.START, each.at - source.at, least - source.at);
+  }
+
+  private void write(Site site, int edits) {
+    List<Written> history = written.computeIfAbsent(site.name(), _ -> new ArrayList<>());
+    List<Rr> added = new ArrayList<>();
+    for (int i = 0; i < edits; i++) {
+      added.add(
+          RecordText.parse(
+              "n%x.%s. 300 IN A 10.1.%d.%d"
+                  .formatted(
+                      world.random.nextInt(),
+                      site.name(),
+                      world.random.nextInt(256),
+                      world.random.nextInt(256))));
+    }
+    history.add(new Written(world.now(), edits));
+    var _ =
+        site.machines()
+            .getFirst()
+            .gateway()
+            .updater()
+            .apply(List.of(new Transaction(Name.of(site.name() + "."), List.of(), added)));
+  }
+
+  private void watch(Site site) {
+    var island = site.machines().getFirst().gateway().island();
+    Ledger.Listener listener =
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Set<Name> owners) {
+            String origin = apex.toString().replace(".", "");
+            if (!origin.equals(site.name())) {
+              long reached =
+                  requireNonNull(island.state().zones().snapshot().get(apex)).head().sequence();
+              for (long index = before.sequence(); index < reached; index++) {
+                seen.add(new Seen(origin, site.name(), (int) index, world.now()));
+              }
+            }
+          }
+
+          @Override
+          public void replaced(Name apex) {}
+        };
+    island.ledger().listen(listener);
+  }
+}
