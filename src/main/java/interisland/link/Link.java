@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -54,6 +55,7 @@ public final class Link {
   private final Map<String, Neighbour> active = new TreeMap<>();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final AtomicBoolean woken = new AtomicBoolean();
+  private final AtomicInteger leadsQueued = new AtomicInteger();
   private Topology topology;
   private Progress progress = Progress.none();
   private boolean leading;
@@ -87,6 +89,7 @@ public final class Link {
 
   /** Starts sending, from where the custody says that the last sender was. Any thread may call. */
   public void lead(Custody.Snapshot snapshot) {
+    leadsQueued.incrementAndGet();
     node.loop()
         .execute(
             () -> {
@@ -104,6 +107,7 @@ public final class Link {
                       (lane, held) ->
                           held.runs().forEach(run -> backlog.offer(lane, run.from(), run.to())));
               active.putAll(neighbours);
+              leadsQueued.decrementAndGet();
               tickIn(0);
             });
   }
@@ -123,7 +127,12 @@ public final class Link {
 
   /** Queues a parcel that was added to the custody since {@link #lead}. Any thread may call. */
   public void offer(Lane lane, long index) {
-    backlog.offer(lane, index, index + 1);
+    if (leadsQueued.get() == 0) {
+      backlog.offer(lane, index, index + 1);
+    } else {
+      // The loop may still be sending for an earlier lead, and would forget the parcel with it.
+      node.loop().execute(() -> backlog.offer(lane, index, index + 1));
+    }
     if (!woken.getAndSet(true)) {
       node.loop()
           .execute(

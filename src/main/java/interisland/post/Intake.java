@@ -70,7 +70,20 @@ final class Intake implements Link.Keeper {
 
   @Override
   public void progressed(Progress progress) {
-    var _ = replica.propose(new PostCommand.Sent(term, progress));
+    report(new PostCommand.Sent(term, progress));
+  }
+
+  /** A sender does not look again at what it has let go, so while it leads the news must get in. */
+  private void report(PostCommand.Sent sent) {
+    var _ =
+        replica
+            .propose(sent)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null && replica.log().role() == ReplicatedLog.Role.LEADER) {
+                    loop.schedule(POLL_MS, () -> report(sent));
+                  }
+                });
   }
 
   void leadAs(long next) {

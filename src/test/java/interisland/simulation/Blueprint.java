@@ -27,7 +27,8 @@ public final class Blueprint {
 
   /** When a contact is open. No repeat starts at or after {@code until}. */
   public record Hours(long start, long end, long every, long until) {
-    public static final Hours ALWAYS = new Hours(0, 10_000 * World.DAY, 0, 10_000 * World.DAY);
+    public static final Hours ALWAYS =
+        new Hours(0, 10_000 * World.DAY, 10_000 * World.DAY, Contact.FOR_EVER);
   }
 
   final List<Island> islands = new ArrayList<>();
@@ -68,7 +69,7 @@ public final class Blueprint {
                 bitsPerSecond,
                 delayMs,
                 delayMs,
-                zero + hours.until),
+                hours.until == Contact.FOR_EVER ? hours.until : zero + hours.until),
             noise));
     return this;
   }

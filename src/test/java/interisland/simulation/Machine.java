@@ -28,6 +28,9 @@ public final class Machine {
   private static final Access PRIVATE = new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS);
   private static final int BACKGROUND_DELAY_MS = 20;
 
+  /** Its place among the loops that {@link #start} makes. */
+  private static final int LINK_THREAD = 3;
+
   private record Running(Life life, Gateway gateway, Alarms alarms, Loop fence, Loop link) {}
 
   final Site site;
@@ -123,6 +126,11 @@ public final class Machine {
   void stall(RandomGenerator random) {
     paused = true;
     life().threads().get(random.nextInt(life().threads().size())).pause();
+  }
+
+  void stallLink() {
+    paused = true;
+    life().threads().get(LINK_THREAD).pause();
   }
 
   public void resume() {

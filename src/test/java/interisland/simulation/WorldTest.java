@@ -104,17 +104,15 @@ class WorldTest {
 
   @Test
   void aRestoredIslandAsksForEachHeldNameOnce() {
-    World world = start(byRelay(1, false));
+    Hours bursts = new Hours(0, 5 * World.MINUTE, 10 * World.MINUTE, World.DAY);
+    World world =
+        start(islands(1, false).link("earth", "tharsis", bursts, 64_000, 1000, Noise.NONE));
     miss(world);
-    world.run(8000);
-    world.space.direction("tharsis", "orbiter").down = true;
-    world.run(6000);
-    world.space.cutOff("tharsis", true);
+    // The backup is taken between contacts, with a receipt waiting to leave.
+    world.run(9300);
     long before = first(world, "tharsis").gateway().island().partials().requestsSent();
 
     restore(world, "tharsis");
-    world.run(3000);
-    world.space.cutOff("tharsis", false);
     world.run(20_000);
 
     assertThat(first(world, "tharsis").gateway().island().partials().requestsSent())
@@ -193,6 +191,27 @@ class WorldTest {
                 () -> requireNonNull(replica(first(world, "tharsis"))).head().epoch() < shown,
                 40_000))
         .isFalse();
+  }
+
+  @Test
+  void aParcelSurvivesALinkThreadThatSleptThroughTwoChangesOfRole() {
+    World world = start(byRelay(1, true));
+    Machine earth = first(world, "earth");
+    world.run(3000);
+    earth.stallLink();
+    earth.disk.setFreeBytes(0);
+    world.run(2000);
+    earth.disk.setFreeBytes(1L << 40);
+    world.run(4000);
+    update(world);
+    world.run(500);
+
+    world.space.cutOff("earth", true);
+    earth.resume();
+    world.run(1000);
+    world.space.cutOff("earth", false);
+
+    assertArrives(world, 40_000);
   }
 
   private static Blueprint islands(int nodes, boolean whole) {
