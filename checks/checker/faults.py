@@ -95,6 +95,7 @@ class Faults:
         The waits grow by half, so the last kill that comes in time falls in its last third.
         """
         huge, wait_s, done = Huge(self.site), 0.5, threading.Event()
+        lab(self.folder, "link", "down", "orbiter", "tharsis")
         while not done.is_set():
             uploaded, ended = threading.Event(), threading.Event()
 
@@ -110,6 +111,7 @@ class Faults:
                 self._kill_in_huge("earth")
             ended.wait()
             wait_s *= 1.5
+        lab(self.folder, "link", "up", "orbiter", "tharsis")
         wait_s = 2
         while wait_s < RECOVERY_S:
             time.sleep(wait_s)
