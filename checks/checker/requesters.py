@@ -35,7 +35,7 @@ def look_up(web: Web, events: Events, node: str, name: str, kind: str, requester
 def miss(site: Site, events: Events, node: str, recent: deque[Event]) -> None:
     """Asks for names that nobody else does, so that each reply needs a new commit."""
     web = Web(site)
-    for count in every(0.04, site.stop_asking):
+    for count in every(0.04 * site.slowness, site.stop_asking):
         name = f"new{count}-{node}.{ON_DEMAND}"
         call = look_up(web, events, node, name, "A", f"secret-of-{node}")
         if call["code"] == 202:
@@ -45,7 +45,7 @@ def miss(site: Site, events: Events, node: str, recent: deque[Event]) -> None:
 def browse(site: Site, events: Events, node: str, recent: deque[Event]) -> None:
     """Looks up held names, and takes other nodes' tickets and questions to this one."""
     web, chance = Web(site), site.random(f"browse {node}")
-    for count in every(0.05, site.stop_asking):
+    for count in every(0.05 * site.slowness, site.stop_asking):
         look_up(web, events, node, *held_question(site.workload, chance), BY_ADDRESS)
         if count % 5 == 0:
             events.add("status", **web.call(node, "/v1/status"))
@@ -69,7 +69,7 @@ def read_page(
 def follow_inbox(site: Site, events: Events, requester: str) -> None:
     """Each read goes to another node, and overlaps the one before."""
     web, nodes, last = Web(site, 1), site.of("tharsis"), 0
-    for count in every(0.2, site.stop_asking):
+    for count in every(0.2 * site.slowness, site.stop_asking):
         if page := read_page(web, events, nodes[count % len(nodes)], requester, max(0, last - 2)):
             last = page[-1]["seq"]
 

@@ -22,7 +22,8 @@ PATIENCE_S = 8
 
 
 class Site:
-    def __init__(self, folder: Path, endpoints: Path) -> None:
+    def __init__(self, folder: Path, endpoints: Path, slowness: float) -> None:
+        self.slowness = slowness
         lab = json.loads(endpoints.read_text())
         self.workload, self.record = Workload.read(folder), folder / "record"
         self.token, self.tsig = lab["token"], lab["tsig"]

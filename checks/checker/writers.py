@@ -31,7 +31,7 @@ def write(site: Site, events: Events, zone: str, node: str, way: str, hosts: ran
     # What may be in the zone: after a failure, both the old records and the new.
     present = {host: site.workload.records_of(zone, host)[:2] for host in hosts}
     present[-1] = []
-    for count in every(PAUSE_S, site.stop_asking):
+    for count in every(PAUSE_S * site.slowness, site.stop_asking):
         name = f"{writer}.{count}"
         new = {-1: [mark(zone, name)]}
         for host in chance.sample(hosts, NAMES_PER_TRANSACTION):
