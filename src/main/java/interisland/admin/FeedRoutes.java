@@ -69,12 +69,28 @@ public final class FeedRoutes implements RouteGroup {
 
   private void setTicketLimit(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    var _ = orders.give(new TicketCommand.SetLimit(Orders.number(call, "per_address")));
+    boolean names = call.parameter("names").isPresent();
+    if (!names || call.parameter("per_address").isPresent()) {
+      var _ = orders.give(new TicketCommand.SetLimit(Orders.number(call, "per_address")));
+    }
+    if (names) {
+      var _ = orders.give(new TicketCommand.SetNameLimit(Orders.number(call, "names")));
+    }
     ticketLimit(call);
   }
 
   private void ticketLimit(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    call.json(200, Map.of("per_address", orders.read(island.tickets()::limitPerAddress)));
+    call.json(
+        200,
+        orders.read(
+            () ->
+                Map.of(
+                    "per_address",
+                    island.tickets().limitPerAddress(),
+                    "names",
+                    island.tickets().nameLimit(),
+                    "names_used",
+                    island.partials().names())));
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -118,19 +119,30 @@ final class FeedCommands {
 
   @Command(
       name = "ticket-limit",
-      description = "Show or set how many tickets one address may have pending.")
+      description =
+          "Show or set how many tickets one address may have pending, and how many names may be fetched on demand.")
   static final class TicketLimit extends Order {
     @Parameters(arity = "0..1", paramLabel = "COUNT", description = "The new limit.")
     private @Nullable Long limit;
 
+    @Option(
+        names = "--names",
+        paramLabel = "COUNT",
+        description = "The most names held or awaited on demand.")
+    private @Nullable Long names;
+
     @Override
     JsonNode send() throws IOException {
+      if (names != null) {
+        post("ticket-limit", "names", names);
+      }
       return limit == null ? get("ticket-limit") : post("ticket-limit", "per_address", limit);
     }
 
     @Override
     String describe(JsonNode result) {
-      return "One address may have %s tickets pending.".formatted(result.path("per_address"));
+      return "One address may have %s tickets pending. %s of at most %s names are held or awaited on demand."
+          .formatted(result.path("per_address"), result.path("names_used"), result.path("names"));
     }
   }
 }

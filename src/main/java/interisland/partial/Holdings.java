@@ -44,11 +44,15 @@ final class Holdings {
   }
 
   void put(HeldName held, String origin, long now) {
-    store.put(key(held), new ByteWriter().varint(now).text(origin).toBytes());
+    byte[] key = key(held);
+    if (store.get(key) == null) {
+      NameCount.add(store, 1);
+    }
+    store.put(key, new ByteWriter().varint(now).text(origin).toBytes());
   }
 
   void remove(HeldName held) {
-    store.delete(key(held));
+    NameCount.delete(store, key(held));
   }
 
   void touch(HeldName held, long now) {

@@ -42,6 +42,7 @@ final class Origin {
       return new ByteReader(sentAt).varint();
     }
     queue(name);
+    NameCount.add(store, 1);
     return 0;
   }
 
@@ -60,7 +61,7 @@ final class Origin {
   }
 
   void settle(Name name) {
-    store.delete(key(name));
+    NameCount.delete(store, key(name));
   }
 
   /** Takes queued requests for one letter, and notes them as sent. */

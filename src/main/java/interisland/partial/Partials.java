@@ -263,6 +263,11 @@ public final class Partials implements Subject<PartialCommand> {
     return post.roundTrip(fetch.origin, now);
   }
 
+  /** How many names are held on demand, or outstanding. */
+  public long names() {
+    return NameCount.get(replica.store());
+  }
+
   /** How many names this island has ever requested. Any thread may call. */
   public long requestsSent() {
     return requestsSent;

@@ -35,7 +35,9 @@ enum Table {
   /** Origin: a queue of requests for each island. */
   ASKED,
   /** Origin: a queue of marked subscriptions for each island. */
-  MARKED;
+  MARKED,
+  /** Asking: see {@link NameCount}. */
+  NAME_COUNT;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -73,6 +73,7 @@ final class RocksSettings {
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinL0FilterAndIndexBlocksInCache(true)
         .setPinTopLevelIndexAndFilter(true);
   }
 

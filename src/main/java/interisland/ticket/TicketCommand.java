@@ -33,6 +33,9 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Sets how many tickets one address may have pending. */
   record SetLimit(long perAddress) implements TicketCommand {}
 
+  /** Sets how many names the island may hold or await on demand. */
+  record SetNameLimit(long names) implements TicketCommand {}
+
   /** What became of one application. */
   sealed interface Issued {}
 

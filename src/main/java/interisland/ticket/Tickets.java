@@ -34,12 +34,15 @@ public final class Tickets implements Subject<TicketCommand> {
   /** High, because a site's forwarding resolver asks for all of its hosts from one address. */
   public static final long DEFAULT_LIMIT_PER_ADDRESS = 10_000_000;
 
+  /** Names held or awaited on demand. This many take up to about 2 GiB of memory. */
+  public static final long DEFAULT_NAME_LIMIT = 30_000_000;
+
   public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
 
   private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = Table.SETTINGS.key().toBytes();
 
-  private record Settings(byte[] secret, long limitPerAddress) {}
+  private record Settings(byte[] secret, long limitPerAddress, long nameLimit) {}
 
   /** What is rebuilt whenever the store is replaced. */
   private record Loaded(TicketBook book, Resolution resolution) {}
@@ -51,6 +54,7 @@ public final class Tickets implements Subject<TicketCommand> {
   private final Chore chore;
   private @Nullable Loaded loaded;
   private long limitPerAddress;
+  private long nameLimit;
   private volatile long open;
   private volatile long issued;
 
@@ -67,7 +71,9 @@ public final class Tickets implements Subject<TicketCommand> {
 
   /** Sets up a new island, before its log runs. A restored one keeps what it has. */
   public void found(byte[] islandSecret, long perAddress) {
-    save(new Settings(Sha256.of("tickets".getBytes(UTF_8), islandSecret), perAddress));
+    save(
+        new Settings(
+            Sha256.of("tickets".getBytes(UTF_8), islandSecret), perAddress, DEFAULT_NAME_LIMIT));
     reload();
   }
 
@@ -83,6 +89,10 @@ public final class Tickets implements Subject<TicketCommand> {
 
   public long limitPerAddress() {
     return limitPerAddress;
+  }
+
+  public long nameLimit() {
+    return nameLimit;
   }
 
   TicketBook book() {
@@ -101,6 +111,7 @@ public final class Tickets implements Subject<TicketCommand> {
   private void save(Settings settings) {
     replica.store().put(SETTINGS, Cbor.encode(settings));
     limitPerAddress = settings.limitPerAddress;
+    nameLimit = settings.nameLimit;
   }
 
   @Override
@@ -117,6 +128,7 @@ public final class Tickets implements Subject<TicketCommand> {
   public void reload() {
     Settings settings = settings();
     limitPerAddress = settings.limitPerAddress;
+    nameLimit = settings.nameLimit;
     TicketBook book = new TicketBook(replica.store(), settings.secret);
     loaded = new Loaded(book, new Resolution(replica, partials, book, watchers::delivered));
     open = book.open();
@@ -139,7 +151,8 @@ public final class Tickets implements Subject<TicketCommand> {
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
       case TicketCommand.Expire _ -> expire();
-      case TicketCommand.SetLimit limit -> setLimit(limit.perAddress());
+      case TicketCommand.SetLimit limit -> setLimits(limit.perAddress(), nameLimit);
+      case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }
     book().saveTotals();
     open = book().open();
@@ -163,6 +176,13 @@ public final class Tickets implements Subject<TicketCommand> {
         return denied(
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
+      }
+      if (missed
+          && partials.names() >= nameLimit
+          && !partials.isComing(answer.last(), question.type())) {
+        return denied(
+            Refusal.Reason.TOO_MANY,
+            "this island holds or awaits its limit of " + nameLimit + " names on demand");
       }
       ticket = book.add(application, replica.epoch(), answer.last());
       if (!missed) {
@@ -198,11 +218,11 @@ public final class Tickets implements Subject<TicketCommand> {
     }
   }
 
-  private void setLimit(long perAddress) {
-    if (perAddress < 0) {
-      throw new Refusal(Refusal.Reason.INVALID, "the ticket limit cannot be negative");
+  private void setLimits(long perAddress, long names) {
+    if (perAddress < 0 || names < 0) {
+      throw new Refusal(Refusal.Reason.INVALID, "a limit cannot be negative");
     }
-    save(new Settings(settings().secret, perAddress));
+    save(new Settings(settings().secret, perAddress, names));
   }
 
   @Override

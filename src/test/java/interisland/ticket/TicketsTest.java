@@ -163,6 +163,24 @@ class TicketsTest {
   }
 
   @Test
+  void junkNamesMeetALimitWhetherAwaitedOrHeld() {
+    world.link(false);
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.SetNameLimit(2)));
+    mars.ask("junk1.earth");
+    mars.ask("junk2.earth");
+    assertThatThrownBy(() -> mars.ask("junk3.earth")).hasMessageContaining("limit of 2 names");
+    assertThat(mars.ask(host(2), "junk1.earth", false))
+        .as("an awaited name costs no more")
+        .isNotEmpty();
+
+    world.link(true);
+    world.settle();
+    assertThatThrownBy(() -> mars.ask("junk3.earth")).hasMessageContaining("limit of 2 names");
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.SetNameLimit(3)));
+    assertThat(mars.ask("junk3.earth")).isNotEmpty();
+  }
+
+  @Test
   void aSecretHasAnInboxOfItsOwn() {
     String id = mars.ask(new Requester(host(1).address(), "10.0.0.2"), "www.earth", false);
     world.settle();
