@@ -198,8 +198,7 @@ class ForgeryTest {
               .satisfiesAnyOf(
                   thrown -> assertThat(thrown).isNull(),
                   thrown -> assertThat(thrown).isInstanceOf(MalformedException.class));
-        } else if (catchThrowable(() -> assertThat(Envelope.decode(damaged).more()).isFalse())
-            == null) {
+        } else if (isAppliedInTurn(damaged, Envelope.decode(letter.bytes()))) {
           sea.islands
               .get(letter.to())
               .post
@@ -213,5 +212,15 @@ class ForgeryTest {
       sea.run(500);
     }
     sea.awaitEqual("earth", earth, ceres);
+  }
+
+  /** A letter that waits for others that nobody sent only withholds the feed, as any hub can. */
+  private static boolean isAppliedInTurn(byte[] damaged, Envelope original) {
+    try {
+      Envelope envelope = Envelope.decode(damaged);
+      return !envelope.more() && envelope.after() <= original.after();
+    } catch (MalformedException e) {
+      return false;
+    }
   }
 }
