@@ -31,7 +31,7 @@ def parser(description: str | None) -> ArgumentParser:
     add("--uniform", action="store_true", help="ask for all names equally often, not by Zipf")
     add("--edns", action="store_true", help="send EDNS")
     add("--no-retry", action="store_true", help="ask one node once, as a stock resolver does")
-    add("--threads", type=int, help="of the load (default: one for each 100,000 a second)")
+    add("--threads", type=int, help="of the load (default: one for each 50,000 a second)")
     everywhere = sorted(os.sched_getaffinity(0))
     add("--cpus", type=parse_cpus, default=everywhere, help="processors to use, such as 8-31")
     return made

@@ -38,6 +38,7 @@ def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
         for traffic in ("zipf", "uniform"):
             asked = workload_options(workload, traffic == "uniform", misses=False)
             asked |= {"edns": options.edns, "allow_unstated": system != OURS}
+            asked["spin"] = _layout(options).may_spin(1)
             seen = steady.measure(servers, _layout(options).load, 0, options.seconds, asked)
             figures[f"{traffic}_per_s"] = seen["answered_per_s"]
             figures[f"{traffic}_per_core_s"] = round(1e6 / seen["cpu_us"])
@@ -68,6 +69,7 @@ def _peer_day(kind: str, options: Namespace, workload: Workload, rate: int, home
             target=[server.dns for server in peers.servers()],
             rate=rate,
             threads=threads,
+            spin=layout.may_spin(threads),
             attempts=1 if options.no_retry else ATTEMPTS,
             edns=options.edns,
             allow_unstated=True,

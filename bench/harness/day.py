@@ -35,6 +35,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             target=[server.dns for server in servers],
             rate=rate,
             threads=threads,
+            spin=layout.may_spin(threads),
             attempts=1 if options.no_retry else ATTEMPTS,
             edns=options.edns,
             miss_sources=workload.hosts,
@@ -43,6 +44,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             _send_backlog(lab)
             seen = _receive_backlog(lab, load, workload, options.kill)
         (home / "timeline.tsv").write_text(seen.tally.timeline())
+        note(f"the load saw {seen.figures}")
         alive = [server for server in servers if server != seen.killed]
         figures |= seen.figures | {"needed_round_trip": seen.catch_up_s is None}
         if seen.catch_up_s is None:

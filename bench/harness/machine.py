@@ -58,6 +58,11 @@ class Layout:
     origin: list[list[int]]
     rest: list[int]
 
+    def may_spin(self, threads: int) -> bool:
+        """Whether each thread of the load has a processor that nothing else needs."""
+        others = {cpu for share in (*self.nodes, *self.origin, self.rest) for cpu in share}
+        return len(set(self.load) - others) >= threads
+
     @staticmethod
     def of(cpus: list[int], cores: int, load_threads: int) -> "Layout":
         def share(pool: list[int]) -> list[list[int]]:

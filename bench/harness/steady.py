@@ -5,7 +5,7 @@ from harness.machine import Failure, Server
 
 THREADS = 12
 OUTSTANDING = 128
-WARM_UP_S = 5
+WARM_UP_S = 10
 
 
 def measure(

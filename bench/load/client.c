@@ -308,7 +308,7 @@ void *client_run(void *argument) {
       wake = earlier(wake, next_due(client));
     if (client->timers_done < client->timers_set)
       wake = earlier(wake, client->timers[client->timers_done % TIMERS].deadline);
-    receive(client, wake - (monotonic() - run->start));
+    receive(client, run->spin ? 0 : wake - (monotonic() - run->start));
   }
   for (int i = 0; i < SOCKETS; i++) {
     uint32_t memory[SK_MEMINFO_VARS] = {0};

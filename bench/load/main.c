@@ -77,6 +77,7 @@ static void read_options(int count, char **words) {
                                           {"patience-ms", 1, 0, 'p'},
                                           {"seed", 1, 0, 's'},
                                           {"edns", 1, 0, 'E'},
+                                          {"spin", 1, 0, 'w'},
                                           {"allow-unstated", 1, 0, 'u'},
                                           {0}};
   int zone_count = 0;
@@ -98,6 +99,7 @@ static void read_options(int count, char **words) {
     case 'p': run.patience = atoi(optarg) * MILLISECOND; break;
     case 's': run.seed = atoll(optarg); break;
     case 'E': run.edns = atoi(optarg); break;
+    case 'w': run.spin = atoi(optarg); break;
     case 'u': run.allow_unstated = atoi(optarg); break;
     default: exit(2);
     }

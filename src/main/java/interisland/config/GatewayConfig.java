@@ -88,7 +88,7 @@ public record GatewayConfig(
 
   /** Half of the processors, leaving the rest to the log and the link; four at most. */
   private static int defaultWorkers() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
   }
 
   @Override

@@ -15,6 +15,9 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   private static final int BATCH = 16;
   private static final int MAX_DATAGRAM_BYTES = Fence.MAX_PASSED_BYTES + 256;
 
+  /** The shortest that Linux allows, so that a probe interrupts even a lookup worker. */
+  private static final long SLICE_NANOS = 100_000;
+
   private final UdpSocket socket;
   private final PeerAddresses addresses = new PeerAddresses();
   private @Nullable Thread thread;
@@ -28,7 +31,7 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   }
 
   private void run(Fence fence) {
-    Urgency.claim();
+    Urgency.claim(SLICE_NANOS);
     Batch batch = new Batch(BATCH, MAX_DATAGRAM_BYTES);
     while (!socket.isStopped()) {
       socket.awaitAndReceive(batch);

@@ -90,12 +90,13 @@ public final class Answerer {
     return new Respondent(new Responder(used), counters);
   }
 
-  /** Gives the reply to a miss, or null if too many wait. The query must not change meanwhile. */
-  @Nullable CompletableFuture<byte[]> miss(Query query, InetAddress client) {
-    CompletableFuture<TicketDesk.Pending> issued = misses.issue(client, query);
+  /** Gives the reply to a miss, or null if too many wait. */
+  @Nullable CompletableFuture<byte[]> miss(Query asked, InetAddress client) {
+    CompletableFuture<TicketDesk.Pending> issued = misses.issue(client, asked);
     if (issued == null) {
       return null;
     }
+    Query query = asked.copy();
     return issued.handleAsync(
         (ticket, failure) -> {
           if (failure == null) {

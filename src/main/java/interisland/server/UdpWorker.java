@@ -34,21 +34,25 @@ final class UdpWorker implements AutoCloseable {
   /** A larger request is told to use TCP. */
   static final int MAX_DATAGRAM_BYTES = 2048;
 
-  private static final int BATCH_SLOTS = Integer.getInteger("trial.slots", 256);
+  private static final int BATCH_SLOTS = 256;
 
   /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
-  private static final int MAX_WAITING_BATCHES = 2048 / BATCH_SLOTS;
+  private static final int MAX_WAITING_BATCHES = 16;
 
-  /** With this many rounds under way, only a full batch starts another. */
-  private static final int EAGER_ROUNDS = Integer.getInteger("trial.eager", 2);
+  /**
+   * A round costs as much as several lookups, so a busy worker spaces its rounds: by this much for
+   * each query of the last batch but the first. A client that asks one at a time never waits.
+   */
+  private static final long GAP_NANOS_PER_QUERY = 25_000;
 
-  private static final long GAP_NANOS_PER_QUERY = Integer.getInteger("trial.each", 25) * 1000L;
-  private static final long MAX_GAP_NANOS = Integer.getInteger("trial.gap", 250) * 1000L;
+  /** Also how long a round may take before the next one starts without it. */
+  private static final long MAX_GAP_NANOS = 500_000;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
   static final int MAX_HANDED_OVER = 512;
 
-  private static final int FLOOR_SLOTS = 16;
+  private static final long SLICE_NANOS = 500_000;
+  private static final int FLOOR_SLOTS = 64;
 
   private static final int QUERIES = 0;
   private static final int FLOORS = 1;
@@ -74,8 +78,8 @@ final class UdpWorker implements AutoCloseable {
   private int settled;
   private Batch open = newBatch();
 
-  /** Until then queries gather in the socket, and their arrival wakes nobody. */
-  private long gatherUntil = System.nanoTime();
+  private long lastBegunAt = System.nanoTime();
+  private long gapNanos;
 
   private final Batch floors = new Batch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
   private final byte[] message = new byte[MAX_DATAGRAM_BYTES];
@@ -94,7 +98,7 @@ final class UdpWorker implements AutoCloseable {
   }
 
   private void run() {
-    Urgency.claim();
+    Urgency.claim(SLICE_NANOS);
     while (!socket.isStopped()) {
       turn();
     }
@@ -102,7 +106,7 @@ final class UdpWorker implements AutoCloseable {
 
   /** A new round leaves before older batches are answered, so that the two overlap. */
   private void turn() {
-    await();
+    await(System.nanoTime());
     long now = System.nanoTime();
     if (poller.isReady(FLOORS)) {
       probeSocket.receive(floors);
@@ -111,17 +115,11 @@ final class UdpWorker implements AutoCloseable {
       }
       floors.clear();
     }
-    if (poller.isReady(QUERIES)) {
+    if (hasRoom() && nanosToGather(now) <= 0) {
       socket.receive(open);
-    }
-    if (mayBegin()) {
-      gatherUntil =
-          open.isFull()
-              ? now
-              : now + Math.min(MAX_GAP_NANOS, (open.size() - 1) * GAP_NANOS_PER_QUERY);
-      begun.add(open);
-      open = spare.isEmpty() ? newBatch() : spare.pop();
-      rounds.begin(now);
+      if (open.size() > 0) {
+        begin(now);
+      }
     }
     rounds.tick(now);
     for (int i = 0; i < settled; i++) {
@@ -137,18 +135,29 @@ final class UdpWorker implements AutoCloseable {
     }
   }
 
-  private void await() {
-    long now = System.nanoTime();
-    long wait = mayBegin() ? 0 : rounds.nanosUntilTick(now);
-    long gathering = gatherUntil - now;
-    poller.watch(QUERIES, gathering <= 0 && !open.isFull());
-    poller.await(gathering > 0 && (wait == Rounds.NEVER || gathering < wait) ? gathering : wait);
+  /** While queries gather in the socket, their arrival wakes nobody. */
+  private void await(long now) {
+    long tick = rounds.nanosUntilTick(now);
+    long gather = nanosToGather(now);
+    poller.watch(QUERIES, hasRoom() && gather <= 0);
+    poller.await(gather > 0 && (tick == Rounds.NEVER || gather < tick) ? gather : tick);
   }
 
-  private boolean mayBegin() {
-    return open.size() > 0
-        && begun.size() < MAX_WAITING_BATCHES
-        && (open.isFull() || rounds.waiting() < EAGER_ROUNDS);
+  private boolean hasRoom() {
+    return begun.size() < MAX_WAITING_BATCHES;
+  }
+
+  private long nanosToGather(long now) {
+    boolean backlog = !begun.isEmpty() && begun.getLast().isFull();
+    return lastBegunAt - now + (rounds.waiting() == 0 || backlog ? gapNanos : MAX_GAP_NANOS);
+  }
+
+  private void begin(long now) {
+    lastBegunAt = now;
+    gapNanos = open.isFull() ? 0 : Math.min(MAX_GAP_NANOS, (open.size() - 1) * GAP_NANOS_PER_QUERY);
+    begun.add(open);
+    open = spare.isEmpty() ? newBatch() : spare.pop();
+    rounds.begin(now);
   }
 
   private void settle(int reads, @Nullable View view) {
@@ -203,7 +212,7 @@ final class UdpWorker implements AutoCloseable {
       if (respondent.respond(queries[i], view, now)) {
         reply(batch, slots[i]);
       } else {
-        miss(batch, slots[i], queries[i].copy());
+        miss(batch, slots[i], queries[i]);
       }
     }
   }

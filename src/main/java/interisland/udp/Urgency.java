@@ -14,11 +14,8 @@ import org.slf4j.LoggerFactory;
 public final class Urgency {
   private static final Logger LOG = LoggerFactory.getLogger(Urgency.class);
 
-  /** Against one ordinary thread on its core, this takes nine tenths of the time at most. */
-  private static final int NICE = Integer.getInteger("trial.nice", -10);
-
-  /** From Linux 6.12, a thread with a shorter slice than the running one preempts it on waking. */
-  private static final long SLICE_NANOS = Integer.getInteger("trial.slice", 300) * 1000L;
+  /** Three times an ordinary thread's share. More would starve the compiler of a cold node. */
+  private static final int NICE = -5;
 
   // struct sched_attr
   private static final int ATTRIBUTE_BYTES = 48;
@@ -34,21 +31,25 @@ public final class Urgency {
 
   private Urgency() {}
 
-  /** For the calling thread. A refusal costs only speed. */
-  public static void claim() {
+  /**
+   * For the calling thread. A refusal costs only speed.
+   *
+   * @param sliceNanos from Linux 6.12, a waking thread preempts one whose slice is longer
+   */
+  public static void claim(long sliceNanos) {
     Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
-    if (number != null && !set(number, NICE)) {
-      set(number, 0);
+    if (number != null && !set(number, NICE, sliceNanos)) {
+      set(number, 0, sliceNanos);
     }
   }
 
-  private static boolean set(long callNumber, int nice) {
+  private static boolean set(long callNumber, int nice, long sliceNanos) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
       attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICENESS, nice);
-      attributes.set(JAVA_LONG, RUNTIME, SLICE_NANOS);
+      attributes.set(JAVA_LONG, RUNTIME, sliceNanos);
       Linux.call("syscall", callNumber, 0L, attributes.address(), 0L);
       return true;
     } catch (IOException e) {
