@@ -40,22 +40,34 @@ public final class Counter {
     this.views = views;
   }
 
-  /** The ticket with this ID. Fails as NOT_FOUND if there is none. */
+  /**
+   * The ticket with this ID. Fails as NOT_FOUND if there is none. It is never pending once a lookup
+   * of its name would be answered.
+   */
   public CompletableFuture<Collected> ticket(String id) {
     return replica
         .log()
         .barrier()
         .thenComposeAsync(
             _ -> {
-              Ticket ticket = tickets.book().find(id);
-              if (ticket == null) {
-                throw new Refusal(
-                    Refusal.Reason.NOT_FOUND,
-                    "no such ticket on this island; an answered one is kept for 30 days");
-              }
-              return collect(List.of(ticket));
+              Ticket ticket = find(id);
+              return tickets.awaitsItsTurn(ticket)
+                  ? replica
+                      .propose(new TicketCommand.Hasten(id))
+                      .thenComposeAsync(_ -> collect(List.of(find(id))), replica.loop())
+                  : collect(List.of(ticket));
             },
             replica.loop());
+  }
+
+  private Ticket find(String id) {
+    Ticket ticket = tickets.book().find(id);
+    if (ticket == null) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "no such ticket on this island; an answered one is kept for 30 days");
+    }
+    return ticket;
   }
 
   /** The requester's answered tickets that follow a seq, waiting this long for the first. */

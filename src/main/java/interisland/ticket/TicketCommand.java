@@ -21,6 +21,9 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Looks at some of the tickets that arrivals have woken. */
   record Resolve() implements TicketCommand {}
 
+  /** Answers one ticket ahead of its turn, if what it asks for is held. */
+  record Hasten(String id) implements TicketCommand {}
+
   /** Wakes the tickets that wait for these names. */
   record Wake(List<Name> names) implements TicketCommand {}
 

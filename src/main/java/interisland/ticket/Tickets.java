@@ -147,6 +147,7 @@ public final class Tickets implements Subject<TicketCommand> {
         }
       }
       case TicketCommand.Resolve _ -> resolution.resolveSlice();
+      case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
@@ -198,6 +199,26 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private static Issued denied(Refusal.Reason reason, String message) {
     return new TicketCommand.Denied(new Refusal(reason, message));
+  }
+
+  /** Whether a ticket is pending only because its turn to be looked at has not come. */
+  boolean awaitsItsTurn(Ticket ticket) {
+    Question question = ticket.question();
+    Answer answer =
+        Lookup.answer(
+            replica.zones().snapshot(), question.name(), question.type(), replica.clock().now());
+    return !ticket.answered() && !question.isMissedBy(answer, replica.island());
+  }
+
+  private void hasten(String id) {
+    Ticket ticket = book().find(id);
+    if (ticket != null && !ticket.answered()) {
+      Answer answer = lookUp(ticket.question().name(), ticket.question().type());
+      if (!ticket.question().isMissedBy(answer, replica.island())) {
+        partials.pin(answer);
+        loaded().resolution.answer(ticket, false);
+      }
+    }
   }
 
   private void refetch(Name name, int type) {

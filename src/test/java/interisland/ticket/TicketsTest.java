@@ -55,6 +55,24 @@ class TicketsTest {
   }
 
   @Test
+  void aTicketFetchedOnceItsNameIsHeldDoesNotWaitItsTurn() {
+    world.link(false);
+    var futures =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> mars.desk.issue(host(i), Name.of("www.earth"), Type.A, false))
+            .toList();
+    String last = mars.replica.await(futures.getLast()).id();
+    world.link(true);
+    world.scheduler.runUntil(() -> !mars.records("www.earth").isEmpty(), 5000);
+
+    assertThat(mars.isAnswered(last)).isTrue();
+    assertThat(mars.tickets.open()).as("others are still waiting").isPositive();
+    world.settle();
+    assertThat(mars.tickets.open()).isZero();
+    assertThat(mars.inbox(host(9999))).extracting(Counter.Slip::id).containsExactly(last);
+  }
+
+  @Test
   void manyNamesShareALetterAndAnInboxHasNoGaps() {
     world.link(false);
     IntStream.range(0, 900).forEach(i -> mars.ask("n" + i + ".earth"));
