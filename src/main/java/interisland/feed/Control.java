@@ -22,6 +22,7 @@ record Control(String origin, long session, Body body) {
   private static final int CLOSE = 3;
   private static final int FORKED = 4;
   private static final int UNKNOWN = 5;
+  private static final int AWAIT = 6;
 
   /** What is said. */
   sealed interface Body {}
@@ -45,6 +46,9 @@ record Control(String origin, long session, Body body) {
 
   record Acknowledge(List<Progress> zones) implements Body {}
 
+  /** A parked message waits until this many letters of the lane have come. */
+  record Await(Lane lane, long letters) implements Body {}
+
   /**
    * Stops the letters.
    *
@@ -55,7 +59,7 @@ record Control(String origin, long session, Body body) {
   /** From the upstream: these zones' positions are not in its history. */
   record Forked(List<Long> ids) implements Body {}
 
-  /** From the upstream: it has no such session. */
+  /** From the upstream: it has no such session, or never sent the letters that are awaited. */
   record Unknown() implements Body {}
 
   /**
@@ -105,6 +109,7 @@ record Control(String origin, long session, Body body) {
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
+      case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.letters());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
     }
@@ -140,6 +145,7 @@ record Control(String origin, long session, Body body) {
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case AWAIT -> new Await(in.u8() == Lane.QUICK.index ? Lane.QUICK : Lane.BULK, in.varint());
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       default -> throw new MalformedException("a feed control letter of an unknown kind");

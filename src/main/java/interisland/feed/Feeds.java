@@ -69,7 +69,7 @@ public final class Feeds implements Subject<FeedCommand> {
     publisher = new Publisher(context, replicas);
     receiver = new Receiver(context, replicas);
     inbox = new Inbox(context, receiver);
-    reporter = new Reporter(context, serving, () -> registry().topology());
+    reporter = new Reporter(context, serving, inbox, () -> registry().topology());
     sessions = new Sessions(context, this::registry, serving, replicas, inbox);
     orders = new Orders(context, () -> registry());
     leader = new Leader(context, this::registry, reporter, inbox);

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.health.Refusal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,10 @@ final class Inbox {
       reject(feed, "more than " + MAX_PARKED_BYTES + " bytes are waiting for other letters");
       return;
     }
+    if (awaited(feed).size() == Lane.values().length) {
+      reject(feed, "each lane waits for the other");
+      return;
+    }
     for (Lane each : Lane.values()) {
       Envelope next = ready(feed, each);
       if (next != null && !isHeavy(each, next)) {
@@ -85,6 +91,18 @@ final class Inbox {
     lookAhead(feed);
   }
 
+  /** What the lanes' first messages wait for. Only the upstream can tell if it will ever come. */
+  List<Control.Await> awaited(Feed feed) {
+    List<Control.Await> awaited = new ArrayList<>();
+    for (Lane lane : Lane.values()) {
+      Envelope first = firstParked(feed, lane);
+      if (first != null && !isDue(feed, lane, first)) {
+        awaited.add(new Control.Await(lane.other(), first.after()));
+      }
+    }
+    return awaited;
+  }
+
   /** Begins on the next bulk message, if it is heavy and due. This changes no replicated state. */
   private void lookAhead(Feed feed) {
     Place place = new Place(feed, feed.state.session, feed.state.lettersApplied[Lane.BULK.index]);
@@ -108,12 +126,16 @@ final class Inbox {
 
   /** The first letter of a lane's first parked message, if that can be applied now. */
   private @Nullable Envelope ready(Feed feed, Lane lane) {
+    Envelope first = firstParked(feed, lane);
+    return first != null && isDue(feed, lane, first) ? first : null;
+  }
+
+  private @Nullable Envelope firstParked(Feed feed, Lane lane) {
     long next = feed.state.lettersApplied[lane.index];
     if (next >= feed.state.lettersComplete[lane.index]) {
       return null;
     }
-    Envelope first = Envelope.decode(parked(feed, lane, next));
-    return isDue(feed, lane, first) ? first : null;
+    return Envelope.decode(parked(feed, lane, next));
   }
 
   /** Joins the lane's first parked message, and gives the number of its letters. */

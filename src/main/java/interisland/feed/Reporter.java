@@ -30,11 +30,13 @@ final class Reporter {
 
   private final Context context;
   private final Serving serving;
+  private final Inbox inbox;
   private final Supplier<Topology> topology;
 
-  Reporter(Context context, Serving serving, Supplier<Topology> topology) {
+  Reporter(Context context, Serving serving, Inbox inbox, Supplier<Topology> topology) {
     this.context = context;
     this.serving = serving;
+    this.inbox = inbox;
     this.topology = topology;
   }
 
@@ -63,6 +65,10 @@ final class Reporter {
             : state.unreported.size() >= ZONES_A_REPORT
                 || context.since(state.reportedAt)
                     >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS);
+    due |=
+        state.parkedBytes > 0
+            && context.since(state.reportedAt)
+                >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
     return due && context.post().room(upstream, Post.Channel.CONTROL) > 0;
   }
 
@@ -92,6 +98,7 @@ final class Reporter {
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed));
+      inbox.awaited(feed).forEach(await -> send(feed, upstream, state.session, await));
     }
   }
 

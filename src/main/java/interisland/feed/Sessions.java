@@ -65,6 +65,15 @@ final class Sessions implements Post.Reader {
               from,
               control,
               (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
+      case Control.Await await ->
+          withSubscriber(
+              from,
+              control,
+              (_, subscriber) -> {
+                if (await.letters() > subscriber.state.lettersSent[await.lane().index]) {
+                  sendUnknown(from, origin, control.session());
+                }
+              });
       case Control.Close close -> close(from, control, close.keepHistory());
       case Control.Forked forked -> {
         Feed feed = followed(from, origin, control.session());

@@ -21,6 +21,8 @@ import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The hub's letters to Ceres are held back, and the test hands over changed or old ones. */
 class ForgeryTest {
@@ -60,6 +62,11 @@ class ForgeryTest {
     Envelope envelope = new Envelope(like.origin(), like.session(), 0, false, body);
     ceres.post.receive(
         new MemoryPost.Letter("hub", "ceres", Post.Channel.DELTA, envelope.encode()));
+  }
+
+  private void handWaiting(Envelope like, Lane lane) {
+    Envelope envelope = new Envelope(like.origin(), like.session(), 1000, false, like.body());
+    ceres.post.receive(new MemoryPost.Letter("hub", "ceres", lane.channel, envelope.encode()));
   }
 
   private void assertRejectedAndRecovers(Zones before, String reason) {
@@ -143,6 +150,23 @@ class ForgeryTest {
   }
 
   @Test
+  void aLetterThatWaitsForOneNeverSentDoesNotStopTheFeed() {
+    Envelope real = intercept(() -> earth.edit("earth"), 1000).getFirst();
+    handWaiting(real, Lane.QUICK);
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, ceres);
+  }
+
+  @Test
+  void lanesThatWaitForEachOtherAreRejected() {
+    Envelope real = intercept(() -> earth.edit("earth"), 1000).getFirst();
+    Zones before = ceres.zones();
+    handWaiting(real, Lane.QUICK);
+    handWaiting(real, Lane.BULK);
+    assertRejectedAndRecovers(before, "each lane waits for the other");
+  }
+
+  @Test
   void anIslandCannotSpeakForAZoneUnderAnothersSuffix() {
     hub.add("bank.earth", 3);
     hub.add("bank.hub", 3);
@@ -171,9 +195,10 @@ class ForgeryTest {
     sea.awaitEqual("bank.earth", hub, ceres);
   }
 
-  @Test
-  void damagedLettersOfEveryKindChangeNothingButWhatTheOriginSigned() {
-    Random random = new Random(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void damagedLettersOfEveryKindChangeNothingButWhatTheOriginSigned(int seed) {
+    Random random = new Random(seed);
     for (int round = 0; round < 300; round++) {
       int zone = round;
       Runnable change =
