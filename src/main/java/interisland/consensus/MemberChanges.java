@@ -161,8 +161,8 @@ final class MemberChanges {
       return "the change would leave no running majority";
     }
     if (member.equals(self)) {
-      // A MicroRaft node whose log holds its own removal still counts its own vote, which can elect
-      // two leaders. Only a leader can get such an entry, so its successor removes it.
+      // A node whose log holds its own removal cannot be elected, yet the others might need that
+      // log. So a leader leaves its removal to its successor.
       voters.stream().filter(this::isRunning).findFirst().ifPresent(raft::handOver);
     } else if (change.equals(cleared)) {
       raft.change(member, change.add());

@@ -15,6 +15,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
@@ -169,7 +170,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
       // MicroRaft ignores this term. The node with the longer log would then never get a vote from
       // the node with the later term, nor give it one.
       execute(() -> node.toFollower(message.getTerm()));
-    } else {
+    } else if (!isBallotForNonVoter(message)) {
       node.handle(
           message instanceof AppendEntriesFailureResponse refusal
               ? skipBack(refusal, hinted.hint())
@@ -250,6 +251,15 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     } else {
       owner.stepped();
     }
+  }
+
+  /**
+   * MicroRaft counts a candidate's own vote even when its log holds its removal, as does that of a
+   * node which is catching up to be added again. It could then lead with a log that is too short.
+   */
+  private boolean isBallotForNonVoter(RaftMessage message) {
+    return (message instanceof PreVoteResponse || message instanceof VoteResponse)
+        && !state.effectiveGroupMembers().isVotingMember(state.localEndpoint());
   }
 
   /** MicroRaft would step back one entry a round trip; a follower's committed entries all match. */

@@ -214,6 +214,33 @@ class WorldTest {
     assertArrives(world, 40_000);
   }
 
+  @Test
+  void aNodeThatCrashesWhileItIsAddedAgainDoesNotElectItself() {
+    for (int write = 1; write <= 20; write++) {
+      World world = start(byRelay(2, true));
+      Machine leader = world.site("earth").leader().orElseThrow();
+      Machine other =
+          world.site("earth").machines().stream()
+              .filter(each -> !each.equals(leader))
+              .findFirst()
+              .orElseThrow();
+      world.await(leader.gateway().cluster().remove(other.member.name()));
+      world.run(3000);
+
+      other.killAtWrite(write);
+      var _ = leader.gateway().cluster().add(other.member);
+      world.run(3000);
+      leader.pause();
+      other.start();
+      world.run(2000);
+      leader.resume();
+      world.run(10_000);
+
+      assertThat(other.serves()).as("after a crash at write %d", write).isTrue();
+      world.await(leader.gateway().cluster().barrier());
+    }
+  }
+
   private static Blueprint islands(int nodes, boolean whole) {
     Zone zone =
         ZoneFiles.parse(
