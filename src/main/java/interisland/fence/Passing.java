@@ -51,6 +51,7 @@ final class Passing {
       return;
     }
     long own = ++number;
+    long built = register.built();
     outstanding.put(own, new Passed(loop.nanos(), answer));
     byte[] message = wire.write(Message.Kind.QUERY, channel, own, 0, query);
     network.send(furthest.get().member.address(), message);
@@ -60,10 +61,7 @@ final class Passing {
           if (outstanding.containsKey(own)) {
             register.peers().stream()
                 .filter(
-                    peer ->
-                        !peer.equals(furthest.get())
-                            && peer.responsive()
-                            && peer.built > register.built())
+                    peer -> !peer.equals(furthest.get()) && peer.responsive() && peer.built > built)
                 .forEach(peer -> network.send(peer.member.address(), message));
           }
         });

@@ -112,8 +112,11 @@ class FenceTest {
     assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
 
     island.node(dying).host.kill();
+    CompletableFuture<Long> passed = island.node("b").lookUp();
+    island.scheduler.runFor(5);
+    island.node("b").fence.publish(island.log.getLast()); // too late for that lookup
 
-    assertThat(within(20, island.node("b").lookUp()).join()).isEqualTo(position);
+    assertThat(within(15, passed).join()).isEqualTo(position);
   }
 
   @Test
