@@ -10,7 +10,7 @@ from pathlib import Path
 from harness import command, day, drain, steady
 from harness.lab import Lab
 from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
-from harness.machine import Failure, Layout, Server, await_true, pinned
+from harness.machine import Failure, Layout, await_true, pinned
 from harness.peer import Peers
 from harness.primary import Primary
 from harness.workload import Workload, records

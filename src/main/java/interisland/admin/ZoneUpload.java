@@ -17,6 +17,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
@@ -65,7 +66,7 @@ public final class ZoneUpload {
               + MAX_TEXT_BYTES
               + " bytes; `interisland zone` takes larger files");
     }
-    Zone zone = ZoneFiles.parse(new String(text, java.nio.charset.StandardCharsets.UTF_8), "body");
+    Zone zone = ZoneFiles.parse(new String(text, StandardCharsets.UTF_8), "body");
     if (!zone.apex().equals(apex)) {
       throw new Refusal(
           Refusal.Reason.INVALID, "the body holds the zone " + zone.apex() + ", not " + apex);

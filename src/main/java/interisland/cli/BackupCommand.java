@@ -8,9 +8,11 @@ import interisland.recovery.BackupFile;
 import interisland.recovery.RecoveryRoutes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -67,12 +69,12 @@ final class BackupCommand implements Callable<Integer> {
       output.note("Waiting for a checkpoint, and copying it");
       try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
           InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
-        in.transferTo(java.nio.channels.Channels.newOutputStream(out));
+        in.transferTo(Channels.newOutputStream(out));
         out.force(true);
       }
       output.note("Checking the copy");
       BackupFile.Label label = BackupFile.check(draft);
-      Files.move(draft, file, java.nio.file.StandardCopyOption.ATOMIC_MOVE);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       try (FileChannel entries = FileChannel.open(folder)) {
         entries.force(true);
       }

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -122,11 +124,11 @@ public final class Main {
         switch (cause) {
           case NoSuchFileException e -> e.getFile() + ": no such file";
           case AccessDeniedException e -> e.getFile() + ": permission denied";
-          case java.nio.file.FileAlreadyExistsException e -> e.getFile() + ": is already there";
+          case FileAlreadyExistsException e -> e.getFile() + ": is already there";
           case IOException _, Refusal _, MalformedException _ -> cause.getMessage();
           default -> throw failure;
         };
-    org.slf4j.LoggerFactory.getLogger(Main.class).debug("the command failed", failure);
+    LoggerFactory.getLogger(Main.class).debug("the command failed", failure);
     command.getErr().println("interisland: " + message);
     return cause instanceof ConnectException ? UNREACHABLE : FAILED;
   }

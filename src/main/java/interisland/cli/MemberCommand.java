@@ -5,6 +5,7 @@ import interisland.codec.Json;
 import interisland.consensus.Member;
 import interisland.recovery.RecoveryRoutes;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -107,7 +108,7 @@ final class MemberCommand {
         if (reply.path("serving").asBoolean() && !reply.path("node").asString().equals(leaving)) {
           return node;
         }
-      } catch (java.net.ConnectException _) {
+      } catch (ConnectException _) {
         // The next may be up.
       }
     }

@@ -2,6 +2,7 @@ package interisland.cli;
 
 import interisland.client.ApiClient;
 import java.io.IOException;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,7 @@ abstract class Order implements Callable<Integer> {
 
   /** The query is names and values in turn. A null value is left out. */
   static String path(String call, @Nullable Object... query) {
-    java.util.StringJoiner path =
-        new java.util.StringJoiner("&", call + "?", "").setEmptyValue(call);
+    StringJoiner path = new StringJoiner("&", call + "?", "").setEmptyValue(call);
     for (int i = 0; i < query.length; i += 2) {
       if (query[i + 1] != null) {
         path.add(query[i] + "=" + ApiClient.escape(String.valueOf(query[i + 1])));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -54,7 +55,7 @@ final class PreloadCommand extends Order {
         break;
       }
       output.note("Waiting for " + pending.size() + " of " + total + " names");
-      java.util.concurrent.locks.LockSupport.parkNanos(POLL.toNanos());
+      LockSupport.parkNanos(POLL.toNanos());
     }
     status = !refused.isEmpty() ? Main.FAILED : pending.isEmpty() ? 0 : Main.PENDING;
     return Json.MAPPER.valueToTree(

@@ -9,6 +9,8 @@ import interisland.lab.Lab;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,8 +59,7 @@ final class Target {
         lab == null ? new ApiClient(urls) : Lab.in(lab).endpoints().clientOf(addresses());
     return authorities == null
         ? client
-        : client.trusting(
-            Files.readString(authorities, java.nio.charset.StandardCharsets.ISO_8859_1));
+        : client.trusting(Files.readString(authorities, StandardCharsets.ISO_8859_1));
   }
 
   ApiClient authorized() throws IOException {
@@ -122,7 +123,7 @@ final class Target {
       if (url.getHost() != null && url.getScheme().matches("https?") && url.getPort() <= 0xffff) {
         return url;
       }
-    } catch (java.net.URISyntaxException e) {
+    } catch (URISyntaxException e) {
       throw invalid(String.valueOf(e.getMessage()));
     }
     throw invalid(text + " is not a URL such as http://127.0.0.1:8053");

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -91,7 +92,7 @@ final class UpstreamCommands {
         if (failed || row.hasNonNull("serial")) {
           return row;
         }
-        java.util.concurrent.locks.LockSupport.parkNanos(POLL.toNanos());
+        LockSupport.parkNanos(POLL.toNanos());
       }
     }
 

@@ -3,6 +3,7 @@ package interisland.config;
 import interisland.codec.MalformedException;
 import interisland.health.Refusal;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -263,7 +264,7 @@ public final class Section {
     }
 
     private static String plain(double number) {
-      return java.math.BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+      return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
     }
   }
 }

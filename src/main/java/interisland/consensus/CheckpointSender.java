@@ -3,6 +3,7 @@ package interisland.consensus;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.MalformedException;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -102,7 +103,7 @@ final class CheckpointSender {
               try (InputStream in = Files.newInputStream(path)) {
                 byte[] bytes = new byte[(int) Math.min(CHUNK_BYTES, file.size() - read.offset())];
                 in.skipNBytes(read.offset());
-                new java.io.DataInputStream(in).readFully(bytes);
+                new DataInputStream(in).readFully(bytes);
                 around
                     .raft()
                     .execute(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,7 +57,7 @@ final class Proposer {
   private final Progress progress;
   private final CompletableFuture<Long> joined = new CompletableFuture<>();
 
-  private final Queue<Proposal> queue = new java.util.concurrent.ConcurrentLinkedQueue<>();
+  private final Queue<Proposal> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCommands = new AtomicInteger();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean pumpDue = new AtomicBoolean();

@@ -2,6 +2,7 @@ package interisland.directory;
 
 import interisland.health.Refusal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -61,7 +62,7 @@ record Rotation(Book book, Gossip gossip) {
         book.ownKeys(),
         !isUnderWay() ? "none" : switched ? "switched" : "announced",
         isUnderWay() && !switched ? gossip.unawareOfKeys() : List.of(),
-        switched ? java.time.Instant.ofEpochMilli(book.switchedAt() + OVERLAP_MS).toString() : null,
+        switched ? Instant.ofEpochMilli(book.switchedAt() + OVERLAP_MS).toString() : null,
         book.federation().version(Statement.PLAN),
         book.federation().parties().size(),
         gossip.neighboursBehind());

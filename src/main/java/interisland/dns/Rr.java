@@ -6,6 +6,9 @@ import interisland.codec.MalformedException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.SVCBBase;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
 
 /**
  * One record of class IN. The data is in DNSSEC canonical form (RFC 4034, 6.2), so equal records
@@ -18,9 +21,9 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
   public static Rr of(org.xbill.DNS.Record record) {
     Name owner = Name.of(record.getName());
     byte[] data;
-    if (record instanceof org.xbill.DNS.SVCBBase) {
+    if (record instanceof SVCBBase) {
       // dnsjava would fold the target's case, which these types keep, and so break signatures.
-      byte[] whole = record.toWire(org.xbill.DNS.Section.ANSWER);
+      byte[] whole = record.toWire(Section.ANSWER);
       data = Arrays.copyOfRange(whole, owner.length() + FIELD_BYTES, whole.length);
     } else {
       data = record.rdataToWireCanonical();
@@ -84,6 +87,6 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
   /** Presentation form: {@code name ttl IN TYPE data}. */
   @Override
   public String toString() {
-    return owner + " " + ttl + " IN " + org.xbill.DNS.Type.string(type) + " " + DataText.of(this);
+    return owner + " " + ttl + " IN " + Type.string(type) + " " + DataText.of(this);
   }
 }

@@ -27,6 +27,7 @@ import interisland.upstream.Notifier;
 import interisland.upstream.Refresher;
 import interisland.zone.ZoneTables;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -54,7 +55,7 @@ public final class Gateway {
       Wire wire,
       Loop exchangeLoop,
       Executor background,
-      java.time.Clock wallClock,
+      Clock wallClock,
       Curves curves) {}
 
   private final Identity identity;

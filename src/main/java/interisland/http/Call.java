@@ -8,8 +8,10 @@ import interisland.access.Access;
 import interisland.access.Grant;
 import interisland.codec.Json;
 import interisland.health.Refusal;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -274,14 +276,14 @@ public final class Call {
   public OutputStream stream(String contentType) throws IOException {
     begin(200, contentType, 0);
     OutputStream timed =
-        new java.io.FilterOutputStream(exchange.getResponseBody()) {
+        new FilterOutputStream(exchange.getResponseBody()) {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             deadlines.start(Deadlines.SILENCE);
             out.write(bytes, offset, length);
           }
         };
-    return new java.io.BufferedOutputStream(timed, WRITE_BYTES);
+    return new BufferedOutputStream(timed, WRITE_BYTES);
   }
 
   private void begin(int status, String contentType, long length) throws IOException {

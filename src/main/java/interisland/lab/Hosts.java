@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.health.Refusal;
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -66,7 +67,7 @@ final class Hosts implements Sockets {
     }
     address =
         Stream.of(InetAddress.getAllByName(host))
-            .filter(java.net.Inet4Address.class::isInstance)
+            .filter(Inet4Address.class::isInstance)
             .min(Comparator.comparing(InetAddress::isLoopbackAddress))
             .orElseThrow(() -> new UnknownHostException(host + " has no IPv4 address"));
     for (Map.Entry<String, InetAddress> other : resolved.entrySet()) {

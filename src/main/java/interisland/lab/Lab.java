@@ -8,6 +8,7 @@ import interisland.health.Refusal;
 import interisland.site.PrivateFiles;
 import interisland.time.LabClock;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -179,7 +180,7 @@ public final class Lab {
           });
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new java.io.InterruptedIOException("interrupted while stopping the lab in " + folder);
+      throw new InterruptedIOException("interrupted while stopping the lab in " + folder);
     }
   }
 

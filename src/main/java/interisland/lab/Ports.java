@@ -1,6 +1,7 @@
 package interisland.lab;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.DatagramChannel;
@@ -70,7 +71,7 @@ public final class Ports implements Sockets, AutoCloseable {
           udp.bind(loopback(port));
         }
       }
-    } catch (java.net.BindException taken) {
+    } catch (BindException taken) {
       first.close();
       return;
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +101,7 @@ public final class Custody {
   }
 
   /** Deletes numbered keys. A range costs the store more than a few keys, and less than many. */
-  public static void deleteRun(
-      Store store, java.util.function.LongFunction<byte[]> key, Ranges.Run run) {
+  public static void deleteRun(Store store, LongFunction<byte[]> key, Ranges.Run run) {
     if (run.to() - run.from() > MAX_SINGLE_DELETES) {
       store.deleteRange(key.apply(run.from()), key.apply(run.to()));
     } else {

@@ -4,6 +4,8 @@ import interisland.health.Alarms;
 import interisland.time.Loop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.HashMap;
@@ -50,8 +52,8 @@ public final class UdpWire implements Wire, AutoCloseable {
       throws IOException {
     DatagramChannel channel = DatagramChannel.open();
     try {
-      channel.setOption(java.net.StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
-      channel.setOption(java.net.StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
       return new UdpWire(channel.bind(listen), neighbours, alarms);
     } catch (IOException e) {
       channel.close();
@@ -112,7 +114,7 @@ public final class UdpWire implements Wire, AutoCloseable {
     ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
     while (channel.isOpen()) {
       try {
-        java.net.SocketAddress from = channel.receive(buffer.clear());
+        SocketAddress from = channel.receive(buffer.clear());
         byte[] datagram = new byte[buffer.flip().remaining()];
         buffer.get(datagram);
         if (waiting.tryAcquire()) {
@@ -128,7 +130,7 @@ public final class UdpWire implements Wire, AutoCloseable {
     }
   }
 
-  private void heard(String party, java.net.SocketAddress from) {
+  private void heard(String party, SocketAddress from) {
     if (from instanceof InetSocketAddress address && addresses(party).contains(address)) {
       chosen.put(party, addresses(party).indexOf(address));
     }

@@ -19,6 +19,7 @@ import interisland.trust.Curves;
 import interisland.upstream.SocketDialer;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -73,7 +74,7 @@ public final class GatewayProcess {
                 wire,
                 new ThreadLoop("exchange"),
                 pool("background"),
-                java.time.Clock.systemUTC(),
+                Clock.systemUTC(),
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
     gateway.start();

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Adds and removes the zones that an island is the origin of. The state loop owns it. */
 public final class OwnZones implements Subject<OwnZoneCommand> {
@@ -161,7 +162,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
         record ->
             builder.add(
                 ending != null
-                        && record.type() == org.xbill.DNS.Type.SOA
+                        && record.type() == Type.SOA
                         && !Serials.isNewer(Serials.of(record), ending.serial())
                     ? Serials.with(record, ending.serial() + 1)
                     : record));

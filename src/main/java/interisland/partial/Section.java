@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * What one reply says about one zone. Its items take effect, with those of the unsealed sections
@@ -65,7 +66,7 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
     End end = (flags & GONE) != 0 ? new Gone() : null;
     if ((flags & SEALED) != 0) {
       Rr soa = readRecord(in, apex, apex);
-      if (soa.type() != org.xbill.DNS.Type.SOA || !soa.owner().equals(apex)) {
+      if (soa.type() != Type.SOA || !soa.owner().equals(apex)) {
         throw new MalformedException("a reply seals " + apex + " without its SOA");
       }
       end = new Seal(soa, in.varint(), in.varint(), in.varint(), in.u64(), (flags & LAST) != 0);

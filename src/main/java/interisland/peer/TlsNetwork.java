@@ -2,6 +2,7 @@ package interisland.peer;
 
 import interisland.health.Alarms;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,7 +12,9 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -38,7 +41,8 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private final ServerSocket listener;
   private final Map<String, Outbound> outbound = new ConcurrentHashMap<>();
   private final Set<Socket> inbound = ConcurrentHashMap.newKeySet();
-  private final Deque<Socket> handshaking = new java.util.concurrent.ConcurrentLinkedDeque<>();
+  private final Deque<Socket> handshaking = new ConcurrentLinkedDeque<>();
+  private volatile @Nullable Thread acceptor;
 
   /** Binds the peer port at once. */
   public TlsNetwork(InetSocketAddress listen, PeerCredentials credentials, Alarms alarms)
@@ -61,7 +65,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public void listen(Consumer<byte[]> receiver) {
-    Thread.ofPlatform().name("peer-accept").daemon().start(() -> accept(receiver));
+    acceptor = Thread.ofPlatform().name("peer-accept").daemon().start(() -> accept(receiver));
   }
 
   @Override
@@ -80,8 +84,21 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   @Override
   public void close() {
     discard(listener);
+    awaitAcceptor();
     outbound.values().forEach(Outbound::close);
     inbound.forEach(TlsNetwork::discard);
+  }
+
+  /** The port stays bound for as long as a thread is inside {@code accept}. */
+  private void awaitAcceptor() {
+    Thread thread = acceptor;
+    try {
+      if (thread != null) {
+        thread.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void accept(Consumer<byte[]> receiver) {
@@ -100,8 +117,10 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         handshaking.add(socket);
         Thread.ofPlatform().name("peer-in").daemon().start(() -> read(socket, receiver));
       } catch (IOException e) {
-        LOG.debug("accept failed", e);
-        java.util.concurrent.locks.LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        if (!listener.isClosed()) {
+          LOG.debug("accept failed", e);
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        }
       }
     }
   }
@@ -135,7 +154,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     }
   }
 
-  static void discard(java.io.@Nullable Closeable socket) {
+  static void discard(@Nullable Closeable socket) {
     try {
       if (socket != null) {
         socket.close();

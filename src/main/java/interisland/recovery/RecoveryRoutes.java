@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +43,7 @@ public final class RecoveryRoutes implements RouteGroup {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
   private final Gateway gateway;
-  private final java.util.concurrent.Semaphore backups =
-      new java.util.concurrent.Semaphore(MAX_BACKUPS);
+  private final Semaphore backups = new Semaphore(MAX_BACKUPS);
 
   public RecoveryRoutes(Gateway gateway) {
     this.gateway = gateway;

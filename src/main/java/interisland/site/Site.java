@@ -8,6 +8,7 @@ import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.health.Refusal;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -137,7 +138,7 @@ public record Site(
   private static InetAddress httpHost(InetAddress host) {
     return host.isLoopbackAddress()
         ? host
-        : InetAddress.ofLiteral(host instanceof java.net.Inet6Address ? "::" : "0.0.0.0");
+        : InetAddress.ofLiteral(host instanceof Inet6Address ? "::" : "0.0.0.0");
   }
 
   /**
@@ -162,11 +163,7 @@ public record Site(
       InetAddress host = hosts.get(i - 1);
       text.append(
           "@ NS ns%d\nns%d %s %s\n"
-              .formatted(
-                  i,
-                  i,
-                  host instanceof java.net.Inet6Address ? "AAAA" : "A",
-                  host.getHostAddress()));
+              .formatted(i, i, host instanceof Inet6Address ? "AAAA" : "A", host.getHostAddress()));
     }
     return text.toString();
   }

@@ -12,6 +12,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WALRecoveryMode;
 
@@ -79,7 +80,7 @@ final class RocksSettings {
 
   private static Options common(BlockBasedTableConfig tables) {
     Options options = new Options();
-    options.getEnv().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
     return options
         .setCreateIfMissing(true)
         .setTableFormatConfig(tables)

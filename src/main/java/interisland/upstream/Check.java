@@ -27,11 +27,13 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
@@ -97,7 +99,7 @@ final class Check {
 
   private int serialIn(Message reply) {
     for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
-      if (record instanceof org.xbill.DNS.SOARecord soa
+      if (record instanceof SOARecord soa
           && Name.of(soa.getName()).equals(apex)
           && reply.getHeader().getFlag(Flags.AA)) {
         return (int) soa.getSerial();
@@ -231,10 +233,10 @@ final class Check {
     }
     Deque<UpstreamCommand> commands = new ArrayDeque<>();
     removed.stream()
-        .gather(java.util.stream.Gatherers.windowFixed(MEMBERS_A_COMMAND))
+        .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
         .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, some, List.of())));
     added.stream()
-        .gather(java.util.stream.Gatherers.windowFixed(MEMBERS_A_COMMAND))
+        .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
         .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, List.of(), some)));
     String ignored =
         obstacles.isEmpty()

@@ -4,6 +4,7 @@ import interisland.access.TsigKey;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import java.io.IOException;
+import java.net.PortUnreachableException;
 import java.time.Clock;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,7 @@ public record DnsClient(Dialer dialer, Clock clock) {
   /** The same for people. */
   public static String explain(Throwable failure) {
     Throwable cause = cause(failure);
-    return cause instanceof java.net.PortUnreachableException
+    return cause instanceof PortUnreachableException
         ? "nothing listens there"
         : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
   }

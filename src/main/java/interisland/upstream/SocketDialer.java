@@ -8,6 +8,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -91,7 +92,7 @@ public final class SocketDialer implements Dialer {
         Thread.ofPlatform().daemon(),
         () -> {
           long began = System.nanoTime();
-          try (Socket socket = new Socket(java.net.Proxy.NO_PROXY)) {
+          try (Socket socket = new Socket(Proxy.NO_PROXY)) {
             socket.connect(server, CONNECT_MS);
             socket.setSoTimeout(IDLE_MS);
             ByteBuffer framed = ByteBuffer.allocate(Short.BYTES + request.length);

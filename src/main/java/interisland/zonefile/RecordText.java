@@ -3,6 +3,7 @@ package interisland.zonefile;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
 import java.io.IOException;
+import org.xbill.DNS.Name;
 
 /** Reads single records. Any thread may call. */
 public final class RecordText {
@@ -17,7 +18,7 @@ public final class RecordText {
       if (!entries.next()) {
         throw new IOException("it is empty");
       }
-      org.xbill.DNS.Name root = org.xbill.DNS.Name.root;
+      Name root = Name.root;
       Fields fields = Fields.of(entries.words(), 1);
       if (fields.ttl() == Fields.NO_TTL) {
         throw new IOException("it has no TTL; write 'name ttl IN TYPE data'");

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Generator;
+import org.xbill.DNS.Name;
 import org.xbill.DNS.Type;
 
 /**
@@ -37,8 +38,8 @@ final class ZoneReader {
   }
 
   private final Sink sink;
-  private org.xbill.DNS.@Nullable Name origin;
-  private org.xbill.DNS.@Nullable Name owner;
+  private @Nullable Name origin;
+  private @Nullable Name owner;
   private int defaultTtl = Fields.NO_TTL;
   private int lastTtl = Fields.NO_TTL;
   private int includeDepth;
@@ -88,7 +89,7 @@ final class ZoneReader {
     if (!entries.indented()) {
       owner = Fields.name(entries.words().getFirst(), origin);
     }
-    org.xbill.DNS.Name name = owner;
+    Name name = owner;
     if (name == null) {
       throw new IOException("the line starts with a blank, but no earlier line names an owner");
     }
@@ -128,8 +129,8 @@ final class ZoneReader {
     }
   }
 
-  private org.xbill.DNS.Name newOrigin(String word) throws IOException {
-    return Fields.name(word, origin == null ? org.xbill.DNS.Name.root : origin);
+  private Name newOrigin(String word) throws IOException {
+    return Fields.name(word, origin == null ? Name.root : origin);
   }
 
   private static String argument(List<String> words, int most) throws IOException {
@@ -147,11 +148,9 @@ final class ZoneReader {
       throw new IOException("$INCLUDE nests over " + MAX_INCLUDE_DEPTH + " deep; is it a loop?");
     }
     // A file name is written as a TXT string is.
-    Rr text =
-        new Fields(0, Type.TXT, List.of(argument(words, 2)))
-            .toRecord(org.xbill.DNS.Name.root, 0, null);
-    org.xbill.DNS.Name outerOrigin = origin;
-    org.xbill.DNS.Name outerOwner = owner;
+    Rr text = new Fields(0, Type.TXT, List.of(argument(words, 2))).toRecord(Name.root, 0, null);
+    Name outerOrigin = origin;
+    Name outerOwner = owner;
     origin = words.size() > 2 ? newOrigin(words.get(2)) : origin;
     includeDepth++;
     try {

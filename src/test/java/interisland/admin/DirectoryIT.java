@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.client.ApiClient;
 import interisland.config.Addresses;
 import interisland.config.NodeConfig;
+import interisland.lab.FreePorts;
 import interisland.lab.RunningLab;
 import interisland.lab.Shell;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -74,13 +77,7 @@ class DirectoryIT {
     try (RunningLab lab = RunningLab.up("newcomer", SCENARIO)) {
       Path shared = lab.lab().folder();
       Path orbiterFile = shared.resolve("orbiter/node.toml");
-      int[] ports = new int[4];
-      for (int i = 0; i < ports.length; i++) {
-        try (var probe =
-            new java.net.ServerSocket(0, 1, java.net.InetAddress.getLoopbackAddress())) {
-          ports[i] = probe.getLocalPort();
-        }
-      }
+      int[] ports = IntStream.generate(FreePorts::next).limit(4).toArray();
       Files.writeString(
           orbiterFile,
           Files.readString(orbiterFile)
@@ -216,7 +213,7 @@ class DirectoryIT {
       all.add(at(lab, island, "keys", "show", "--json").json());
     }
     all.add(
-        new ApiClient(List.of(java.net.URI.create(lab.endpoints().relays().getFirst().http())))
+        new ApiClient(List.of(URI.create(lab.endpoints().relays().getFirst().http())))
             .get("/v1/status")
             .body()
             .path("directory"));

@@ -8,6 +8,7 @@ import interisland.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,7 +146,7 @@ class ZonesIT {
     Files.writeString(
         lab.lab().folder().resolve("lab.shared/earth.secrets.toml"),
         "\n[tokens.dairy]\nsecret = \"a-secret-for-the-dairy\"\nrights = [\"admin\"]\nzones = [\"dairy.earth.\"]\n",
-        java.nio.file.StandardOpenOption.APPEND);
+        StandardOpenOption.APPEND);
     String bearer = "Authorization: Bearer a-secret-for-the-dairy";
     String body = "@" + zone(folder, "dairy.earth.", 1, "vat A 10.0.3.1");
     eventually(

@@ -8,12 +8,13 @@ import interisland.plan.Contact;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanFileTest {
-  private static final long START = java.time.Instant.parse("2031-05-04T09:00:00Z").toEpochMilli();
+  private static final long START = Instant.parse("2031-05-04T09:00:00Z").toEpochMilli();
   private static final PlanFile.Context NUMBERS = new PlanFile.Context(null, START);
   private static final String ION =
       """

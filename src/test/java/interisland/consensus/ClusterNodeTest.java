@@ -9,6 +9,7 @@ import interisland.store.Folders;
 import interisland.time.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,8 +82,7 @@ class ClusterNodeTest {
     List<CompletableFuture<Object>> results =
         Stream.generate(() -> follower.propose(100)).limit(5000).toList();
     island.await(results.getLast());
-    assertThat(results)
-        .allMatch(result -> result.state() == java.util.concurrent.Future.State.SUCCESS);
+    assertThat(results).allMatch(result -> result.state() == Future.State.SUCCESS);
     assertThat(follower.machine.position - before).isEqualTo(10);
   }
 

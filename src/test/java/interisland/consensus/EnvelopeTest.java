@@ -2,6 +2,7 @@ package interisland.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.codec.MalformedException;
 import interisland.consensus.ClusterStatus.Condition;
@@ -65,7 +66,7 @@ class EnvelopeTest {
     bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
     byte[] changed = Arrays.copyOf(bytes, bytes.length - random.nextInt(2));
     Throwable failure =
-        org.assertj.core.api.Assertions.catchThrowable(
+        catchThrowable(
             () -> {
               switch (Envelope.decode(changed).message()) {
                 case Message.Raft(byte[] raft) -> RaftCodec.decode(MEMBER, raft);

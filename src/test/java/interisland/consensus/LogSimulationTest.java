@@ -7,6 +7,7 @@ import interisland.consensus.SimulatedIsland.Node;
 import interisland.store.MemoryDisk;
 import interisland.time.Scheduler;
 import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +21,12 @@ import org.junit.jupiter.api.Test;
 
 /** Random faults under load. {@code -Dseeds=N -DfirstSeed=S} runs others than the usual few. */
 class LogSimulationTest {
-  private final java.io.PrintStream console = System.err;
+  private final PrintStream console = System.err;
   private final ByteArrayOutputStream logged = new ByteArrayOutputStream();
 
   @BeforeEach
   void captureTheLog() {
-    System.setErr(new java.io.PrintStream(logged, true, UTF_8));
+    System.setErr(new PrintStream(logged, true, UTF_8));
   }
 
   /** MicroRaft catches its own failed assertions, and only logs them. */

@@ -3,6 +3,7 @@ package interisland.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.health.Alarms;
+import interisland.lab.FreePorts;
 import interisland.peer.PeerCredentials;
 import interisland.peer.TlsNetwork;
 import interisland.store.Folders;
@@ -12,7 +13,6 @@ import interisland.time.ThreadLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,10 +26,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes on threads, loopback TLS and RocksDB. */
 class RealClusterTest {
@@ -89,15 +90,8 @@ class RealClusterTest {
 
   @BeforeEach
   void found() throws Exception {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket a = new ServerSocket(0, 1, loopback);
-        ServerSocket b = new ServerSocket(0, 1, loopback);
-        ServerSocket c = new ServerSocket(0, 1, loopback)) {
-      Stream.of(a, b, c)
-          .forEach(
-              port ->
-                  members.add(
-                      new Member("node-" + members.size(), "127.0.0.1:" + port.getLocalPort())));
+    for (int i = 0; i < nodes.length; i++) {
+      members.add(new Member("node-" + i, "127.0.0.1:" + FreePorts.next()));
     }
     for (int i = 0; i < nodes.length; i++) {
       try (RocksDisk disk = new RocksDisk(folder.resolve("node-" + i))) {
@@ -113,8 +107,8 @@ class RealClusterTest {
     Arrays.stream(nodes).forEach(Node::close);
   }
 
-  @org.junit.jupiter.params.ParameterizedTest
-  @org.junit.jupiter.params.provider.ValueSource(strings = {"intact", "copy", "empty", "damaged"})
+  @ParameterizedTest
+  @ValueSource(strings = {"intact", "copy", "empty", "damaged"})
   void aNodeReturnsWithEveryCommandWhateverItsFolderHolds(String fault) throws Exception {
     Path data = folder.resolve("node-0");
     write(nodes[0]);

@@ -30,6 +30,7 @@ import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystem;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -277,7 +278,7 @@ final class Archipelago {
 
     /** Saves a checkpoint and loads it, losing whatever is only in memory. */
     void restart() {
-      try (java.nio.file.FileSystem files = Jimfs.newFileSystem()) {
+      try (FileSystem files = Jimfs.newFileSystem()) {
         replica.restart(files.getPath(""));
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -223,7 +223,8 @@ class ForgeryTest {
               .satisfiesAnyOf(
                   thrown -> assertThat(thrown).isNull(),
                   thrown -> assertThat(thrown).isInstanceOf(MalformedException.class));
-        } else if (isAppliedInTurn(damaged, Envelope.decode(letter.bytes()))) {
+        } else if (catchThrowable(() -> assertThat(Envelope.decode(damaged).more()).isFalse())
+            == null) {
           sea.islands
               .get(letter.to())
               .post
@@ -237,15 +238,5 @@ class ForgeryTest {
       sea.run(500);
     }
     sea.awaitEqual("earth", earth, ceres);
-  }
-
-  /** A letter that waits for others that nobody sent only withholds the feed, as any hub can. */
-  private static boolean isAppliedInTurn(byte[] damaged, Envelope original) {
-    try {
-      Envelope envelope = Envelope.decode(damaged);
-      return !envelope.more() && envelope.after() <= original.after();
-    } catch (MalformedException e) {
-      return false;
-    }
   }
 }

@@ -1,6 +1,7 @@
 package interisland.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.URI;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
@@ -57,7 +59,7 @@ public final class RunningLab implements AutoCloseable {
   public static void eventually(ThrowingCallable check) {
     long began = System.nanoTime();
     while (true) {
-      Throwable failure = org.assertj.core.api.Assertions.catchThrowable(check);
+      Throwable failure = catchThrowable(check);
       if (failure == null) {
         return;
       }
@@ -65,7 +67,7 @@ public final class RunningLab implements AutoCloseable {
         throw new AssertionError(
             "still failing after " + PATIENCE.toSeconds() + " s: " + failure, failure);
       }
-      java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
+      LockSupport.parkNanos(100_000_000);
     }
   }
 

@@ -1,6 +1,7 @@
 package interisland.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import interisland.codec.Json;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** Runs a program to its end, as a user would. */
 public final class Shell {
@@ -28,7 +30,7 @@ public final class Shell {
       return out;
     }
 
-    public tools.jackson.databind.JsonNode json() {
+    public JsonNode json() {
       return Json.MAPPER.readTree(out);
     }
   }
@@ -69,8 +71,7 @@ public final class Shell {
   /** Skips the test where a program is not installed, except in CI, which must have it. */
   public static void require(String program) {
     boolean installed = run("sh", "-c", "command -v \"$0\"", program).status() == 0;
-    org.junit.jupiter.api.Assumptions.assumeTrue(
-        installed || System.getenv("CI") != null, program + " is not installed");
+    assumeTrue(installed || System.getenv("CI") != null, program + " is not installed");
   }
 
   private static Stream<String> words(Object word) {

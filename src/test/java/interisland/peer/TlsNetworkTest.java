@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.health.Alarms;
 import interisland.health.Refusal;
+import interisland.lab.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -89,7 +90,9 @@ class TlsNetworkTest {
   private TlsNetwork open(PeerCredentials credentials) throws IOException {
     TlsNetwork network =
         new TlsNetwork(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), credentials, alarms);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.next()),
+            credentials,
+            alarms);
     opened.add(network);
     network.listen(received::add);
     return network;

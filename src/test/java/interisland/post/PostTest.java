@@ -14,6 +14,7 @@ import interisland.federation.Party;
 import interisland.health.Alarms;
 import interisland.link.Custody;
 import interisland.link.Flight;
+import interisland.link.Lane;
 import interisland.link.Progress;
 import interisland.post.Post.Channel;
 import interisland.post.Space.Hours;
@@ -342,8 +343,7 @@ class PostTest {
     Space space = pair(1, RATE, 0);
     Island.Gateway gateway = new Island(space, "a").gateways.getFirst();
     space.run(SECOND);
-    Flight flight =
-        new Flight("b", 1, 0, new interisland.link.Lane(1, "b", "a"), 0, 1, Space.START);
+    Flight flight = new Flight("b", 1, 0, new Lane(1, "b", "a"), 0, 1, Space.START);
     var late = new PostCommand.Sent(0, new Progress(List.of(flight), List.of(), List.of()));
     var applied = gateway.state.propose(late);
     space.run(SECOND);

@@ -8,6 +8,7 @@ import interisland.lab.Endpoints;
 import interisland.lab.Shell;
 import interisland.store.Folders;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,7 +114,7 @@ class DisksIT {
             .toList()
             .getLast();
     byte[] bytes = Files.readAllBytes(newest);
-    int at = new String(bytes, java.nio.charset.StandardCharsets.ISO_8859_1).indexOf("saved");
+    int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("saved");
     assertThat(at).isPositive();
     bytes[at] ^= 1;
     Files.write(newest, bytes);

@@ -8,6 +8,7 @@ import interisland.codec.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -25,7 +26,7 @@ class LargeTransactionIT {
     try (Drill drill = Drill.up("large-transaction", 3, 1)) {
       long before = applied(drill);
       ApiClient first = drill.client("earth-1");
-      var sender = new java.util.concurrent.FutureTask<>(() -> first.post("/v1/updates", body));
+      var sender = new FutureTask<>(() -> first.post("/v1/updates", body));
       Thread thread = Thread.ofPlatform().start(sender);
       eventually(() -> assertThat(applied(drill)).isGreaterThan(before + 25));
       drill.kill("earth-1", "earth-2", "earth-3");

@@ -2,13 +2,15 @@ package interisland.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.lab.RunningLab;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A client that updates and looks up without pause, and checks what it is told. */
 final class Load implements AutoCloseable {
-  private final List<String> saved = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<String> saved = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> done;
   private volatile boolean stopping;
 
@@ -35,8 +37,7 @@ final class Load implements AutoCloseable {
   /** Waits until more updates have been saved. */
   void awaitProgress() {
     int before = saved.size();
-    interisland.lab.RunningLab.eventually(
-        () -> assertThat(done.isDone() || saved.size() > before + 20).isTrue());
+    RunningLab.eventually(() -> assertThat(done.isDone() || saved.size() > before + 20).isTrue());
   }
 
   /** The names that were acknowledged. */

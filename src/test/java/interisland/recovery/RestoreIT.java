@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -165,7 +166,7 @@ class RestoreIT {
       drill.await("tharsis-1", "second.earth.", "ok");
       drill.await("tharsis-1", "films.library.earth.", "ok");
       // Only a whole replica knows that a name is absent without asking.
-      Iterator<Integer> unasked = java.util.stream.IntStream.range(0, 10_000).iterator();
+      Iterator<Integer> unasked = IntStream.range(0, 10_000).iterator();
       eventually(
           () ->
               assertThat(drill.outcome("tharsis-1", "n" + unasked.next() + ".earth."))

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Section;
@@ -112,7 +113,7 @@ final class Hosts {
 
   private void askDns(Machine machine, Question question, Consumer<Reply> then) {
     Message query = new Message(1);
-    query.getHeader().setFlag(org.xbill.DNS.Flags.RD);
+    query.getHeader().setFlag(Flags.RD);
     query.addRecord(
         org.xbill.DNS.Record.newRecord(question.name().toDnsjava(), question.type(), DClass.IN),
         Section.QUESTION);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.xbill.DNS.EDNSOption;
 import org.xbill.DNS.ExtendedErrorCodeOption;
+import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.SOARecord;
@@ -46,7 +47,7 @@ record Reply(
     String text = error == null ? "" : String.valueOf(error.getText());
     if (code == ExtendedErrorCodeOption.NOT_READY
         || text.contains("full")
-        || message.getHeader().getFlag(org.xbill.DNS.Flags.TC)) {
+        || message.getHeader().getFlag(Flags.TC)) {
       return Optional.empty();
     }
     Map<Name, Integer> serials = new LinkedHashMap<>();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** One seed's run: a drawn federation under load and faults, then calm until all has converged. */
@@ -139,7 +140,7 @@ final class Trial {
     }
   }
 
-  private long sum(java.util.function.ToLongFunction<Hosts> count) {
+  private long sum(ToLongFunction<Hosts> count) {
     return hosts.values().stream().mapToLong(count).sum();
   }
 

@@ -3,6 +3,7 @@ package interisland.upstream;
 import interisland.dns.Rr;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,7 @@ public final class ScriptedDialer implements Dialer {
           return CompletableFuture.completedFuture(true);
         }
       }
-      throw new java.net.SocketTimeoutException("no reply");
+      throw new SocketTimeoutException("no reply");
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

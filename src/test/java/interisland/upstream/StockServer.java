@@ -3,15 +3,15 @@ package interisland.upstream;
 import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.lab.FreePorts;
 import interisland.lab.Shell;
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public final class StockServer implements AutoCloseable {
     NSD
   }
 
-  public final int port = freePort();
+  public final int port = FreePorts.next();
   public final Path folder;
   private @Nullable Process process;
   private List<String> command = List.of();
@@ -214,20 +214,7 @@ public final class StockServer implements AutoCloseable {
     }
   }
 
-  private static <T> String each(List<T> items, java.util.function.Function<T, String> text) {
-    return items.stream().map(text).collect(java.util.stream.Collectors.joining());
-  }
-
-  private static int freePort() {
-    while (true) {
-      try (ServerSocket tcp = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-          var _ = new DatagramSocket(tcp.getLocalSocketAddress())) {
-        return tcp.getLocalPort();
-      } catch (java.net.BindException _) {
-        // That port is taken for UDP.
-      } catch (IOException e) {
-        throw new java.io.UncheckedIOException(e);
-      }
-    }
+  private static <T> String each(List<T> items, Function<T, String> text) {
+    return items.stream().map(text).collect(Collectors.joining());
   }
 }

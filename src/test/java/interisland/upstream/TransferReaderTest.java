@@ -6,6 +6,7 @@ import interisland.dns.Delta;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
+import java.time.Clock;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -31,8 +32,7 @@ class TransferReaderTest {
   void anyStreamIsRefusedOrUnfinishedOrLeadsFromOurSerialToTheOpeningOne(
       @ForAll @Size(max = 8) List<@IntRange(min = 0, max = 5) Integer> picks) {
     Message request =
-        new DnsClient(new ScriptedDialer(), java.time.Clock.systemUTC())
-            .newQuery(Rig.EARTH, Type.IXFR);
+        new DnsClient(new ScriptedDialer(), Clock.systemUTC()).newQuery(Rig.EARTH, Type.IXFR);
     TransferReader reader = new TransferReader(Rig.EARTH, OptionalInt.of(1));
     List<Rr> stream = Stream.concat(Stream.of(2), picks.stream()).map(PIECES::get).toList();
     int read = 0;
