@@ -47,7 +47,7 @@ final class Reporter {
    */
   boolean isDue(Feed feed, long quietMs) {
     Feed.State state = feed.state;
-    String upstream = upstream(feed);
+    String upstream = upstream(feed, context.replica().clock().now());
     if (!upstream.equals(state.upstream)) {
       return true;
     }
@@ -83,7 +83,7 @@ final class Reporter {
       state.formerSessions.clear();
       state.direct &= !isDetourOver(feed, context.replica().time());
     }
-    String upstream = upstream(feed);
+    String upstream = upstream(feed, context.replica().time());
     if (state.upstream != null && !upstream.equals(state.upstream)) {
       send(feed, state.upstream, state.session, new Control.Close(true));
       state.formerSessions.put(state.upstream, state.session);
@@ -102,8 +102,11 @@ final class Reporter {
     }
   }
 
-  private String upstream(Feed feed) {
-    return feed.state.direct ? feed.origin : topology.get().upstream(feed.origin);
+  private String upstream(Feed feed, long now) {
+    String planned = topology.get().upstream(feed.origin);
+    return feed.state.direct || Bypass.isNeeded(context, feed.origin, planned, now)
+        ? feed.origin
+        : planned;
   }
 
   /** Whether a change of upstream can be completed, as every zone is current in this session. */

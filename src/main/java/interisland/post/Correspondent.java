@@ -53,6 +53,9 @@ final class Correspondent {
   /** The mission time of its last parcel, or 0. */
   public long heardAt;
 
+  /** The mission time of our first letter after that, or 0. */
+  public long unansweredSince;
+
   public List<Streams> channels = List.of();
 
   /** What our sheets give as our epoch. */

@@ -7,6 +7,7 @@ import interisland.store.Keyspace;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -66,6 +67,13 @@ final class Correspondents {
   long unacknowledged(String island, Post.Channel channel) {
     Correspondent them = all.get(island);
     return them == null ? 0 : them.on(channel).unacknowledged.size();
+  }
+
+  OptionalLong unansweredSince(String island) {
+    Correspondent them = all.get(island);
+    return them == null || them.unansweredSince == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(them.unansweredSince);
   }
 
   /** Gives a correspondent that is about to change, and belongs to our present epoch. */

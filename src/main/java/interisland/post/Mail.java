@@ -77,6 +77,9 @@ final class Mail {
 
   void send(String to, Post.Channel channel, byte[] letter) {
     Correspondent them = correspondents.change(to);
+    if (them.unansweredSince == 0) {
+      them.unansweredSince = replica.time();
+    }
     Correspondent.Streams streams = them.on(channel);
     int at = 0;
     do {
@@ -166,6 +169,7 @@ final class Mail {
     }
     them.theirEpoch = sheet.epoch();
     them.heardAt = replica.time();
+    them.unansweredSince = 0;
     if (them.owesRestart) {
       announceRestart(them);
     }

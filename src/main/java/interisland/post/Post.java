@@ -55,4 +55,7 @@ public interface Post {
 
   /** When, by the plan, an immediate answer to a letter sent at this mission time would be back. */
   OptionalLong roundTrip(String to, long time);
+
+  /** When the first letter was sent since that island was last heard, if any. It is replicated. */
+  OptionalLong unansweredSince(String island);
 }

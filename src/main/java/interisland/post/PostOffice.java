@@ -119,6 +119,11 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     return routes.get().roundTrip(replica.island(), to, time);
   }
 
+  @Override
+  public OptionalLong unansweredSince(String island) {
+    return correspondents.unansweredSince(island);
+  }
+
   /** The directory's way to other parties. */
   public Notices notices() {
     return new Notices() {

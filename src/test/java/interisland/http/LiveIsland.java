@@ -169,6 +169,11 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
   }
 
   @Override
+  public OptionalLong unansweredSince(String island) {
+    return OptionalLong.empty();
+  }
+
+  @Override
   public OptionalLong roundTrip(String to, long time) {
     return OptionalLong.of(Instant.parse("2040-01-02T03:04:05Z").toEpochMilli());
   }

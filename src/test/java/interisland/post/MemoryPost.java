@@ -96,4 +96,9 @@ public final class MemoryPost implements Post {
   public OptionalLong roundTrip(String to, long time) {
     return OptionalLong.of(time + 2 * network.delayMs);
   }
+
+  @Override
+  public OptionalLong unansweredSince(String island) {
+    return OptionalLong.empty();
+  }
 }
