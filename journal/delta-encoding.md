@@ -63,7 +63,8 @@ Written after the encoding, and not used to tune it. Zone names and framing are 
 - The first interface encoded one zone a call. For the same reason it could not have served 40,000
   zones, and it became one call for a whole letter.
 - We guessed about 1 µs an edit for applying. The first measurement was 3.5 µs (10.6 s in all), most
-  of it cache misses in the table and repacking its shards.
+  of it cache misses in the table and repacking its shards. [Applying a backlog](applying-a-backlog.md)
+  goes on from there.
 
 ## The digest is not a signature
 
