@@ -1,7 +1,7 @@
 # Simulating whole federations
 
 Each part had a seeded test of its own, against stand-ins for its neighbours. Nothing had run the parts
-together under faults. [The simulation](../docs/simulation.md) does, and found twelve faults, nearly all between
+together under faults. [The simulation](../docs/simulation.md) does, and found thirteen faults, nearly all between
 two parts or two faults.
 
 ## Faults found
@@ -24,11 +24,12 @@ fix, and failed there.
 | 10 | 218, 403, 544 (8 of 2,000) | P7 | A restored island asked for its names, and later told itself that its streams had restarted, and asked again. | It is told during the restore. | `aRestoredIslandAsks…` |
 | 11 | 40, 714, 784, 1477 | P5 | A node left behind, as by a full disk, passed queries to one peer. A dead peer counts as responsive for 600 ms. | After 10 ms the others are asked. | `FenceTest.aNodeLeftBehindOutlives…` |
 | 12 | 21191 | P5 | The fix for 11 asked only peers that were still ahead, and so nobody if the node caught up in those 10 ms. | It compares with the position at the time of passing. | the same |
+| 13 | 23785 | P4 | A hub adopted a new epoch after a new subscriber had opened its session, but before sending it any list. The hub then waited for that island to adopt, which had nothing to adopt. | A subscriber with no list moves to the new epoch with its hub. | `aNewSubscriberIsServedByAHub…` |
 
 One more was fixed by reading, with no test: a leader whose report of sent parcels failed to commit never made it
 again, which would strand them as in 3.
 
-Four of the twelve (5 to 8) come from a clock that was wrong and then right. Code that compared two times
+Four of the thirteen (5 to 8) come from a clock that was wrong and then right. Code that compared two times
 had mostly allowed for that; code that stored a deadline had not.
 
 ## Wrong guesses
@@ -41,7 +42,8 @@ had mostly allowed for that; code that stored a deadline had not.
   the old code showed it.
 - The first workload deleted only the aliases that it had written so far. A transaction that was overtaken then made
   two CNAMEs, and 49 of 400 seeds failed on the product's correct refusal.
-- Two checks were too strict. When a new plan takes a hub's role away, it rightly drops whole zones that it held only
+- Three checks were too strict. After an origin is restored, a name is asked for again, and the reply to the first
+  request may settle it; a new `confirm` then rightly asks a third time (seed 23721). When a new plan takes a hub's role away, it rightly drops whole zones that it held only
   for others; it may then ask for their names again, and later take a copy that skips serials.
 
 ## Choices

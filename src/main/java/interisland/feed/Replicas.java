@@ -66,8 +66,12 @@ final class Replicas {
     long oldestSent = state.version;
     for (Subscriber subscriber : feed.subscribers.values()) {
       if (newEpoch) {
-        subscriber.state.epoch =
-            subscriber.state.epoch == Beat.NO_EPOCH ? beat.epoch() : subscriber.state.epoch;
+        // One that has no list, and was sent none, takes its first without an operator's order.
+        if (subscriber.state.beat == Cursor.NONE && subscriber.state.listSent == Cursor.NONE) {
+          subscriber.state.epoch = beat.epoch();
+        } else {
+          subscriber.state.beat = Math.max(0, subscriber.state.beat);
+        }
         subscriber.state.listSent = Cursor.NONE;
         subscriber.state.generation = feed.nextNumber();
       }

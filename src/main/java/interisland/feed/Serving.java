@@ -66,7 +66,7 @@ final class Serving {
     state.session = session;
     state.patterns = open.patterns();
     state.epoch = open.epoch() == Beat.NO_EPOCH ? feed.epoch() : open.epoch();
-    state.beat = open.beat();
+    state.beat = open.epoch() == Beat.NO_EPOCH ? Cursor.NONE : open.beat();
     state.heardAt = context.replica().time();
     Beat beat = feed.state.beat;
     if (feed.listed() && state.epoch == feed.epoch()) {

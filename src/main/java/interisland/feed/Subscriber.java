@@ -23,6 +23,7 @@ final class Subscriber {
     /** The epoch and heartbeat that it had at the opening. We send nothing older. */
     long epoch = Beat.NO_EPOCH;
 
+    /** {@link Cursor#NONE} if it had no list. */
     long beat;
 
     /** The version of our zone list that it has been sent, or NONE. */

@@ -141,7 +141,10 @@ final class Requests {
       }
       names++;
       long replied = replies.getOrDefault(List.of(stream.to, stream.from), 0L);
-      Long before = asked.put(new Asked(stream, name), replied);
+      Long before = asked.get(new Asked(stream, name));
+      // On meeting a restored origin all is asked again, but the first request may be answered yet.
+      Long first = asked.get(new Asked(new Stream(stream.from, stream.to, stream.epoch, 0), name));
+      asked.put(new Asked(stream, name), before == null && first != null ? first : replied);
       boolean mayRepeat =
           namesMayGo
               || name.toString().startsWith(Workload.UNSURE)

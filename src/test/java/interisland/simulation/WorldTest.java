@@ -10,6 +10,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.feed.FeedCommand;
 import interisland.gateway.Genesis.OwnZone;
+import interisland.plan.Contact;
 import interisland.simulation.Blueprint.Hours;
 import interisland.state.Command;
 import interisland.ticket.Requester;
@@ -239,6 +240,30 @@ class WorldTest {
       assertThat(other.serves()).as("after a crash at write %d", write).isTrue();
       world.await(leader.gateway().cluster().barrier());
     }
+  }
+
+  @Test
+  void aNewSubscriberIsServedByAHubThatAdoptsBeforeItsFirstLetter() {
+    Hours later = new Hours(World.HOUR, World.DAY, World.DAY, Contact.FOR_EVER);
+    World world =
+        start(
+            islands(1, true)
+                .seeded(false)
+                .island(
+                    new Blueprint.Island(
+                        "hub", 1, List.of(Name.of("hub.")), List.of(), List.of(), true))
+                .link("earth", "hub", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                .oneWay("tharsis", "hub", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                .oneWay("hub", "tharsis", later, 64_000, 1000, Noise.NONE));
+    world.run(10_000);
+    restore(world, "earth");
+    world.run(10_000);
+    world.await(
+        first(world, "hub").gateway().island().state().propose(new FeedCommand.Adopt("earth")));
+
+    update(world);
+
+    assertArrives(world, 60_000);
   }
 
   private static Blueprint islands(int nodes, boolean whole) {
