@@ -28,6 +28,9 @@ public final class BatchingDesk implements TicketDesk {
   private static final int MAX_BATCH = 256;
   private static final int MAX_IN_FLIGHT = 8;
 
+  /** Full disks may have stopped the log, and then only waiting would tell. */
+  private static final int FULL_DISK_PATIENCE_MS = 1000;
+
   private record Waiting(Application application, CompletableFuture<Pending> result) {}
 
   private final Replica replica;
@@ -54,6 +57,17 @@ public final class BatchingDesk implements TicketDesk {
     }
     if (scheduled.compareAndSet(false, true)) {
       replica.loop().execute(this::propose);
+    }
+    if (replica.log().diskNearlyFull()) {
+      replica
+          .loop()
+          .schedule(
+              FULL_DISK_PATIENCE_MS,
+              () ->
+                  result.completeExceptionally(
+                      new Refusal(
+                          Refusal.Reason.DISK_FULL,
+                          "no tickets: the gateway's disk is nearly full")));
     }
     return result;
   }

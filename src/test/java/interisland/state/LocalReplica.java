@@ -27,6 +27,10 @@ public final class LocalReplica implements ReplicatedLog, Views {
   public final IslandState state;
   public boolean diskNearlyFull;
   private final Scheduler scheduler;
+
+  /** While set, as without a majority, commands get no answer. */
+  public boolean stalled;
+
   private long position;
 
   public LocalReplica(String island, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
@@ -69,6 +73,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
   @Override
   public CompletableFuture<Object> propose(byte[] command) {
     CompletableFuture<Object> result = new CompletableFuture<>();
+    if (stalled) {
+      return result;
+    }
     long time = state.clock().now();
     state
         .loop()

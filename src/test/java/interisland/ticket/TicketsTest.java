@@ -181,6 +181,13 @@ class TicketsTest {
   }
 
   @Test
+  void aMissIsToldOfFullDisksThatHaveStoppedTheLog() {
+    mars.replica.diskNearlyFull = true;
+    mars.replica.stalled = true;
+    assertThatThrownBy(() -> mars.ask("a.earth")).hasMessageContaining("disk");
+  }
+
+  @Test
   void junkNamesMeetALimitWhetherAwaitedOrHeld() {
     world.link(false);
     mars.replica.await(mars.replica.state.propose(new TicketCommand.SetNameLimit(2)));
