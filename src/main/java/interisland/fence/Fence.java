@@ -106,6 +106,7 @@ public final class Fence implements Views {
         if (message.channel() != beatChannel) {
           loop.execute(() -> reads.receive(message));
         } else if (peer != null && beats - message.number() <= 2) {
+          register.compare(message.position());
           peer.replied();
         }
       }
@@ -127,7 +128,12 @@ public final class Fence implements Views {
 
   /** As {@link #read}, but empty if the node is left behind: then {@link #pass} the query. */
   public CompletableFuture<Optional<View>> readPromptly() {
-    return submit(0, true);
+    if (!mayAnswer()) {
+      return CompletableFuture.failedFuture(Reads.noMajority());
+    }
+    return register.leftBehind(loop.nanos())
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : submit(0, true);
   }
 
   /** Has a peer answer a query. Fails as UNAVAILABLE if none does soon. */
@@ -147,13 +153,17 @@ public final class Fence implements Views {
     return register.latest();
   }
 
+  /**
+   * Not before a node has once caught up, as passing its queries on would take the CPU that it
+   * needs for that. It counts in rounds meanwhile, and serves the reads that can wait.
+   */
   @Override
   public boolean mayAnswer() {
-    return register.mayAnswer();
+    return register.mayAnswer() && !register.catchingUp();
   }
 
   private CompletableFuture<Optional<View>> submit(long position, boolean prompt) {
-    if (!mayAnswer()) {
+    if (!register.mayAnswer()) {
       return CompletableFuture.failedFuture(Reads.noMajority());
     }
     Reads.Read read = new Reads.Read(position, prompt, loop.nanos(), new CompletableFuture<>());

@@ -10,13 +10,23 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Queries that this node, left behind, has passed to a peer. The fence loop owns it. */
+/**
+ * Queries that this node, left behind, has passed to a peer. The fence loop owns it.
+ *
+ * <p>A peer that is short of CPU is sent no more than it answers, and the rest are refused at once.
+ * Otherwise its queue would grow until every answer came too late to be used.
+ */
 final class Passing {
   private static final int MAX_OUTSTANDING = 512;
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A peer that has just died still counts as responsive, so the others are asked after this. */
   private static final long SECOND_TRY_MS = 10;
+
+  /** A peer is not keeping up if the next query in its queue is this old. */
+  private static final long CONGESTED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final int MAX_QUEUED_WHEN_CONGESTED = 16;
 
   private record Passed(long since, CompletableFuture<byte[]> answer) {}
 
@@ -27,7 +37,14 @@ final class Passing {
   private final long channel;
   private final Map<Long, Passed> outstanding = new LinkedHashMap<>();
   private long number;
+
+  /**
+   * Later queries are in the peer's queue. Earlier ones that remain are lost, or await a ticket.
+   */
+  private long dequeued;
+
   private long lastAnswerer;
+  private long lastAnswerAt;
 
   Passing(Register register, Loop loop, FenceNetwork network, Wire wire, long channel) {
     this.loop = loop;
@@ -35,53 +52,77 @@ final class Passing {
     this.network = network;
     this.wire = wire;
     this.channel = channel;
+    lastAnswerAt = loop.nanos();
   }
 
   void pass(byte[] query, CompletableFuture<byte[]> answer) {
-    Optional<Peer> furthest =
-        register.peers().stream()
-            .filter(Peer::responsive)
-            .max(
-                Comparator.<Peer>comparingLong(peer -> peer.built)
-                    .thenComparing(peer -> peer.id == lastAnswerer));
-    if (furthest.isEmpty()
-        || outstanding.size() >= MAX_OUTSTANDING
-        || query.length > Fence.MAX_PASSED_BYTES) {
+    long now = loop.nanos();
+    long built = register.built();
+    Optional<Peer> first =
+        isFull(now) || query.length > Fence.MAX_PASSED_BYTES ? Optional.empty() : choose(built);
+    if (first.isEmpty()) {
       answer.completeExceptionally(unanswered());
       return;
     }
     long own = ++number;
-    long built = register.built();
-    outstanding.put(own, new Passed(loop.nanos(), answer));
+    outstanding.put(own, new Passed(now, answer));
     byte[] message = wire.write(Message.Kind.QUERY, channel, own, 0, query);
-    network.send(furthest.get().member.address(), message);
+    network.send(first.get().member.address(), message);
     loop.schedule(
         SECOND_TRY_MS,
         () -> {
           if (outstanding.containsKey(own)) {
             register.peers().stream()
                 .filter(
-                    peer -> !peer.equals(furthest.get()) && peer.responsive() && peer.built > built)
+                    peer -> !peer.equals(first.get()) && peer.responsive() && peer.built > built)
                 .forEach(peer -> network.send(peer.member.address(), message));
           }
         });
   }
 
+  private boolean isFull(long now) {
+    Passed next = outstanding.get(dequeued + 1);
+    return outstanding.size() >= MAX_OUTSTANDING
+        || (number - dequeued >= MAX_QUEUED_WHEN_CONGESTED
+            && next != null
+            && now - next.since() > CONGESTED_NANOS);
+  }
+
+  /** The peer that answered last, as the one that is furthest ahead may have died. */
+  private Optional<Peer> choose(long built) {
+    return register.peers().stream()
+        .filter(Peer::responsive)
+        .max(
+            Comparator.comparing((Peer peer) -> peer.id == lastAnswerer && peer.built > built)
+                .thenComparingLong(peer -> peer.built));
+  }
+
   void receive(Message answer) {
     Passed passed = answer.channel() == channel ? outstanding.remove(answer.number()) : null;
-    if (passed != null && answer.body().length == 0) {
+    if (passed == null) {
+      return;
+    }
+    dequeued = Math.max(dequeued, answer.number());
+    lastAnswerer = answer.sender();
+    lastAnswerAt = loop.nanos();
+    if (answer.body().length == 0) {
       passed.answer().completeExceptionally(unanswered());
-    } else if (passed != null) {
-      lastAnswerer = answer.sender();
+    } else {
       passed.answer().complete(answer.body());
     }
   }
 
+  /** A query in a queue that still moves is kept, or a new one would only join that queue. */
   void expire(long now) {
-    for (Iterator<Passed> all = outstanding.values().iterator(); all.hasNext(); ) {
-      Passed passed = all.next();
-      if (now - passed.since() > TIMEOUT_NANOS) {
+    boolean stalled = now - lastAnswerAt > TIMEOUT_NANOS;
+    for (Iterator<Map.Entry<Long, Passed>> all = outstanding.entrySet().iterator();
+        all.hasNext(); ) {
+      Map.Entry<Long, Passed> entry = all.next();
+      long own = entry.getKey();
+      Passed passed = entry.getValue();
+      if (now - passed.since() > TIMEOUT_NANOS && (stalled || own < dequeued)) {
         all.remove();
+        dequeued = Math.max(dequeued, own);
         passed.answer().completeExceptionally(unanswered());
       }
     }

@@ -56,6 +56,7 @@ final class Register {
   private volatile long floor;
   private volatile long sealed;
   private volatile long behindSince = NOT_BEHIND;
+  private volatile boolean caughtUp;
 
   /** The task runs, under the lock, when there is a new view or a new offer. */
   Register(String self, LongSupplier clock, Runnable moved) {
@@ -112,6 +113,13 @@ final class Register {
       }
     }
     return floor;
+  }
+
+  /** Takes the floor that a peer gave when pinged, by which a node knows that it has caught up. */
+  void compare(long peersFloor) {
+    if (raise(peersFloor) <= built()) {
+      caughtUp = true;
+    }
   }
 
   /** Notes that the nodes of every membership replaced up to this position can no longer answer. */
@@ -251,6 +259,11 @@ final class Register {
   boolean mayAnswer() {
     Offer current = offer;
     return current != null && current.quorum().withinReach();
+  }
+
+  /** Whether the node is behind, and has been ever since it started. */
+  boolean catchingUp() {
+    return !caughtUp && behindSince != NOT_BEHIND;
   }
 
   boolean leftBehind(long now) {

@@ -234,7 +234,7 @@ final class UdpWorker implements AutoCloseable {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
   private void handOver(Batch batch, int slot, Query query) {
-    if (handedOver.tryAcquire()) {
+    if (answerer.fence.mayAnswer() && handedOver.tryAcquire()) {
       answerer
           .handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)))
           .whenComplete((_, _) -> handedOver.release());

@@ -39,7 +39,9 @@ final class FenceIsland {
     final Scheduler.Host host = scheduler.newHost();
     final Fence fence;
     int applyMicros = 200;
+    int passedQueryMicros;
     boolean joined;
+    private long busyUntil;
     private int applied = -1;
     private final int joinAt = log.size() - 1;
 
@@ -50,11 +52,22 @@ final class FenceIsland {
               name, host, (to, bytes) -> send(name, to, bytes), new Random(random.nextLong()));
       fence.answerPassed(
           query ->
-              fence
-                  .read()
+              takeTurn()
+                  .thenCompose(_ -> fence.read())
                   .thenApply(view -> ByteBuffer.allocate(8).putLong(view.position()).array()));
       nodes.put(name, this);
       apply(random.nextInt(log.size()));
+    }
+
+    /** Passed queries queue for the node's CPU. */
+    private CompletableFuture<Boolean> takeTurn() {
+      if (passedQueryMicros == 0) {
+        return CompletableFuture.completedFuture(true);
+      }
+      CompletableFuture<Boolean> turn = new CompletableFuture<>();
+      busyUntil = Math.max(busyUntil, host.nanos()) + 1000L * passedQueryMicros;
+      host.scheduleNanos(busyUntil - host.nanos(), () -> turn.complete(true));
+      return turn;
     }
 
     /** A start replays from an old checkpoint, and a node far behind may be sent a new one. */
