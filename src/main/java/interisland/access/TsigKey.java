@@ -13,6 +13,8 @@ import java.util.TreeMap;
 /** A shared key for UPDATE, AXFR and IXFR (RFC 8945). */
 public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
   public static final int MIN_SECRET_BYTES = 16;
+  private static final String FORM =
+      "write a TSIG key as algorithm:name:base64, such as hmac-sha256:ops.:c2Vj...";
 
   private static final Map<Name, Integer> MAC_BYTES =
       new TreeMap<>(
@@ -30,27 +32,33 @@ public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
 
   public TsigKey {
     if (!MAC_BYTES.containsKey(algorithm)) {
-      throw invalid("TSIG key " + name + " must use one of " + MAC_BYTES.keySet());
+      throw invalid("a TSIG key must use one of " + MAC_BYTES.keySet());
     }
     if (secret.length < MIN_SECRET_BYTES) {
-      throw invalid("TSIG key " + name + " needs at least " + MIN_SECRET_BYTES + " bytes");
+      throw invalid("a TSIG key needs at least " + MIN_SECRET_BYTES + " bytes");
     }
   }
 
-  /** Parses {@code algorithm:name:base64}, the form of {@code dig -y} and {@code nsupdate -y}. */
+  /**
+   * Parses {@code algorithm:name:base64}, the form of {@code dig -y} and {@code nsupdate -y}. A
+   * refusal quotes no part, as any may be a misplaced secret.
+   */
   public static TsigKey parse(String text, Set<Right> rights, List<ZonePattern> zones) {
     String[] parts = text.strip().split(":", -1);
     if (parts.length != 3) {
-      throw invalid("write a TSIG key as algorithm:name:base64, such as hmac-sha256:ops.:c2Vj...");
+      throw invalid(FORM);
     }
-    Name name = Name.of(parts[1]);
+    Name name;
+    Name algorithm;
     byte[] secret;
     try {
+      algorithm = Name.of(parts[0]);
+      name = Name.of(parts[1]);
       secret = Base64.getDecoder().decode(parts[2]);
-    } catch (IllegalArgumentException e) {
-      throw invalid("the secret of TSIG key " + name + " is not base64");
+    } catch (IllegalArgumentException | Refusal e) {
+      throw invalid("its name is not a domain name, or its secret is not base64; " + FORM);
     }
-    return new TsigKey(name, Name.of(parts[0]), secret, new Grant(name.toString(), rights, zones));
+    return new TsigKey(name, algorithm, secret, new Grant(name.toString(), rights, zones));
   }
 
   public int macBytes() {

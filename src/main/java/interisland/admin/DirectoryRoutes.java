@@ -21,6 +21,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,23 +47,29 @@ public final class DirectoryRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/v1/plan", this::outlook);
+    router.get("/v1/plan", this::outlook, "to", "bytes", "days", "limit");
     router.get(
         "/v1/admin/federation", admin(call -> call.json(200, orders.read(directory::federation))));
     router.get(
         "/v1/admin/directory", admin(call -> call.json(200, orders.read(directory::status))));
     router.post(
         "/v1/admin/plan",
-        order(call -> new DirectoryCommand.SetPlan(body(call).contacts(), call.flag("local"))));
+        order(
+            call -> new DirectoryCommand.SetPlan(body(call, true).contacts(), call.flag("local"))),
+        "local");
     router.post(
         "/v1/admin/parties/add",
         order(
             call ->
                 new DirectoryCommand.Introduce(
-                    body(call), call.flag("replace_keys"), call.flag("local"))));
+                    body(call, false), call.flag("replace_keys"), call.flag("local"))),
+        "replace_keys",
+        "local");
     router.post(
         "/v1/admin/parties/remove",
-        order(call -> new DirectoryCommand.Remove(call.required("party"), call.flag("local"))));
+        order(call -> new DirectoryCommand.Remove(call.required("party"), call.flag("local"))),
+        "party",
+        "local");
     router.post(
         "/v1/admin/keys/rotate",
         order(
@@ -70,7 +77,9 @@ public final class DirectoryRoutes implements RouteGroup {
                 new DirectoryCommand.Rotate(
                     PartyKey.generate(Curves.REAL, new SecureRandom()).privateText())));
     router.post(
-        "/v1/admin/keys/retire", order(call -> new DirectoryCommand.Retire(call.flag("force"))));
+        "/v1/admin/keys/retire",
+        order(call -> new DirectoryCommand.Retire(call.flag("force"))),
+        "force");
   }
 
   private interface Reading {
@@ -93,8 +102,13 @@ public final class DirectoryRoutes implements RouteGroup {
   }
 
   /** Nothing with a field missing may reach the log, where it would stop every node. */
-  private static Federation body(Call call) throws IOException {
-    Federation federation = call.read(Federation.class);
+  private static Federation body(Call call, boolean forPlan) throws IOException {
+    Federation given = call.read(Federation.class);
+    Federation federation =
+        new Federation(
+            forPlan ? List.of() : given.parties(),
+            forPlan ? given.contacts() : List.of(),
+            Objects.requireNonNullElse(given.versions(), Map.of()));
     try {
       for (Party party : federation.parties()) {
         var _ =

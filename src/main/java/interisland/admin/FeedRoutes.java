@@ -29,14 +29,16 @@ public final class FeedRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post("/v1/admin/subscribe", call -> choose(call, FeedCommand.Subscribe::new));
-    router.post("/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new));
-    router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new));
-    router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new));
-    router.post("/v1/admin/refill", this::refill);
-    router.get("/v1/admin/trace", this::trace);
+    router.post(
+        "/v1/admin/subscribe", call -> choose(call, FeedCommand.Subscribe::new), "patterns");
+    router.post(
+        "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
+    router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
+    router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
+    router.post("/v1/admin/refill", this::refill, "zone");
+    router.get("/v1/admin/trace", this::trace, "zone", "serial");
     router.get("/v1/admin/ticket-limit", this::ticketLimit);
-    router.post("/v1/admin/ticket-limit", this::setTicketLimit);
+    router.post("/v1/admin/ticket-limit", this::setTicketLimit, "per_address");
   }
 
   private void choose(Call call, Function<List<ZonePattern>, FeedCommand> command)

@@ -41,8 +41,16 @@ public final class OutsideRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get("/v1/admin/resolvers", this::list);
-    router.post("/v1/admin/resolvers/add", this::open);
-    router.post("/v1/admin/resolvers/remove", this::close);
+    router.post(
+        "/v1/admin/resolvers/add",
+        this::open,
+        "zone",
+        "address",
+        "stale_after_s",
+        "min_ttl_s",
+        "max_names",
+        "types");
+    router.post("/v1/admin/resolvers/remove", this::close, "zone");
     router.post("/v1/admin/preload", this::preload);
   }
 

@@ -51,12 +51,19 @@ public final class UpstreamRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/v1/admin/primaries", this::primaries);
-    router.post("/v1/admin/primaries/add", this::follow);
-    router.post("/v1/admin/primaries/remove", this::unfollow);
+    router.get("/v1/admin/primaries", this::primaries, "zone");
+    router.post(
+        "/v1/admin/primaries/add",
+        this::follow,
+        "zone",
+        "address",
+        "key",
+        "catalog",
+        "stale_after_s");
+    router.post("/v1/admin/primaries/remove", this::unfollow, "zone", "drop");
     router.get("/v1/admin/secondaries", this::secondaries);
-    router.post("/v1/admin/secondaries/add", this::addSecondary);
-    router.post("/v1/admin/secondaries/remove", this::removeSecondary);
+    router.post("/v1/admin/secondaries/add", this::addSecondary, "address", "key", "patterns");
+    router.post("/v1/admin/secondaries/remove", this::removeSecondary, "address");
   }
 
   private void follow(Call call) throws IOException {

@@ -58,11 +58,11 @@ public final class ZoneRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post("/v1/admin/zones/add", this::add);
-    router.post("/v1/admin/zones/load", this::load);
-    router.post("/v1/admin/zones/set", this::set);
-    router.post("/v1/admin/zones/remove", this::remove);
-    router.get("/v1/admin/history", this::history);
+    router.post("/v1/admin/zones/add", this::add, "zone", "stale_after_s", "format");
+    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
+    router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
+    router.post("/v1/admin/zones/remove", this::remove, "zone");
+    router.get("/v1/admin/history", this::history, "zone", "after", "limit");
   }
 
   private void add(Call call) throws IOException {

@@ -17,7 +17,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
+import org.xbill.DNS.Type;
 
 /**
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
@@ -55,7 +55,11 @@ public final class ZoneUpload {
   }
 
   static Zone read(Call call, Name apex) throws IOException {
-    if (call.parameter("format").filter("records"::equals).isPresent()) {
+    String format = call.parameter("format").orElse("text");
+    if (!format.equals("text") && !format.equals("records")) {
+      throw new Refusal(Refusal.Reason.INVALID, "'format' must be text or records");
+    }
+    if (format.equals("records")) {
       return readRecords(new DataInputStream(call.body()), apex);
     }
     byte[] text = call.body().readNBytes(MAX_TEXT_BYTES + 1);
@@ -66,12 +70,26 @@ public final class ZoneUpload {
               + MAX_TEXT_BYTES
               + " bytes; `interisland zone` takes larger files");
     }
-    Zone zone = ZoneFiles.parse(new String(text, StandardCharsets.UTF_8), "body");
+    Zone zone = ZoneFiles.parse(text, "body");
     if (!zone.apex().equals(apex)) {
       throw new Refusal(
           Refusal.Reason.INVALID, "the body holds the zone " + zone.apex() + ", not " + apex);
     }
     return zone;
+  }
+
+  /** The zone's rules check only a few types' data, and expect its names in lower case. */
+  private static Rr canonical(Rr record) {
+    if (record.type() == Type.A || record.type() == Type.AAAA || record.data().length == 0) {
+      return record;
+    }
+    try {
+      return Rr.of(record.toDnsjava());
+    } catch (RuntimeException e) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          record.owner() + " has bad data in a record of type " + record.type());
+    }
   }
 
   private static Zone readRecords(DataInputStream in, Name apex) throws IOException {
@@ -84,7 +102,7 @@ public final class ZoneUpload {
         byte[] part = new byte[length];
         in.readFully(part);
         for (ByteReader records = new ByteReader(part); records.remaining() > 0; ) {
-          builder.add(Rr.read(records));
+          builder.add(canonical(Rr.read(records)));
         }
       }
     } catch (MalformedException | EOFException e) {

@@ -1,11 +1,11 @@
 package interisland.cli;
 
 import interisland.config.Addresses;
-import interisland.config.FederationFile;
 import interisland.config.Labels;
 import interisland.config.Scenario;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.site.Site;
 import java.io.IOException;
@@ -113,8 +113,8 @@ final class InitCommand implements Callable<Integer> {
 
   private Site site() {
     require(
-        number >= 1 && number <= FederationFile.MAX_NUMBER,
-        "--number must be from 1 to " + FederationFile.MAX_NUMBER);
+        number >= 1 && number <= Party.MAX_NUMBER,
+        "--number must be from 1 to " + Party.MAX_NUMBER);
     require(
         IntStream.of(dnsPort, httpPort, peerPort, linkPort)
             .allMatch(port -> port > 0 && port <= 0xffff),

@@ -23,9 +23,6 @@ import org.tomlj.MutableTomlTable;
 
 /** The file that all sites share: the parties, and the contact plan in absolute times. */
 public final class FederationFile {
-  public static final long MAX_NUMBER = 0xffff_fffeL;
-
-  private static final long MAX_VERSION = 1L << 53;
 
   private FederationFile() {}
 
@@ -50,7 +47,7 @@ public final class FederationFile {
       throw top.fault("a federation needs at least one [parties.NAME] table");
     }
     Map<String, Long> versions = new TreeMap<>();
-    top.entries("versions", entry -> Map.entry(entry.key(), entry.whole(0, MAX_VERSION)))
+    top.entries("versions", entry -> Map.entry(entry.key(), entry.whole(0, Federation.MAX_VERSION)))
         .forEach(entry -> versions.put(entry.getKey(), entry.getValue()));
     return new Federation(parties, plan(top, parties, warnings), versions);
   }
@@ -81,7 +78,7 @@ public final class FederationFile {
 
   private static Party party(
       String name, Section section, Suffixes allSuffixes, Map<Long, String> numbers) {
-    long number = section.key("number").whole(1, MAX_NUMBER);
+    long number = section.key("number").whole(1, Party.MAX_NUMBER);
     String other = numbers.put(number, name);
     if (other != null) {
       throw section.key("number").fault(number + " is already the number of " + other);

@@ -45,7 +45,7 @@ final class HdtnPlan {
           if (contact.bitsPerSecond() == 0) {
             warnings.add(file + ":" + line + ": a contact with a rate of 0 is left out");
           } else if (!contact.from().equals(contact.to())) {
-            contacts.add(contact);
+            contacts.add(PlanFile.checked(contact, file, line));
           }
         }
       }

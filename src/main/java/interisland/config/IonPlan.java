@@ -157,15 +157,18 @@ final class IonPlan {
       if (range != null) {
         long delay = range.value() * 1000;
         all.add(
-            new Contact(
-                context.name(pair.from()),
-                context.name(pair.to()),
-                at,
-                end,
-                0,
-                contact.value() * Byte.SIZE,
-                delay,
-                delay));
+            PlanFile.checked(
+                new Contact(
+                    context.name(pair.from()),
+                    context.name(pair.to()),
+                    at,
+                    end,
+                    0,
+                    contact.value() * Byte.SIZE,
+                    delay,
+                    delay),
+                file,
+                contact.line()));
         used += end - at;
       }
     }

@@ -86,6 +86,16 @@ public record PlanFile(String format, List<Contact> contacts, List<String> warni
     }
   }
 
+  static Contact checked(Contact contact, Path file, int line) {
+    contact
+        .fault()
+        .ifPresent(
+            cause -> {
+              throw fault(file, line, "bad contact: " + cause);
+            });
+    return contact;
+  }
+
   static Refusal fault(Path file, int line, @Nullable String cause) {
     return new Refusal(Refusal.Reason.INVALID, file + ":" + line + ": " + cause);
   }

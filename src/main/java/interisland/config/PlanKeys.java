@@ -16,7 +16,6 @@ record PlanKeys(
     String endKey,
     String untilKey,
     Function<Section.Value, Long> time) {
-  private static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
 
   private record Span(String from, String to, long startMs, long endMs) {}
 
@@ -40,18 +39,36 @@ record PlanKeys(
     if (until <= spans.getFirst().startMs()) {
       throw section.key(untilKey).fault("must be after " + startKey);
     }
-    long rate = Math.round(section.key("bits_per_s").number(1, (double) MAX_BITS_PER_SECOND));
+    long rate =
+        Math.round(section.key("bits_per_s").number(1, (double) Contact.MAX_BITS_PER_SECOND));
     long delay = section.key("delay_s").millis();
     long endDelay = section.optional("end_delay_s").map(Section.Value::millis).orElse(delay);
     if (delay - endDelay >= length) {
       throw section.key("end_delay_s").fault("the delay cannot shrink as fast as time passes");
     }
-    return spans.stream()
-        .map(
-            s ->
-                new Contact(
-                    s.from(), s.to(), s.startMs(), s.endMs(), every, rate, delay, endDelay, until))
-        .toList();
+    List<Contact> contacts =
+        spans.stream()
+            .map(
+                s ->
+                    new Contact(
+                        s.from(),
+                        s.to(),
+                        s.startMs(),
+                        s.endMs(),
+                        every,
+                        rate,
+                        delay,
+                        endDelay,
+                        until))
+            .toList();
+    contacts
+        .getFirst()
+        .fault()
+        .ifPresent(
+            cause -> {
+              throw section.fault("bad contact: " + cause);
+            });
+    return contacts;
   }
 
   List<Blackout> blackouts(Section section) {

@@ -43,7 +43,7 @@ public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
   }
 
   public static Secrets read(Path file) {
-    Secrets secrets = Section.read(file, Secrets::read);
+    Secrets secrets = Section.readSecret(file, Secrets::read);
     requirePrivate(file);
     return secrets;
   }

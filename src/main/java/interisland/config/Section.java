@@ -46,12 +46,17 @@ public final class Section {
 
   /** Reads a whole file with the reader of its top table. */
   public static <T> T read(Path file, Function<Section, T> reader) {
-    return new Section(file, parse(file), 1).readWith(reader);
+    return new Section(file, parse(file, false), 1).readWith(reader);
+  }
+
+  /** As {@link #read}, but a fault of syntax quotes nothing, as it may reach a log or an alarm. */
+  static <T> T readSecret(Path file, Function<Section, T> reader) {
+    return new Section(file, parse(file, true), 1).readWith(reader);
   }
 
   /** The keys of a file's top table, which tell what kind of file it is. */
   public static Set<String> topKeys(Path file) {
-    return parse(file).keySet();
+    return parse(file, false).keySet();
   }
 
   /** A file's text, without any byte order mark. */
@@ -72,11 +77,20 @@ public final class Section {
     return text.startsWith("\uFEFF") ? text.substring(1) : text;
   }
 
-  private static TomlTable parse(Path file) {
+  private static TomlTable parse(Path file, boolean secret) {
     TomlParseResult result = Toml.parse(text(file), TomlParseOptions.sourceless());
     if (result.hasErrors()) {
       TomlParseError first = result.errors().getFirst();
-      throw invalid(file + ":" + first.position().line() + ": " + first.getMessage());
+      throw invalid(
+          file
+              + ":"
+              + first.position().line()
+              + ": "
+              + (secret
+                  ? "not valid TOML at column "
+                      + first.position().column()
+                      + "; is a quotation mark missing?"
+                  : first.getMessage()));
     }
     return result;
   }

@@ -11,6 +11,7 @@ import interisland.trust.PublicPartyKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class Amendments {
 
   /** A version never falls, so that an older statement cannot undo a change. */
   static Federation apply(Federation before, Statement.Body body, long version) {
+    if (version < 0 || version > Federation.MAX_VERSION) {
+      throw invalid("the version of '" + body.subject() + "' is out of range");
+    }
     List<Party> parties = new ArrayList<>(before.parties());
     List<Contact> contacts = before.contacts();
     switch (body) {
@@ -77,6 +81,7 @@ final class Amendments {
     List<Name> suffixes = List.copyOf(party.suffixes());
     if (!name.equals(party.name())
         || party.number() < 1
+        || party.number() > Party.MAX_NUMBER
         || (!island && (party.authority() || !suffixes.isEmpty()))) {
       throw invalid("the entry of " + name + " is not valid");
     }
@@ -119,13 +124,16 @@ final class Amendments {
           "a plan has at most " + MAX_CONTACTS + " contacts; let them repeat");
     }
     for (Contact contact : contacts) {
-      if (contact.from().equals(requireNonNull(contact.to()))
-          || contact.startMs() < 0
-          || contact.endMs() <= contact.startMs()
-          || contact.everyMs() < 0
-          || contact.bitsPerSecond() < 1
-          || Math.min(contact.delayMs(), contact.endDelayMs()) < 0) {
-        throw invalid("a contact from " + contact.from() + " to " + contact.to() + " is not valid");
+      requireNonNull(contact.to());
+      Optional<String> fault = contact.fault();
+      if (fault.isPresent()) {
+        throw invalid(
+            "a contact from "
+                + contact.from()
+                + " to "
+                + contact.to()
+                + " is not valid: "
+                + fault.get());
       }
     }
     return List.copyOf(contacts);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     version
  */
 public record Federation(List<Party> parties, List<Contact> contacts, Map<String, Long> versions) {
+  public static final long MAX_VERSION = 1L << 53;
+
   /** A federation as it was founded. */
   public Federation(List<Party> parties, List<Contact> contacts) {
     this(parties, contacts, Map.of());

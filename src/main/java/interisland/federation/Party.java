@@ -18,6 +18,8 @@ public record Party(
     List<Name> suffixes,
     List<String> keys,
     boolean authority) {
+  public static final long MAX_NUMBER = 0xffff_fffeL;
+
   /** A party that is no authority. */
   public Party(String name, long number, Kind kind, List<Name> suffixes, List<String> keys) {
     this(name, number, kind, suffixes, keys, false);

@@ -37,7 +37,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final HttpServer server;
   private final Access access;
-  private final Router router = new Router();
+  private final Router router;
   private final Deadlines deadlines = new Deadlines();
   private final Thread watchdog;
 
@@ -46,7 +46,7 @@ public final class ApiServer implements AutoCloseable {
       InetSocketAddress address, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
       throws IOException {
     this.access = access;
-    groups.forEach(group -> group.addTo(router));
+    router = new Router(groups);
     if (tls.isPresent()) {
       HttpsServer secure = HttpsServer.create(address, BACKLOG);
       secure.setHttpsConfigurator(new HttpsConfigurator(tls.get()));

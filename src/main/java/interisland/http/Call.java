@@ -78,10 +78,26 @@ public final class Call {
 
   /** A parameter of the query. An empty one counts as absent. */
   public Optional<String> parameter(String name) {
+    return Optional.ofNullable(query().get(name)).filter(value -> !value.isEmpty());
+  }
+
+  private Map<String, String> query() {
     if (query == null) {
       query = parse(Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""));
     }
-    return Optional.ofNullable(query.get(name)).filter(value -> !value.isEmpty());
+    return query;
+  }
+
+  void allowOnly(List<String> known) {
+    for (String name : query().keySet()) {
+      if (!name.isEmpty() && !known.contains(name)) {
+        throw invalid(
+            "unknown parameter '"
+                + name
+                + "'; this call takes "
+                + (known.isEmpty() ? "none" : String.join(", ", known)));
+      }
+    }
   }
 
   public String required(String name) {
@@ -97,8 +113,9 @@ public final class Call {
     return Long.parseLong(text);
   }
 
+  /** False if absent. A flag without a value is refused, as either reading could be wrong. */
   public boolean flag(String name) {
-    String text = parameter(name).orElse("false");
+    String text = query().getOrDefault(name, "false");
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "true", "1" -> true;
       case "false", "0" -> false;

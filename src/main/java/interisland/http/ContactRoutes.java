@@ -47,7 +47,7 @@ public final class ContactRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/v1/contacts", this::contacts);
+    router.get("/v1/contacts", this::contacts, "before_s", "after_s");
   }
 
   private void contacts(Call call) throws IOException {

@@ -19,7 +19,7 @@ public final class DnsQueryRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get(PATH, this::get).post(PATH, this::post);
+    router.get(PATH, this::get, "dns").post(PATH, this::post);
   }
 
   private void get(Call call) throws IOException {

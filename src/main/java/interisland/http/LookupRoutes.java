@@ -44,9 +44,9 @@ public final class LookupRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/v1/lookup", this::lookup);
+    router.get("/v1/lookup", this::lookup, "name", "type", "confirm");
     router.get("/v1/tickets/*", this::ticket);
-    router.get("/v1/inbox", this::inbox);
+    router.get("/v1/inbox", this::inbox, "after", "wait_s");
   }
 
   private void lookup(Call call) throws IOException {

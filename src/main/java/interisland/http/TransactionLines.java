@@ -2,8 +2,8 @@ package interisland.http;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.health.Refusal;
 import interisland.update.Transaction;
+import interisland.update.Updater;
 import interisland.zonefile.RecordText;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -20,7 +20,6 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Reads transactions from JSON Lines as they arrive, holding one at a time. One thread owns it. */
 final class TransactionLines {
-  static final int MAX_EDITS = 10_000_000;
 
   /** Room for the largest record, with every byte escaped. */
   static final int MAX_RECORD_CHARACTERS = 300_000;
@@ -38,6 +37,8 @@ final class TransactionLines {
   private final InputStream in;
   private @Nullable JsonParser parser;
   private int line = 1;
+  private long edits;
+  private long bytes;
 
   TransactionLines(InputStream in) {
     this.in = in;
@@ -46,6 +47,11 @@ final class TransactionLines {
   /** The line of the transaction last read, or of the fault. */
   int line() {
     return line;
+  }
+
+  /** The size of the names and data of the transaction last read. */
+  long bytes() {
+    return bytes;
   }
 
   /** The next transaction, or null at the end. Anything else throws a refusal. */
@@ -73,7 +79,9 @@ final class TransactionLines {
     }
   }
 
-  private static Transaction transaction(JsonParser parser) {
+  private Transaction transaction(JsonParser parser) {
+    edits = 0;
+    bytes = 0;
     Name zone = null;
     List<Rr> deletes = List.of();
     List<Rr> adds = List.of();
@@ -89,8 +97,8 @@ final class TransactionLines {
           }
           zone = Name.of(parser.getString());
         }
-        case "delete" -> deletes = records(parser, field, MAX_EDITS - adds.size());
-        case "add" -> adds = records(parser, field, MAX_EDITS - deletes.size());
+        case "delete" -> deletes = records(parser, field);
+        case "add" -> adds = records(parser, field);
         default -> throw Call.invalid("unknown field '" + field + "': use zone, delete and add");
       }
     }
@@ -100,7 +108,7 @@ final class TransactionLines {
     return new Transaction(zone, deletes, adds);
   }
 
-  private static List<Rr> records(JsonParser parser, String field, int limit) {
+  private List<Rr> records(JsonParser parser, String field) {
     List<Rr> records = new ArrayList<>();
     JsonToken token = parser.nextToken();
     if (token == JsonToken.VALUE_NULL) {
@@ -108,11 +116,10 @@ final class TransactionLines {
     }
     if (token == JsonToken.START_ARRAY) {
       while ((token = parser.nextToken()) == JsonToken.VALUE_STRING) {
-        if (records.size() == limit) {
-          throw new Refusal(
-              Refusal.Reason.TOO_LARGE, "a transaction takes at most " + MAX_EDITS + " records");
-        }
-        records.add(RecordText.parse(parser.getString()));
+        Rr record = RecordText.parse(parser.getString());
+        bytes += record.owner().length() + record.data().length;
+        Updater.requireRoom(++edits, bytes);
+        records.add(record);
       }
     }
     if (token != JsonToken.END_ARRAY) {

@@ -21,6 +21,9 @@ public final class UpdateRoutes implements RouteGroup {
   /** About how many records are handed over at once. */
   private static final int BATCH_EDITS = 10_000;
 
+  /** Long records count as several. */
+  private static final int BYTES_AN_EDIT = 512;
+
   /** Long enough for the largest transaction; a lost majority fails much sooner. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -87,7 +90,7 @@ public final class UpdateRoutes implements RouteGroup {
       for (Transaction next = read(lines, grant); next != null; next = read(lines, grant)) {
         batch.add(next);
         batchLines.add(lines.line());
-        edits += 1L + next.deletes().size() + next.adds().size();
+        edits += 1L + next.deletes().size() + next.adds().size() + lines.bytes() / BYTES_AN_EDIT;
         if (edits >= BATCH_EDITS) {
           handOver();
           edits = 0;

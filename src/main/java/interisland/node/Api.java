@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.access.Access;
 import interisland.admin.DirectoryRoutes;
 import interisland.admin.FeedRoutes;
 import interisland.admin.OutsideRoutes;
@@ -13,6 +14,7 @@ import interisland.http.ContactRoutes;
 import interisland.http.DnsQueryRoutes;
 import interisland.http.LookupRoutes;
 import interisland.http.PageRoutes;
+import interisland.http.RouteGroup;
 import interisland.http.ServerTls;
 import interisland.http.StatusRoutes;
 import interisland.http.UpdateRoutes;
@@ -26,35 +28,39 @@ final class Api {
   private Api() {}
 
   static ApiServer serve(Gateway gateway, GatewayConfig config) throws IOException {
-    Island island = gateway.island();
     GatewayConfig.Tls tls = config.httpTls().orElse(null);
     return new ApiServer(
         config.http(),
         tls == null ? Optional.empty() : Optional.of(ServerTls.load(tls.certificate(), tls.key())),
         config.access(),
-        List.of(
-            new LookupRoutes(
-                island.state(),
-                gateway.fence(),
-                gateway.desk(),
-                gateway.counter(),
-                island.partials().usage()),
-            new UpdateRoutes(gateway.updater()),
-            new DirectoryRoutes(island, gateway.fence()),
-            new FeedRoutes(island, gateway.fence()),
-            new ZoneRoutes(island, gateway.fence()),
-            new UpstreamRoutes(island, gateway.fence(), config.access()),
-            new OutsideRoutes(island, gateway.fence()),
-            new DnsQueryRoutes(gateway.answerer()),
-            new ContactRoutes(island.state(), island.directory()),
-            new PageRoutes(),
-            new RecoveryRoutes(gateway),
-            new StatusRoutes(
-                gateway.identity().self().name(),
-                island.state(),
-                gateway.fence(),
-                island.tickets(),
-                island.partials(),
-                new NodeReport(gateway))));
+        groups(gateway, config.access()));
+  }
+
+  static List<RouteGroup> groups(Gateway gateway, Access access) {
+    Island island = gateway.island();
+    return List.of(
+        new LookupRoutes(
+            island.state(),
+            gateway.fence(),
+            gateway.desk(),
+            gateway.counter(),
+            island.partials().usage()),
+        new UpdateRoutes(gateway.updater()),
+        new DirectoryRoutes(island, gateway.fence()),
+        new FeedRoutes(island, gateway.fence()),
+        new ZoneRoutes(island, gateway.fence()),
+        new UpstreamRoutes(island, gateway.fence(), access),
+        new OutsideRoutes(island, gateway.fence()),
+        new DnsQueryRoutes(gateway.answerer()),
+        new ContactRoutes(island.state(), island.directory()),
+        new PageRoutes(),
+        new RecoveryRoutes(gateway),
+        new StatusRoutes(
+            gateway.identity().self().name(),
+            island.state(),
+            gateway.fence(),
+            island.tickets(),
+            island.partials(),
+            new NodeReport(gateway)));
   }
 }

@@ -1,5 +1,7 @@
 package interisland.plan;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,12 @@ public record Contact(
     long endDelayMs,
     long untilMs) {
   public static final long FOR_EVER = Long.MAX_VALUE;
+  public static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
+
+  // Within these, no sum of times along a route can overflow.
+  private static final long LAST_MS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
+  private static final long MAX_EVERY_MS = Duration.ofDays(300 * 366).toMillis();
+  private static final long MAX_DELAY_MS = Duration.ofDays(366).toMillis();
 
   /** A contact whose repeats, if it has any, never stop. */
   public Contact(
@@ -35,6 +43,30 @@ public record Contact(
       long delayMs,
       long endDelayMs) {
     this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, FOR_EVER);
+  }
+
+  /** Why no plan may hold it, or nothing. Every contact from outside must pass this. */
+  public Optional<String> fault() {
+    if (from.equals(to)) {
+      return Optional.of("it must join two parties");
+    }
+    if (startMs < 0
+        || endMs <= startMs
+        || endMs > LAST_MS
+        || untilMs < 0
+        || (untilMs > LAST_MS && untilMs != FOR_EVER)) {
+      return Optional.of("it must end after it starts, within the years 1970 to 9999");
+    }
+    if (everyMs < 0 || everyMs > MAX_EVERY_MS) {
+      return Optional.of("its period must be from 0 to 300 years");
+    }
+    if (bitsPerSecond < 1 || bitsPerSecond > MAX_BITS_PER_SECOND) {
+      return Optional.of("its rate must be from 1 to 10^12 bits a second");
+    }
+    if (Math.min(delayMs, endDelayMs) < 0 || Math.max(delayMs, endDelayMs) > MAX_DELAY_MS) {
+      return Optional.of("its light time must be from 0 to 366 days");
+    }
+    return Optional.empty();
   }
 
   /** Its first window that ends after this time. */

@@ -1,8 +1,6 @@
 package interisland.relay;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import interisland.codec.Json;
+import interisland.access.Access;
 import interisland.config.Addresses;
 import interisland.config.ConfigWatch;
 import interisland.config.NodeConfig;
@@ -10,6 +8,9 @@ import interisland.directory.DirectoryStatus;
 import interisland.directory.RelayDirectory;
 import interisland.health.Alarms;
 import interisland.health.Refusal;
+import interisland.http.ApiServer;
+import interisland.http.Call;
+import interisland.http.RouteGroup;
 import interisland.link.Link;
 import interisland.link.NeighbourStatus;
 import interisland.link.UdpWire;
@@ -23,9 +24,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,10 +87,13 @@ public final class RelayProcess {
             .join();
     wire.start(loop, relay.link()::receive);
     if (config.http().isPresent()) {
-      HttpServer http = HttpServer.create(config.http().get(), 0);
-      http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-      http.createContext("/", exchange -> serve(exchange, relay, directory, loop));
-      http.start();
+      // It serves until the process ends.
+      var _ =
+          new ApiServer(
+              config.http().get(),
+              Optional.empty(),
+              new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS),
+              List.of(routes(relay, directory, loop)));
     }
     LOG.info("relay {} listens on {}", config.party().name(), Addresses.format(config.link()));
     ConfigWatch watch =
@@ -128,27 +133,29 @@ public final class RelayProcess {
     }
   }
 
-  private void serve(HttpExchange exchange, Relay relay, RelayDirectory directory, Loop loop)
-      throws IOException {
-    try (exchange) {
-      String path = exchange.getRequestURI().getPath();
-      if (!path.equals("/healthz") && !path.equals("/v1/status")) {
-        exchange.sendResponseHeaders(404, -1);
-        return;
-      }
-      Supplier<Status> status =
-          () ->
-              new Status(
-                  config.party().name(),
-                  relay.parcels(),
-                  relay.link().status(),
-                  directory.status(),
-                  alarms.active());
-      byte[] body =
-          Json.MAPPER.writeValueAsBytes(CompletableFuture.supplyAsync(status, loop).join());
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(200, body.length);
-      exchange.getResponseBody().write(body);
-    }
+  private RouteGroup routes(Relay relay, RelayDirectory directory, Loop loop) {
+    Supplier<Status> reading =
+        () ->
+            new Status(
+                config.party().name(),
+                relay.parcels(),
+                relay.link().status(),
+                directory.status(),
+                alarms.active());
+    return router ->
+        router
+            .get(
+                "/healthz",
+                call ->
+                    call.json(
+                        200,
+                        Call.await(
+                            CompletableFuture.supplyAsync(() -> Map.of("status", "ok"), loop))))
+            .get(
+                "/v1/status",
+                call -> {
+                  call.requireNetwork();
+                  call.json(200, Call.await(CompletableFuture.supplyAsync(reading, loop)));
+                });
   }
 }

@@ -1,7 +1,6 @@
 package interisland.update;
 
 import interisland.dns.Name;
-import interisland.health.Refusal;
 import interisland.state.Replica;
 import java.util.Arrays;
 import java.util.List;
@@ -31,14 +30,7 @@ final class LargeUpload {
 
   /** Gives an {@link Applied}. */
   CompletableFuture<Object> start() {
-    if (bytes.length > MAX_BYTES) {
-      result.completeExceptionally(
-          new Refusal(
-              Refusal.Reason.TOO_LARGE,
-              "a transaction may take at most " + (MAX_BYTES >> 20) + " MiB"));
-    } else {
-      begin();
-    }
+    begin();
     return result;
   }
 

@@ -26,6 +26,11 @@ public final class Updater {
   /** The heap that a large transaction needs for each of its edits, on every node. */
   private static final long HEAP_BYTES_AN_EDIT = 600;
 
+  /** Of its bytes: the records, a buffer that doubles as it grows, and the command. */
+  private static final long COPIES = 5;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
 
@@ -76,17 +81,28 @@ public final class Updater {
     }
   }
 
-  /** Refuses one that no node like this could apply, as it would stop them all at every start. */
+  /**
+   * Refuses a transaction that no node like this could apply, as it would stop them all at every
+   * start. A reader calls this as one grows.
+   */
+  public static void requireRoom(long edits, long wireBytes) {
+    if (wireBytes > LargeUpload.MAX_BYTES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE,
+          "a transaction may take at most " + (LargeUpload.MAX_BYTES >> 20) + " MiB");
+    }
+    if (edits * HEAP_BYTES_AN_EDIT + wireBytes * COPIES > HEAP_BYTES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE,
+          "a transaction of %d edits is too large for this node's heap of %d MiB; split it"
+              .formatted(edits, HEAP_BYTES >> 20));
+    }
+  }
+
   private Request large(Transaction transaction, byte[] bytes) {
-    long edits = (long) transaction.deletes().size() + transaction.adds().size();
-    long needed = edits * HEAP_BYTES_AN_EDIT + 2L * bytes.length;
-    long heap = Runtime.getRuntime().maxMemory();
-    if (needed > heap) {
-      Refusal refusal =
-          new Refusal(
-              Refusal.Reason.TOO_LARGE,
-              "a transaction of %d edits needs a heap of %d MiB, and this node has %d; split it"
-                  .formatted(edits, needed >> 20, heap >> 20));
+    try {
+      requireRoom((long) transaction.deletes().size() + transaction.adds().size(), bytes.length);
+    } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
     return new LargeUpload(replica, transaction.zone(), bytes)::start;
@@ -102,7 +118,13 @@ public final class Updater {
       return CompletableFuture.completedFuture(rcode);
     }
     ByteWriter out = new ByteWriter().u8(Requests.DYNAMIC);
-    DynamicUpdate update = DynamicUpdate.of(message);
+    DynamicUpdate update;
+    try {
+      update = DynamicUpdate.of(message);
+    } catch (IndexOutOfBoundsException malformed) {
+      // dnsjava reads a WKS record without services, but cannot write it.
+      return CompletableFuture.completedFuture(Rcode.FORMERR);
+    }
     update.write(out);
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue

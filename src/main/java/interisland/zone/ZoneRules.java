@@ -13,7 +13,8 @@ public final class ZoneRules {
   /** The most that one name may own, counting eight bytes and the data for each record. */
   public static final int MAX_OWNER_BYTES = 16 << 20;
 
-  private static final int MAX_DATA_BYTES = 0xffff;
+  /** So that any record fits one message of a signed transfer, whatever its names. */
+  private static final int MAX_DATA_BYTES = 64_000;
 
   private static final int SOA_NUMBER_BYTES = 20;
   private static final int FIRST_META_TYPE = 128;
@@ -112,7 +113,10 @@ public final class ZoneRules {
     if (record.ttl() < 0) {
       throw refusal(record.owner(), "has a TTL over " + Integer.MAX_VALUE);
     }
-    if (record.data().length > MAX_DATA_BYTES || !isWellFormed(type, record.data())) {
+    if (record.data().length > MAX_DATA_BYTES) {
+      throw refusal(record.owner(), "has a record with over " + MAX_DATA_BYTES + " bytes of data");
+    }
+    if (!isWellFormed(type, record.data())) {
       throw refusal(record.owner(), "has bad data in its " + Type.string(type) + " record");
     }
   }

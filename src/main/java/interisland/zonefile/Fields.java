@@ -45,7 +45,11 @@ record Fields(int ttl, int type, List<String> data) {
 
   static int ttl(String word) throws IOException {
     try {
-      return (int) TTL.parseTTL(word);
+      long seconds = TTL.parse(word, false);
+      if (seconds > Integer.MAX_VALUE) {
+        throw new IOException("the TTL " + word + " is over the limit of " + Integer.MAX_VALUE);
+      }
+      return (int) seconds;
     } catch (NumberFormatException e) {
       throw new IOException(word + " is not a TTL", e);
     }

@@ -6,6 +6,7 @@ import interisland.health.Refusal;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,8 +35,12 @@ public final class ZoneFiles {
    * Reads text that came from no file, and so may not use $INCLUDE. The label names it in faults.
    */
   public static Zone parse(String text, String label) {
-    String unmarked = text.startsWith("\ufeff") ? text.substring(1) : text;
-    return build(label, sink -> new ZoneReader(sink).read(new Entries(unmarked), label, null));
+    return parse(text.getBytes(StandardCharsets.UTF_8), label);
+  }
+
+  /** As above, with the same result as for a file of these bytes. */
+  public static Zone parse(byte[] text, String label) {
+    return build(label, sink -> new ZoneReader(sink).read(text, label));
   }
 
   /** A file itself, or a folder's {@code *.zone} files in order, hidden ones aside. */

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
 import interisland.health.Refusal;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -43,6 +45,7 @@ final class ZoneReader {
   private int defaultTtl = Fields.NO_TTL;
   private int lastTtl = Fields.NO_TTL;
   private int includeDepth;
+  private long generated;
 
   ZoneReader(Sink sink) {
     this.sink = sink;
@@ -56,8 +59,16 @@ final class ZoneReader {
     }
   }
 
+  void read(byte[] text, String label) {
+    try {
+      read(new Entries(new ByteArrayInputStream(text)), label, null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Reads text from a file, or with null from a client, who may not name files. */
-  void read(Entries entries, String label, @Nullable Path file) {
+  private void read(Entries entries, String label, @Nullable Path file) {
     try {
       while (entries.next()) {
         // An indented directive is a common slip, and can mean nothing else.
@@ -173,6 +184,11 @@ final class ZoneReader {
     long step = range.group(3) == null ? 1 : Long.parseLong(range.group(3));
     if (start > end || step == 0 || (end - start) / step >= MAX_GENERATED_RECORDS) {
       throw new IOException("$GENERATE must make 1 to " + MAX_GENERATED_RECORDS + " records");
+    }
+    generated += (end - start) / step + 1;
+    if (generated > MAX_GENERATED_RECORDS) {
+      throw new IOException(
+          "a zone's $GENERATE lines may make " + MAX_GENERATED_RECORDS + " records in all");
     }
     Fields fields = Fields.of(words, 3);
     if (!Generator.supportedType(fields.type()) || fields.data().size() != 1) {

@@ -51,7 +51,8 @@ class AccessTest {
     assertThatThrownBy(() -> Network.of("10.0.0.0/33")).hasMessageContaining("not a network");
     assertThatThrownBy(() -> new Token("short", grant)).hasMessageContaining("at least 16");
     assertThatThrownBy(() -> TsigKey.parse("hmac-sha256:k.:secret!", Set.of(), List.of()))
-        .hasMessage("the secret of TSIG key k. is not base64");
+        .hasMessage(
+            "its name is not a domain name, or its secret is not base64; write a TSIG key as algorithm:name:base64, such as hmac-sha256:ops.:c2Vj...");
     assertThatThrownBy(() -> TsigKey.parse("hmac-md5:k.:AAAA", Set.of(), List.of()))
         .hasMessageContaining("hmac-sha256");
   }

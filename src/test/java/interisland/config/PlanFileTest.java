@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +112,21 @@ class PlanFileTest {
         .hasMessageContaining(":3: dest is missing");
     assertThatThrownBy(() -> read("a.json", HDTN.replace("0.5}", "0.5,,}"), NUMBERS))
         .hasMessageContaining("a.json:3: ");
+  }
+
+  @Test
+  void aLightTimeOfYearsIsRefusedInEveryFormat() {
+    Map.of(
+            "a.rc",
+            "a contact +0 +9 1 2 5\na range +0 +9 1 2 99999999999",
+            "a.json",
+            "{\"contacts\": [{\"source\": 1, \"dest\": 2, \"startTime\": 0, \"endTime\": 9, \"rate\": 1, \"owlt\": 1e11}]}",
+            "a.toml",
+            "[[contacts]]\nfrom='a'\nto='b'\nstart=2031-01-01T00:00:00Z\nend=2031-01-02T00:00:00Z\nbits_per_s=1\ndelay_s=1e11")
+        .forEach(
+            (name, text) ->
+                assertThatThrownBy(() -> read(name, text, NUMBERS))
+                    .hasMessageContaining(name + ":1: bad contact: its light time"));
   }
 
   @Test

@@ -103,6 +103,14 @@ class ZoneFilesTest {
             Map.entry("a TXT ( x\nb A 1.1.1.1", "z:5: a parenthesis is not closed"),
             Map.entry("\na TXT \"x\n", "z:6: a quotation mark is not closed"),
             Map.entry("a TXT " + "x".repeat(256), "z:5: bad TXT data"),
+            Map.entry("a 4294967295 A 1.1.1.1", "z:5: the TTL 4294967295 is over the limit"),
+            Map.entry(
+                "a TYPE999 \\# 64001 " + "ab".repeat(64_001),
+                "z:5: a.earth. has a record with over 64000"),
+            Map.entry(
+                "$GENERATE 1-9 a$ A 1.1.1.1\n$GENERATE 1-16777216 b$ A 1.1.1.1",
+                "z:6: a zone's $GENERATE lines"),
+            Map.entry("$GENERATE 1-2 a$ TXT x", "z:5: $GENERATE makes only A, AAAA"),
             Map.entry("a TXT", "z:5: a.earth. has bad data"),
             Map.entry("a A 1.1.1.1\nb A 1.1.1.1\na CNAME b", "z:7: a.earth. has a CNAME beside"),
             Map.entry("a.mars. A 1.1.1.1", "z:5: a.mars. is outside the zone earth."),
@@ -115,6 +123,14 @@ class ZoneFilesTest {
     assertThatThrownBy(() -> ZoneFiles.parse("@ 1 SOA a b 1 1 1 1 1", "z"))
         .hasMessageContaining("add an $ORIGIN line");
     assertThatThrownBy(() -> ZoneFiles.parse("", "z")).hasMessage("z: there is no SOA record");
+  }
+
+  @Test
+  void uploadedBytesReadAsTheSameFileDoes() throws IOException {
+    byte[] latin = (HEAD + "a TXT caf\u00e9\n").getBytes(StandardCharsets.ISO_8859_1);
+    assertThat(records(ZoneFiles.parse(latin, "z")))
+        .isEqualTo(records(ZoneFiles.read(Files.write(folder.resolve("z"), latin))))
+        .anyMatch(record -> record.contains("caf\\233"));
   }
 
   @Test
