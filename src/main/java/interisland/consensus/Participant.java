@@ -7,12 +7,10 @@ import interisland.consensus.ClusterStatus.Condition;
 import interisland.health.Alarms;
 import interisland.health.Refusal;
 import java.io.UncheckedIOException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -39,13 +37,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private static final int TICK_MS = 500;
 
   private static final int RETRY_TICKS = 4;
-  private static final long MAX_INBOX_BYTES = 32 << 20;
-
-  /** Clients are refused below this, plus room for two checkpoints. */
-  private static final long RESERVE_BYTES = 256 << 20;
-
-  /** A stopped node starts again above this. */
-  private static final long RESUME_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
@@ -62,21 +53,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final CheckpointSender sender;
   private final MemberChanges changes;
   private final CatchUp catchUp;
+  private final Standing standing;
   private final Alarms alarms;
-  private final AtomicLong inboxBytes = new AtomicLong();
 
   private volatile Condition condition = Condition.STOPPED;
-  private volatile boolean diskNearlyFull;
   private volatile long leadsFrom = Long.MAX_VALUE;
-  private volatile ClusterStatus status =
-      new ClusterStatus("", Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of());
 
   private @Nullable LogStore log;
   private @Nullable RaftDriver raft;
   private @Nullable Restamper restamper;
   private @Nullable Member leader;
   private int term;
-  private boolean ownDiskNearlyFull;
 
   private long ticks;
   private long retryTick;
@@ -105,6 +92,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     changes = new MemberChanges(self, peers, around.raft(), this::toLeader, shownVoters);
     catchUp =
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+    standing = new Standing(self, around, peers, shelf);
     alarms = around.alarms();
     this.applier = applier.apply(this);
   }
@@ -119,7 +107,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   boolean diskNearlyFull() {
-    return diskNearlyFull;
+    return standing.diskNearlyFull();
   }
 
   /** Whether this node leads, and has applied all that earlier leaders committed. */
@@ -128,26 +116,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   ClusterStatus status() {
-    return status;
+    return standing.status();
   }
 
   void start() {
     guarded(data::clearScratch);
-    around
-        .network()
-        .listen(
-            bytes -> {
-              if (inboxBytes.get() < MAX_INBOX_BYTES) {
-                inboxBytes.addAndGet(bytes.length);
-                around
-                    .raft()
-                    .execute(
-                        () -> {
-                          inboxBytes.addAndGet(-bytes.length);
-                          guarded(() -> receive(bytes));
-                        });
-              }
-            });
+    new PeerInbox(self, around, peers, this::guarded, this::handle).listen();
     guarded(this::tick);
     around.raft().repeat(TICK_MS, () -> guarded(this::tick));
   }
@@ -168,7 +142,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void changeMembers(
       @Nullable String leaving, @Nullable Member joining, CompletableFuture<List<Member>> done) {
-    changes.begin(random.nextLong(), voters(), leaving, joining, done);
+    changes.begin(random.nextLong(), standing.voters(raft), leaving, joining, done);
   }
 
   /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
@@ -222,7 +196,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void failed(RuntimeException cause) {
-
     LOG.debug("leaving the log", cause);
     Trouble.DISK_FAILED.raise(alarms, self, cause.getMessage());
     retryTick = ticks + RETRY_TICKS;
@@ -271,22 +244,20 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void tick() {
     ticks++;
-    long free = around.disk().freeBytes();
-    ownDiskNearlyFull = free < RESERVE_BYTES + 2 * shelf.bytesToWrite();
-    Trouble.DISK_NEARLY_FULL.set(ownDiskNearlyFull, alarms, self, free >> 20);
-    if (condition == Condition.STOPPED && ticks >= retryTick && free >= RESUME_BYTES) {
+    standing.measureDisk();
+    if (condition == Condition.STOPPED && ticks >= retryTick && standing.hasRoomToStart()) {
       open();
     }
     catchUp.tick();
     recover();
-    if (ownDiskNearlyFull) {
+    if (standing.ownDiskNearlyFull()) {
       trimLog();
     }
     if (restamper != null) {
       restamper.tick();
     }
     sender.tick();
-    changes.tick(voters());
+    changes.tick(standing.voters(raft));
     report();
   }
 
@@ -387,17 +358,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     report();
   }
 
-  private void receive(byte[] bytes) {
-    try {
-      Envelope envelope = Envelope.decode(bytes);
-      if (peers.admit(envelope)) {
-        handle(envelope.sender(), envelope.message());
-      }
-    } catch (MalformedException e) {
-      Trouble.PEER_PROTOCOL.raise(alarms, self, e.getMessage());
-    }
-  }
-
   private void handle(Member from, Message message) {
     RaftDriver driver = raft;
     switch (message) {
@@ -432,42 +392,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void trimLog() {
     if (log != null) {
-      long needed = peers.lowestCommitted(voters(), log.base());
-      log.dropThrough(shelf.droppable(ownDiskNearlyFull ? 0 : policy.keptLogBytes(), needed));
+      long needed = peers.lowestCommitted(standing.voters(raft), log.base());
+      log.dropThrough(
+          shelf.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
     }
   }
 
-  private List<Member> voters() {
-    return raft == null
-        ? peers.newestVoters(0, status.voters())
-        : peers.newestVoters(raft.committed(), raft.voters());
-  }
-
-  /** Tells peers, the operator and the other loops how this node stands. */
   private void report() {
-    List<Member> voters = voters();
-    long committed = raft == null ? 0 : raft.committed();
-    boolean leading = raft != null && raft.isLeader();
-    List<Member> ownVoters = raft == null ? List.of() : raft.voters();
-    peers.greet(
-        voters,
-        yours ->
-            new Message.Hello(condition, leading, ownDiskNearlyFull, committed, ownVoters, yours));
-    Message.Hello leaders = leader == null ? null : peers.current(leader);
-    diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
-    Trouble.NOT_A_MEMBER.set(
-        !voters.isEmpty() && !voters.contains(self), alarms, self, self.address());
-    status =
-        new ClusterStatus(
-            peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),
-            condition,
-            term,
-            leader == null ? null : leader.name(),
-            committed,
-            applier.applied(),
-            shelf.position(),
-            ownDiskNearlyFull,
-            voters,
-            peers.status(voters));
+    standing.report(condition, raft, term, leader, applier.applied());
   }
 }

@@ -3,6 +3,7 @@ package interisland.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
 import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.store.Store;
@@ -174,5 +175,14 @@ final class Catalog {
       bounds.computeIfPresent(
           row.listing().shape().staleAfterMs(), (bound, count) -> count == 1 ? null : count - 1);
     }
+  }
+
+  /** The listing of a zone that a letter names. */
+  Listing require(long id) {
+    Listing listing = get(id);
+    if (listing == null) {
+      throw new MalformedException("zone number " + id + " is not in the list");
+    }
+    return listing;
   }
 }

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an upstream sends a subscriber about one origin. Any thread may encode one. */
@@ -197,5 +198,10 @@ sealed interface Message {
                       table.varint(),
                       table.u8() == 1)));
     }
+  }
+
+  /** The items of all groups, in order. */
+  static <T> Stream<T> items(List<Sealed<T>> groups) {
+    return groups.stream().flatMap(group -> group.items().values().stream());
   }
 }

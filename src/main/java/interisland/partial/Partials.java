@@ -7,22 +7,16 @@ import interisland.lookup.Answer;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.post.Post;
 import interisland.state.Chore;
-import interisland.state.Command;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
-import interisland.store.Page;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -78,14 +72,11 @@ public final class Partials implements Subject<PartialCommand> {
   private final ZoneLists lists;
   private final Holdings holdings;
   private final Subscriptions subscriptions;
-  private final ReplyReader reader;
+  private final Asking asking;
+  private final Answering answering;
+  private final Chore marking;
   private final Usage usage = new Usage();
   private final List<Listener> listeners = new ArrayList<>();
-  private final NavigableMap<String, Origin> origins = new TreeMap<>();
-  private final Map<String, Chore> asking = new HashMap<>();
-  private final Map<String, Chore> answering = new HashMap<>();
-  private final Chore marking;
-  private volatile long requestsSent;
   private Resolver resolver = (_, _) -> true;
 
   public Partials(Replica replica, Ledger ledger, Post post, Feeds feeds) {
@@ -94,7 +85,7 @@ public final class Partials implements Subject<PartialCommand> {
         new Feeds.Listener() {
           @Override
           public void zoneChanged(Name apex) {
-            refill(apex);
+            asking.refill(apex);
             Partials.this.zoneChanged(apex);
           }
         });
@@ -106,12 +97,13 @@ public final class Partials implements Subject<PartialCommand> {
     this.lists = lists;
     holdings = new Holdings(replica.store());
     subscriptions = new Subscriptions(replica);
-    reader = new ReplyReader(replica, lists, holdings, new Broadcast());
+    asking =
+        new Asking(
+            replica, post, holdings, new ReplyReader(replica, lists, holdings, new Broadcast()));
+    answering = new Answering(replica, post, subscriptions);
     marking =
         new Chore(replica, () -> subscriptions.hasUnmarked() ? new PartialCommand.Mark() : null);
     ledger.listen(subscriptions);
-    post.listen(Post.Channel.REQUEST, new Requests());
-    post.listen(Post.Channel.REPLY, new Replies());
   }
 
   /** Starts this node's reviews of unused names. Call it once the log runs. */
@@ -159,7 +151,7 @@ public final class Partials implements Subject<PartialCommand> {
     if (zone == null) {
       lists.follow(island);
     }
-    return new Fetch(island, origin(island).ask(name));
+    return new Fetch(island, asking.origin(island).ask(name));
   }
 
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
@@ -167,7 +159,7 @@ public final class Partials implements Subject<PartialCommand> {
     Zones zones = replica.zones().snapshot();
     Name anchor = anchor(zones, name, type);
     String island = islandOf(zones, anchor);
-    Origin origin = island == null ? null : origins.get(island);
+    Origin origin = island == null ? null : asking.find(island);
     Zone zone = zones.enclosing(anchor);
     if (replica.island().equals(island)) {
       return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
@@ -244,7 +236,7 @@ public final class Partials implements Subject<PartialCommand> {
     if (island == null) {
       return OptionalLong.empty();
     }
-    Origin origin = origins.get(island);
+    Origin origin = asking.find(island);
     return expectedAt(new Fetch(island, origin == null ? 0 : origin.sentAt(name)));
   }
 
@@ -270,7 +262,7 @@ public final class Partials implements Subject<PartialCommand> {
 
   /** How many names this island has ever requested. Any thread may call. */
   public long requestsSent() {
-    return requestsSent;
+    return asking.requestsSent();
   }
 
   /**
@@ -284,34 +276,7 @@ public final class Partials implements Subject<PartialCommand> {
       }
     }
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
-    origins.values().forEach(this::askAgain);
-  }
-
-  /** The feeds empty a partial replica when its zone starts a new history. */
-  private void refill(Name apex) {
-    Zone zone = replica.zones().snapshot().get(apex);
-    if (zone != null && !zone.whole() && zone.size() == 0) {
-      holdings.forEachIn(apex, holding -> origin(zone.info().origin()).ask(holding.held().name()));
-    }
-  }
-
-  private void askAgain(Origin origin) {
-    origin.startOver();
-    holdings.forEach(
-        holding -> {
-          if (holding.origin().equals(origin.island)) {
-            origin.ask(holding.held().name());
-          }
-        });
-  }
-
-  private Origin origin(String island) {
-    return origins.computeIfAbsent(
-        island,
-        _ -> {
-          replica.store().put(Table.ORIGINS.key(island).toBytes(), new byte[0]);
-          return new Origin(replica.store(), island);
-        });
+    asking.askAllAgain();
   }
 
   @Override
@@ -327,34 +292,19 @@ public final class Partials implements Subject<PartialCommand> {
   @Override
   public void reload() {
     subscriptions.reload();
-    requestsSent = Origin.requestsSent(replica.store());
-    origins.clear();
-    Page.walk(
-        replica.store(),
-        Table.ORIGINS.key().toBytes(),
-        row -> {
-          String island = Table.read(row.key()).text();
-          origins.put(island, new Origin(replica.store(), island));
-        });
+    asking.reload();
   }
 
   @Override
   public Object apply(PartialCommand command) {
     switch (command) {
-      case PartialCommand.Ask ask -> ask(origin(ask.origin()), ask.maxBytes());
-      case PartialCommand.Release release -> reader.release(origin(release.origin()));
+      case PartialCommand.Ask ask -> asking.ask(ask);
+      case PartialCommand.Release release -> asking.release(release.origin());
       case PartialCommand.Review review -> review(review);
-      case PartialCommand.Answer answer -> answer(answer);
+      case PartialCommand.Answer answer -> answering.answer(answer, resolver);
       case PartialCommand.Mark _ -> subscriptions.markMore();
     }
     return true;
-  }
-
-  private void ask(Origin origin, int maxBytes) {
-    if (!origin.unsent.isEmpty()) {
-      post.send(origin.island, Post.Channel.REQUEST, origin.writeLetter(maxBytes, replica.time()));
-      requestsSent = Origin.requestsSent(replica.store());
-    }
   }
 
   private void review(PartialCommand.Review review) {
@@ -366,7 +316,7 @@ public final class Partials implements Subject<PartialCommand> {
         // The name stays, and stays current, until the origin's reply drops it.
         holdings.put(held, holding.origin(), now);
         if (!holding.origin().equals(replica.island())) {
-          origin(holding.origin()).forget(held.apex(), held.name());
+          asking.origin(holding.origin()).forget(held.apex(), held.name());
         } else if (!subscriptions.isWatched(held.apex(), held.name())) {
           resolver.unused(held.apex(), held.name());
         }
@@ -374,79 +324,11 @@ public final class Partials implements Subject<PartialCommand> {
     }
   }
 
-  private void answer(PartialCommand.Answer command) {
-    Subscriber subscriber = subscriptions.subscriber(command.island());
-    Reply reply =
-        new ReplyWriter(replica, subscriptions, subscriber, resolver)
-            .write(command.maxBytes(), command.heartbeat());
-    if (reply != null) {
-      post.send(command.island(), Post.Channel.REPLY, reply.toBytes());
-    }
-  }
-
   @Override
   public void lead() {
     marking.lead();
-    for (String island : origins.keySet()) {
-      asking.computeIfAbsent(island, _ -> new Chore(replica, () -> nextAsk(island))).lead();
-    }
-    for (Subscriber subscriber : subscriptions.subscribers()) {
-      answering.computeIfAbsent(subscriber.island, this::answeringChore).lead();
-    }
-  }
-
-  private @Nullable Command<?> nextAsk(String island) {
-    Origin origin = origins.get(island);
-    if (origin == null) {
-      return null;
-    }
-    if (reader.canRelease(origin)) {
-      return new PartialCommand.Release(island);
-    }
-    long room = origin.unsent.isEmpty() ? 0 : post.room(island, Post.Channel.REQUEST);
-    return room <= 0
-        ? null
-        : new PartialCommand.Ask(island, (int) Math.min(room, Post.MAX_LETTER_BYTES / 2));
-  }
-
-  private Chore answeringChore(String island) {
-    ReplyPace pace = new ReplyPace(replica, post);
-    return new Chore(
-        replica,
-        () -> {
-          Subscriber subscriber = subscriptions.find(island);
-          return subscriber == null ? null : pace.next(subscriber);
-        });
-  }
-
-  private final class Requests implements Post.Reader {
-    @Override
-    public void read(String from, byte[] letter) {
-      List<Request> requests = Request.readLetter(letter);
-      Subscriber subscriber = subscriptions.subscriber(from);
-      requests.forEach(request -> subscriber.asked.add(request.toBytes()));
-    }
-
-    @Override
-    public void restarted(String island) {
-      subscriptions.forget(island);
-    }
-  }
-
-  private final class Replies implements Post.Reader {
-    @Override
-    public void read(String from, byte[] letter) {
-      reader.read(origin(from), letter);
-    }
-
-    @Override
-    public void restarted(String island) {
-      Origin origin = origins.get(island);
-      if (origin != null) {
-        reader.orphan(origin);
-        askAgain(origin);
-      }
-    }
+    asking.lead();
+    answering.lead();
   }
 
   private final class Broadcast implements Listener {

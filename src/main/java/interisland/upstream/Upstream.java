@@ -35,7 +35,6 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upstream implements Subject<UpstreamCommand> {
   public static final int MAX_SOURCES = 1_000_000;
-  public static final int MAX_SECONDARIES = 100;
-  private static final String IGNORED_ALARM = "catalog-member-ignored";
 
   /**
    * How a source stands.
@@ -56,8 +53,6 @@ public final class Upstream implements Subject<UpstreamCommand> {
    */
   public record Standing(
       Source source, @Nullable Rr soa, long confirmedAt, @Nullable Trouble trouble) {}
-
-  private record Catalog(Rr soa, long confirmedAt, String ignored) {}
 
   private final Replica replica;
   private final Ledger ledger;
@@ -69,8 +64,8 @@ public final class Upstream implements Subject<UpstreamCommand> {
    */
   private final Rows<Name, Boolean> unchecked;
 
-  private final Rows<Name, Catalog> catalogs;
-  private final Rows<String, Secondary> secondaries;
+  private final Catalogs catalogs;
+  private final Secondaries secondaries;
   private final Troubles troubles;
   private final Consumer<Name> infoChanged;
   private int sourceCount;
@@ -89,8 +84,8 @@ public final class Upstream implements Subject<UpstreamCommand> {
     Store store = replica.store();
     sources = new Rows<>(store, keyspace().key(0), Name.class, Source.class);
     unchecked = new Rows<>(store, keyspace().key(1), Name.class, Boolean.class);
-    catalogs = new Rows<>(store, keyspace().key(2), Name.class, Catalog.class);
-    secondaries = new Rows<>(store, keyspace().key(3), String.class, Secondary.class);
+    catalogs = new Catalogs(replica, keyspace().key(2));
+    secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
   }
 
@@ -112,18 +107,18 @@ public final class Upstream implements Subject<UpstreamCommand> {
   }
 
   public Collection<Secondary> secondaries() {
-    return secondaries.all().values();
+    return secondaries.all();
   }
 
   /** Any thread may call, with a snapshot of the zones. */
   public Standing standing(Source source, Zones zones) {
     Name apex = source.apex();
-    Catalog catalog = catalogs.get(apex);
+    Catalogs.Catalog catalog = catalogs.get(apex);
     Zone held = source.catalog() || unchecked.get(apex) != null ? null : zones.get(apex);
     // A zone may have been added by other means while the first copy was awaited.
     Zone zone = held != null && held.whole() && held.info().confirmedAt() >= 0 ? held : null;
     return catalog != null
-        ? new Standing(source, catalog.soa, catalog.confirmedAt, troubles.of(apex))
+        ? new Standing(source, catalog.soa(), catalog.confirmedAt(), troubles.of(apex))
         : new Standing(
             source,
             zone == null ? null : zone.soa(),
@@ -159,10 +154,11 @@ public final class Upstream implements Subject<UpstreamCommand> {
 
   @Override
   public void reload() {
-    catalogs.all().keySet().forEach(apex -> showIgnored(apex, ""));
-    List.of(sources, unchecked, catalogs, secondaries).forEach(Rows::reload);
+    sources.reload();
+    unchecked.reload();
+    catalogs.reload();
+    secondaries.reload();
     troubles.reload();
-    catalogs.all().forEach((apex, catalog) -> showIgnored(apex, catalog.ignored));
     sourceCount = sources.all().size();
     reloads++;
   }
@@ -178,22 +174,15 @@ public final class Upstream implements Subject<UpstreamCommand> {
         requireUncatalogued(unfollow.apex());
         unfollow(unfollow.apex(), unfollow.drop());
       }
-      case AddSecondary add -> addSecondary(add.secondary());
-      case RemoveSecondary remove -> {
-        if (secondaries.put(remove.address(), null) == null) {
-          throw new Refusal(
-              Refusal.Reason.NOT_FOUND, remove.address() + " is not a secondary of this island");
-        }
-      }
+      case AddSecondary add -> secondaries.add(add.secondary());
+      case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
       case Install install -> install(install);
       case Advance advance -> advance(advance);
       case Enrol enrol -> enrol(enrol);
       case Catalogued done -> {
         requireCurrent(done.catalog());
-        catalogs.put(
-            done.catalog().apex(), new Catalog(done.soa(), done.confirmedAt(), done.ignored()));
-        showIgnored(done.catalog().apex(), done.ignored());
+        catalogs.put(done.catalog().apex(), done.soa(), done.confirmedAt(), done.ignored());
         troubles.set(done.catalog(), null);
       }
       case Report report -> {
@@ -221,7 +210,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
     }
     sources.put(apex, source);
     sourceCount += old == null ? 1 : 0;
-    forgetCatalog(apex);
+    catalogs.forget(apex);
     troubles.set(source, null);
     if (zone != null) {
       if (old == null || !old.primary().socket().equals(source.primary().socket())) {
@@ -240,7 +229,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
     }
     sourceCount--;
     unchecked.put(apex, null);
-    forgetCatalog(apex);
+    catalogs.forget(apex);
     troubles.set(old, null);
     Zone zone = old.catalog() ? null : zone(apex);
     if (zone != null && drop) {
@@ -251,16 +240,6 @@ public final class Upstream implements Subject<UpstreamCommand> {
     } else if (zone != null) {
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
-  }
-
-  private void addSecondary(Secondary secondary) {
-    String address = secondary.server().toString();
-    if (secondaries.get(address) == null && secondaries.all().size() >= MAX_SECONDARIES) {
-      throw new Refusal(
-          Refusal.Reason.TOO_MANY,
-          "an island notifies at most " + MAX_SECONDARIES + " secondaries");
-    }
-    secondaries.put(address, secondary);
   }
 
   private void install(Install install) {
@@ -358,9 +337,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
       return;
     }
     long at = Math.max(standing.confirmedAt, confirmed.at());
-    Catalog catalog = catalogs.get(apex);
+    Catalogs.Catalog catalog = catalogs.get(apex);
     if (catalog != null) {
-      catalogs.put(apex, new Catalog(catalog.soa, at, catalog.ignored));
+      catalogs.put(apex, catalog.soa(), at, catalog.ignored());
     } else {
       setInfo(apex, requireNonNull(zone(apex)).info().withConfirmedAt(at));
     }
@@ -398,20 +377,6 @@ public final class Upstream implements Subject<UpstreamCommand> {
 
   private byte[] endingKey(Name apex) {
     return keyspace().key(5).raw(apex.wire()).toBytes();
-  }
-
-  private void forgetCatalog(Name apex) {
-    if (catalogs.put(apex, null) != null) {
-      showIgnored(apex, "");
-    }
-  }
-
-  private void showIgnored(Name catalog, String ignored) {
-    if (ignored.isEmpty()) {
-      replica.alarms().clear(IGNORED_ALARM, catalog.toString());
-    } else {
-      replica.alarms().raise(IGNORED_ALARM, catalog.toString(), ignored);
-    }
   }
 
   private void requireUncatalogued(Name apex) {

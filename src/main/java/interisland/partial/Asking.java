@@ -1,0 +1,137 @@
+package interisland.partial;
+
+import interisland.dns.Name;
+import interisland.post.Post;
+import interisland.state.Chore;
+import interisland.state.Command;
+import interisland.state.Replica;
+import interisland.store.Page;
+import interisland.zone.Zone;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The side that asks: requests to each origin, and their replies. The state loop owns it. */
+final class Asking {
+  private final Replica replica;
+  private final Post post;
+  private final Holdings holdings;
+  private final ReplyReader reader;
+  private final NavigableMap<String, Origin> origins = new TreeMap<>();
+  private final Map<String, Chore> chores = new HashMap<>();
+  private volatile long requestsSent;
+
+  Asking(Replica replica, Post post, Holdings holdings, ReplyReader reader) {
+    this.replica = replica;
+    this.post = post;
+    this.holdings = holdings;
+    this.reader = reader;
+    post.listen(Post.Channel.REPLY, new Replies());
+  }
+
+  void reload() {
+    requestsSent = Origin.requestsSent(replica.store());
+    origins.clear();
+    Page.walk(
+        replica.store(),
+        Table.ORIGINS.key().toBytes(),
+        row -> {
+          String island = Table.read(row.key()).text();
+          origins.put(island, new Origin(replica.store(), island));
+        });
+  }
+
+  /** Any thread may call. */
+  long requestsSent() {
+    return requestsSent;
+  }
+
+  /** The origin, if it has ever been asked. It changes nothing. */
+  @Nullable Origin find(String island) {
+    return origins.get(island);
+  }
+
+  void lead() {
+    for (String island : origins.keySet()) {
+      chores.computeIfAbsent(island, _ -> new Chore(replica, () -> nextAsk(island))).lead();
+    }
+  }
+
+  void release(String island) {
+    reader.release(origin(island));
+  }
+
+  void askAllAgain() {
+    origins.values().forEach(this::askAgain);
+  }
+
+  /** The feeds empty a partial replica when its zone starts a new history. */
+  void refill(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone != null && !zone.whole() && zone.size() == 0) {
+      holdings.forEachIn(apex, holding -> origin(zone.info().origin()).ask(holding.held().name()));
+    }
+  }
+
+  private void askAgain(Origin origin) {
+    origin.startOver();
+    holdings.forEach(
+        holding -> {
+          if (holding.origin().equals(origin.island)) {
+            origin.ask(holding.held().name());
+          }
+        });
+  }
+
+  Origin origin(String island) {
+    return origins.computeIfAbsent(
+        island,
+        _ -> {
+          replica.store().put(Table.ORIGINS.key(island).toBytes(), new byte[0]);
+          return new Origin(replica.store(), island);
+        });
+  }
+
+  void ask(PartialCommand.Ask command) {
+    Origin origin = origin(command.origin());
+    if (!origin.unsent.isEmpty()) {
+      post.send(
+          origin.island,
+          Post.Channel.REQUEST,
+          origin.writeLetter(command.maxBytes(), replica.time()));
+      requestsSent = Origin.requestsSent(replica.store());
+    }
+  }
+
+  private @Nullable Command<?> nextAsk(String island) {
+    Origin origin = origins.get(island);
+    if (origin == null) {
+      return null;
+    }
+    if (reader.canRelease(origin)) {
+      return new PartialCommand.Release(island);
+    }
+    long room = origin.unsent.isEmpty() ? 0 : post.room(island, Post.Channel.REQUEST);
+    return room <= 0
+        ? null
+        : new PartialCommand.Ask(island, (int) Math.min(room, Post.MAX_LETTER_BYTES / 2));
+  }
+
+  private final class Replies implements Post.Reader {
+    @Override
+    public void read(String from, byte[] letter) {
+      reader.read(origin(from), letter);
+    }
+
+    @Override
+    public void restarted(String island) {
+      Origin origin = origins.get(island);
+      if (origin != null) {
+        reader.orphan(origin);
+        askAgain(origin);
+      }
+    }
+  }
+}
