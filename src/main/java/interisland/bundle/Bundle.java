@@ -85,40 +85,6 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
     return bundle;
   }
 
-  /** Whether it has outlived its lifetime at this Unix time. */
-  public boolean isExpired(long unixMs) {
-    long age =
-        primary.creationTime() == 0
-            ? extension(Block.AGE).map(Bundle::age).orElse(0L)
-            : Math.max(0, unixMs - Primary.DTN_EPOCH_MS - primary.creationTime());
-    return Long.compareUnsigned(age, primary.lifetimeMs()) > 0;
-  }
-
-  /**
-   * What to send on after holding it for so long: one hop more, older, and without the last
-   * forwarder's name. Empty once it is past its hop limit.
-   */
-  public Optional<Bundle> forwarded(long heldMs) {
-    List<Block> next = new ArrayList<>();
-    for (Block block : extensions) {
-      var data = new ByteWriter();
-      if (block.type() == Block.HOP_COUNT) {
-        Hops hops = Hops.of(block);
-        if (Long.compareUnsigned(hops.count, hops.limit) >= 0) {
-          return Optional.empty();
-        }
-        Items.writeNumbers(Items.write(data, Items.ARRAY, 2), hops.limit, hops.count + 1);
-        next.add(block.withData(data.toBytes()));
-      } else if (block.type() == Block.AGE) {
-        Items.writeNumbers(data, age(block) + heldMs);
-        next.add(block.withData(data.toBytes()));
-      } else if (block.type() != Block.PREVIOUS_NODE) {
-        next.add(block);
-      }
-    }
-    return Optional.of(new Bundle(primary, List.copyOf(next), payloadBlock));
-  }
-
   /** Fragments with at most this much payload each; itself if it fits or may not be split. */
   public List<Bundle> split(int maxPayloadBytes) {
     byte[] payload = payload();
@@ -153,26 +119,6 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
     long total = primary.totalLength();
     if (primary.isFragment() && (offset < 0 || total < 0 || offset > total - payload().length)) {
       throw new MalformedException("a fragment lies outside its payload");
-    }
-    // Reading these now means that no later use of the bundle can fail.
-    for (Block block : extensions) {
-      if (block.type() == Block.HOP_COUNT) {
-        var _ = Hops.of(block);
-      } else if (block.type() == Block.AGE) {
-        var _ = age(block);
-      }
-    }
-  }
-
-  private static long age(Block block) {
-    return Items.number(new ByteReader(block.data()));
-  }
-
-  private record Hops(long limit, long count) {
-    static Hops of(Block block) {
-      var in = new ByteReader(block.data());
-      Items.expectPair(in);
-      return new Hops(Items.number(in), Items.number(in));
     }
   }
 }

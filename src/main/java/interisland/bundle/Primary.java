@@ -24,7 +24,6 @@ public record Primary(
     long fragmentOffset,
     long totalLength) {
   public static final long FRAGMENT = 0x01;
-  public static final long ADMINISTRATIVE = 0x02;
   public static final long DO_NOT_FRAGMENT = 0x04;
 
   /** The Unix time, in milliseconds, at which DTN time starts. */

@@ -6,6 +6,7 @@ import interisland.client.ApiClient;
 import interisland.health.Refusal;
 import interisland.recovery.BackupFile;
 import interisland.recovery.RecoveryRoutes;
+import interisland.store.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -75,9 +76,7 @@ final class BackupCommand implements Callable<Integer> {
       output.note("Checking the copy");
       BackupFile.Label label = BackupFile.check(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      try (FileChannel entries = FileChannel.open(folder)) {
-        entries.force(true);
-      }
+      Folders.sync(folder);
       return label;
     } finally {
       Files.deleteIfExists(draft);

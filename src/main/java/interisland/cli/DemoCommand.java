@@ -5,6 +5,7 @@ import interisland.demo.Walk;
 import interisland.lab.Lab;
 import interisland.lab.LabStarter;
 import interisland.lab.Spawner;
+import interisland.store.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,10 +66,10 @@ final class DemoCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void finish(Path folder, boolean failed, CountDownLatch cleaned) throws IOException {
+  private void finish(Path folder, boolean failed, CountDownLatch cleaned) {
     try {
       if (kept == null && !failed) {
-        Lab.deleteTree(folder);
+        Folders.delete(folder);
       }
       System.out.println(
           kept == null && !failed ? "\nStopped." : "\nStopped. The logs are in " + folder);

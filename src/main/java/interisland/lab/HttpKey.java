@@ -3,6 +3,7 @@ package interisland.lab;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.codec.Pem;
+import interisland.store.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +66,7 @@ record HttpKey(String certificate, String key) {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     } finally {
-      Lab.deleteTree(folder);
+      Folders.delete(folder);
     }
   }
 

@@ -6,6 +6,7 @@ import interisland.config.Labels;
 import interisland.emulator.LinkReport;
 import interisland.health.Refusal;
 import interisland.site.PrivateFiles;
+import interisland.store.Folders;
 import interisland.time.LabClock;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -22,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A lab, known only by its folder, so that any process can drive it. Commands that change it take
@@ -195,21 +195,10 @@ public final class Lab {
   /** Deletes what the lab made, and nothing else in its folder. It must be down. */
   public void erase() throws IOException {
     for (String entry : manifest().entries()) {
-      deleteTree(folder.resolve(entry));
+      Folders.delete(folder.resolve(entry));
     }
     Files.deleteIfExists(folder.resolve(ENDPOINTS));
     Files.delete(folder.resolve(MANIFEST));
-  }
-
-  /** Deletes a file or folder if it is there, following no link. */
-  public static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> tree = Files.walk(root)) {
-        for (Path path : tree.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 
   <T> T exclusively(Change<T> change) throws IOException, InterruptedException {

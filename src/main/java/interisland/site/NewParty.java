@@ -6,11 +6,11 @@ import interisland.dns.Name;
 import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.peer.PeerCredentials;
+import interisland.store.Folders;
 import interisland.trust.Curves;
 import interisland.trust.PartyKey;
 import interisland.trust.PublicPartyKey;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
@@ -77,11 +77,8 @@ public record NewParty(Party entry, String secrets) {
     PrivateFiles.replace(file, secrets(key).set("party_keys", all).toToml());
     Files.setOwner(file, owner);
     // The relay must not announce a key that a power cut could take from it.
-    for (Path written : List.of(file, file.toAbsolutePath().resolveSibling("."))) {
-      try (FileChannel channel = FileChannel.open(written)) {
-        channel.force(true);
-      }
-    }
+    Folders.sync(file);
+    Folders.sync(file.toAbsolutePath().resolveSibling("."));
     return key.publicKey();
   }
 

@@ -2,7 +2,6 @@ package interisland.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.TreeMap;
@@ -27,11 +26,7 @@ public interface Disk {
 
   /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
   default void sync(Path path) {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Folders.sync(path);
   }
 
   /** What the file system knows a file by, and no copy of the file can have. */

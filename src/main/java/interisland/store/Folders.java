@@ -2,6 +2,7 @@ package interisland.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -33,13 +34,22 @@ public final class Folders {
     }
   }
 
-  /** Deletes a file, or a folder with all in it, if it exists. */
+  /** Deletes a file, or a folder with all in it, if it exists. It follows no link. */
   public static void delete(Path path) {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       list(path).forEach(Folders::delete);
     }
     try {
       Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
+  public static void sync(Path path) {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,11 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -77,21 +75,6 @@ class BundleTest {
   }
 
   @Test
-  void forwardingCountsHopsAndAge() {
-    assertThat(
-            Stream.iterate(
-                Optional.of(Bundle.decode(HOPS)),
-                Optional::isPresent,
-                each -> each.orElseThrow().forwarded(0)))
-        .hasSize(9);
-    List<Block> blocks = Bundle.decode(PLAIN).forwarded(9).orElseThrow().extensions();
-    assertThat(blocks).extracting(Block::type).containsExactly(193L, 7L);
-    assertThat(blocks.getLast().data()).containsExactly(10);
-    assertThat(ours(PLAIN).isExpired(1_800_000_001_000L)).isFalse();
-    assertThat(ours(PLAIN).isExpired(1_800_000_001_001L)).isTrue();
-  }
-
-  @Test
   void unknownBlocksFollowTheirFlags() {
     Bundle base = ours(PLAIN);
     IntFunction<byte[]> flagged =
@@ -150,8 +133,7 @@ class BundleTest {
     } catch (MalformedException refused) {
       return;
     }
-    assertThat(Bundle.decode(bundle.forwarded(1).orElse(bundle).encode()).payload())
-        .isEqualTo(bundle.payload());
+    assertThat(Bundle.decode(bundle.encode()).payload()).isEqualTo(bundle.payload());
     assertThat(new Reassembler().accept(bundle).isPresent())
         .isEqualTo(!bundle.primary().isFragment());
   }

@@ -3,6 +3,7 @@ package interisland.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import interisland.store.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -34,7 +35,7 @@ public final class RunningLab implements AutoCloseable {
     if (Files.exists(folder.resolve(Lab.MANIFEST))) {
       Lab.in(folder).down();
     }
-    Lab.deleteTree(folder);
+    Folders.delete(folder);
     return Files.createDirectories(folder);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import interisland.codec.Json;
+import interisland.store.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +62,7 @@ public final class Shell {
             Files.readString(folder.resolve("err")));
       } finally {
         process.destroy();
-        Lab.deleteTree(folder);
+        Folders.delete(folder);
       }
     } catch (IOException | InterruptedException e) {
       throw new AssertionError("cannot run " + command[0], e);

@@ -3,6 +3,7 @@ package interisland.lab;
 import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.store.Folders;
 import interisland.time.LabClock;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -88,8 +89,8 @@ class SpreadIT {
       assertThat(host(root, hosts.get(2), "--wait").ok()).contains("Started tharsis-2.");
 
       third.down();
-      Lab.deleteTree(third.folder());
-      Lab.deleteTree(root.resolve(hosts.get(2) + ".data"));
+      Folders.delete(third.folder());
+      Folders.delete(root.resolve(hosts.get(2) + ".data"));
       host(root, hosts.get(2), "--wait").ok();
       assertThat(client(root, "lookup", "far.earth.", "--island=tharsis-2").ok())
           .contains("10.1.1.1");

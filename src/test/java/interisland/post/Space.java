@@ -200,6 +200,6 @@ final class Space {
   private void forward(String agent, byte[] datagram) {
     Bundle bundle = Bundle.decode(datagram);
     String to = parties.get((int) bundle.destination().node() - 1).name();
-    wire(agent).send(to, bundle.forwarded(0).orElseThrow().encode());
+    wire(agent).send(to, bundle.encode());
   }
 }
