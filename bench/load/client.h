@@ -21,7 +21,7 @@ struct run {
   struct questions lookups, misses;
   double miss_share;
   uint32_t miss_sources; // how many loopback addresses misses come from; 0 for our own
-  bool spin; // never sleep, so that no server pays for waking its client
+  bool spin;             // never sleep, so that no server pays for waking its client
   bool edns, allow_unstated;
   uint64_t seed;
   FILE *tickets;

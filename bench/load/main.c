@@ -62,24 +62,13 @@ static void add_target(char *text) {
 }
 
 static void read_options(int count, char **words) {
-  static const struct option options[] = {{"target", 1, 0, 't'},
-                                          {"zone", 1, 0, 'z'},
-                                          {"edits", 1, 0, 'e'},
-                                          {"lookups", 1, 0, 'l'},
-                                          {"misses", 1, 0, 'm'},
-                                          {"miss-share", 1, 0, 'M'},
-                                          {"miss-sources", 1, 0, 'S'},
-                                          {"tickets", 1, 0, 'T'},
-                                          {"rate", 1, 0, 'r'},
-                                          {"outstanding", 1, 0, 'o'},
-                                          {"threads", 1, 0, 'j'},
-                                          {"attempts", 1, 0, 'a'},
-                                          {"patience-ms", 1, 0, 'p'},
-                                          {"seed", 1, 0, 's'},
-                                          {"edns", 1, 0, 'E'},
-                                          {"spin", 1, 0, 'w'},
-                                          {"allow-unstated", 1, 0, 'u'},
-                                          {0}};
+  static const struct option options[] = {
+      {"target", 1, 0, 't'},       {"zone", 1, 0, 'z'},           {"edits", 1, 0, 'e'},
+      {"lookups", 1, 0, 'l'},      {"misses", 1, 0, 'm'},         {"miss-share", 1, 0, 'M'},
+      {"miss-sources", 1, 0, 'S'}, {"tickets", 1, 0, 'T'},        {"rate", 1, 0, 'r'},
+      {"outstanding", 1, 0, 'o'},  {"threads", 1, 0, 'j'},        {"attempts", 1, 0, 'a'},
+      {"patience-ms", 1, 0, 'p'},  {"seed", 1, 0, 's'},           {"edns", 1, 0, 'E'},
+      {"spin", 1, 0, 'w'},         {"allow-unstated", 1, 0, 'u'}, {0}};
   int zone_count = 0;
   for (int option; (option = getopt_long(count, words, "", options, NULL)) != -1;) {
     // clang-format off

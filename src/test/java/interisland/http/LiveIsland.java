@@ -44,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 
 /** A one-node island on real threads, with its HTTP port and no link. Its log is not durable. */
 final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoCloseable {
@@ -62,8 +63,7 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
   private volatile View view;
   private long position;
 
-  LiveIsland(Path folder, Optional<javax.net.ssl.SSLContext> tls, List<Network> networks)
-      throws IOException {
+  LiveIsland(Path folder, Optional<SSLContext> tls, List<Network> networks) throws IOException {
     disk = new RocksDisk(folder);
     store = disk.openCopy(null, folder.resolve("store"));
     ZoneTables zones = new ZoneTables();

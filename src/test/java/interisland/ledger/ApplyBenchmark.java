@@ -1,5 +1,6 @@
 package interisland.ledger;
 
+import com.sun.management.ThreadMXBean;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.delta.DeltaCodec;
@@ -73,7 +74,7 @@ final class ApplyBenchmark {
     Ledger ledger = new StoredLedger(store, zones);
     new History(store).start(APEX, 0);
     ByteReader segments = new ByteReader(Files.readAllBytes(folder.resolve("segments")));
-    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long cpuBefore = threads.getCurrentThreadCpuTime();
     long bytesBefore = threads.getCurrentThreadAllocatedBytes();
     LongStream.Builder times = LongStream.builder();
