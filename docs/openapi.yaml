@@ -1,0 +1,895 @@
+openapi: 3.1.0
+info:
+  title: Interisland gateway
+  version: "1"
+  description: >-
+    Every gateway of an island serves the same calls. Times are mission time, in UTC. Each GET but the
+    backup also takes HEAD. Calls under /v1/admin/ refuse an unknown parameter. x-access says who may call:
+    anyone; networks (the lookup networks); networks-or-token; update (that right for each zone);
+    zone-admin (the admin right for the zone named); island-admin (the admin right for every zone).
+servers:
+  - url: http://127.0.0.1:8053
+security: []
+paths:
+  /v1/lookup:
+    get:
+      summary: Look a name up, or get a ticket
+      x-access: networks
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}, description: "The name."}
+        - {name: type, in: query, schema: {type: string}, description: "The record type; A by default."}
+        - {name: confirm, in: query, schema: {type: boolean}, description: "Treat a name absent from another island's zone as a miss."}
+        - {name: Requester, in: header, schema: {type: string, maxLength: 256}, description: "A secret that names an inbox, in place of the client's address."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        "202": {description: "A miss.", content: {application/json: {schema: {$ref: "#/components/schemas/Pending"}}}}
+        "404": {description: "The name is in no island's zone.", content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tickets/{id}:
+    get:
+      summary: Fetch a ticket
+      x-access: networks
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        "202": {description: "Still pending.", content: {application/json: {schema: {$ref: "#/components/schemas/Pending"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/inbox:
+    get:
+      summary: List the requester's answered tickets
+      x-access: networks
+      parameters:
+        - {name: after, in: query, schema: {type: integer}, description: "The last seq already read; 0 by default."}
+        - {name: wait_s, in: query, schema: {type: number}, description: "How long to wait for an answer, up to 300."}
+        - {name: Requester, in: header, schema: {type: string, maxLength: 256}, description: "A secret that names an inbox, in place of the client's address."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/updates:
+    post:
+      summary: Save transactions, in order
+      x-access: update
+      security: [{token: []}]
+      requestBody:
+        description: "One transaction a line. An error also has the fields of the reply, and line."
+        content:
+          application/jsonl:
+            schema:
+              type: object
+              properties:
+                zone: {type: string}
+                delete: {type: array, items: {type: string}}
+                add: {type: array, items: {type: string}}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: Describe the node and its zones
+      x-access: networks-or-token
+      security: [{}, {token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/contacts:
+    get:
+      summary: List the windows of this island's links and routes
+      x-access: networks-or-token
+      security: [{}, {token: []}]
+      parameters:
+        - {name: before_s, in: query, schema: {type: integer}, description: "How far back, up to 400 days."}
+        - {name: after_s, in: query, schema: {type: integer}, description: "How far ahead, up to 400 days."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  now_ms: {type: integer}
+                  links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/plan:
+    get:
+      summary: Show the coming contacts, arrivals and backlogs
+      x-access: networks-or-token
+      security: [{}, {token: []}]
+      parameters:
+        - {name: to, in: query, schema: {type: string}, description: "Only this destination."}
+        - {name: bytes, in: query, schema: {type: integer}, description: "Suppose this backlog."}
+        - {name: days, in: query, schema: {type: integer}, description: "How far ahead; 30 by default."}
+        - {name: limit, in: query, schema: {type: integer}, description: "How many contacts; 20 by default."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  party: {type: string}
+                  time: {type: string}
+                  contacts: {type: array, items: {$ref: "#/components/schemas/ComingContact"}}
+                  destinations: {type: array, items: {$ref: "#/components/schemas/Destination"}}
+        default: {$ref: "#/components/responses/Error"}
+  /dns-query:
+    get:
+      summary: Answer a DNS query (RFC 8484)
+      x-access: networks
+      parameters:
+        - {name: dns, in: query, required: true, schema: {type: string}, description: "The message in base64url."}
+      responses:
+        "200": {description: "Done.", content: {application/dns-message: {}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Answer a DNS query (RFC 8484)
+      x-access: networks
+      requestBody:
+        description: "The message."
+        content:
+          application/dns-message:
+            schema: {type: string}
+      responses:
+        "200": {description: "Done.", content: {application/dns-message: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      summary: Tell whether this node may answer
+      x-access: anyone
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  status: {type: string}
+        "503": {description: "It may not.", content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Give Prometheus metrics
+      x-access: networks-or-token
+      security: [{}, {token: []}]
+      responses:
+        "200": {description: "Done.", content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /:
+    get:
+      summary: Show the dashboard, whose files are under /dashboard/
+      x-access: networks
+      responses:
+        "200": {description: "Done.", content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/zones/add:
+    post:
+      summary: Add a zone
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
+        - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
+      requestBody:
+        description: "Zone-file text, without $INCLUDE."
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
+                  serial: {type: integer}
+                  names: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/zones/load:
+    post:
+      summary: Make a zone equal to a file
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file with an older serial."}
+        - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
+      requestBody:
+        description: "Zone-file text, without $INCLUDE."
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
+                  changed: {type: boolean}
+                  change: {$ref: "#/components/schemas/Change"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/zones/set:
+    post:
+      summary: Set a zone's staleness bound
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: stale_after_s, in: query, required: true, schema: {type: integer}, description: "The bound."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
+                  stale_after_s: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/zones/remove:
+    post:
+      summary: Remove a zone from every island
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
+                  serial: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/history:
+    get:
+      summary: Show a zone's transactions
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: after, in: query, schema: {type: integer}, description: "The serial to start after; by default, the last few are shown."}
+        - {name: limit, in: query, schema: {type: integer}, description: "10 by default, and at most 1000."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
+                  serial: {type: integer}
+                  kept: {type: integer}
+                  changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/trace:
+    get:
+      summary: Show which islands hold a serial
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: serial, in: query, required: true, schema: {type: integer}, description: "The serial."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
+                  sequence: {type: integer}
+                  confirmed: {type: array, items: {type: string}}
+                  waiting: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/subscribe:
+    post:
+      summary: Have remote zones pushed here whole
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: patterns, in: query, required: true, schema: {type: string}, description: "Zones or *.patterns, with commas between."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changed: {type: boolean}
+                  patterns: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/unsubscribe:
+    post:
+      summary: Go back to fetching zones name by name
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: patterns, in: query, required: true, schema: {type: string}, description: "Zones or *.patterns, with commas between."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changed: {type: boolean}
+                  patterns: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/refill:
+    post:
+      summary: Have a fresh full copy of a replica sent
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/adopt:
+    post:
+      summary: Take the history of a restored or rebuilt island
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: island, in: query, required: true, schema: {type: string}, description: "The origin."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/dismiss:
+    post:
+      summary: Stop keeping history for a subscriber
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: island, in: query, required: true, schema: {type: string}, description: "The subscriber."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/ticket-limit:
+    get:
+      summary: Show how many tickets one address may have pending
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  per_address: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Set that limit
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: per_address, in: query, required: true, schema: {type: integer}, description: "The limit."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  per_address: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/federation:
+    get:
+      summary: Give the parties and the plan
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Federation"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/directory:
+    get:
+      summary: Show this island's keys and their rotation
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/plan:
+    post:
+      summary: Replace the contact plan
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: local, in: query, schema: {type: boolean}, description: "Change only what this island knows."}
+      requestBody:
+        description: "parties is not read."
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Federation"}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/parties/add:
+    post:
+      summary: Add or change parties
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: replace_keys, in: query, schema: {type: boolean}, description: "Replace known parties' keys, and nothing else."}
+        - {name: local, in: query, schema: {type: boolean}, description: "Change only what this island knows."}
+      requestBody:
+        description: "contacts is not read."
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Federation"}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/parties/remove:
+    post:
+      summary: Remove a party
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: party, in: query, required: true, schema: {type: string}, description: "Its name."}
+        - {name: local, in: query, schema: {type: boolean}, description: "Change only what this island knows."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/keys/rotate:
+    post:
+      summary: Announce a new key
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/keys/retire:
+    post:
+      summary: Retire the old key now
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: force, in: query, schema: {type: boolean}, description: "Even if some party has not confirmed the new one."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/primaries:
+    get:
+      summary: List the zones that follow a primary
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, schema: {type: string}, description: "Only this zone."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zones: {type: array, items: {$ref: "#/components/schemas/Followed"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/primaries/add:
+    post:
+      summary: Follow a primary
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
+        - {name: key, in: query, schema: {type: string}, description: "The name of a TSIG key of the secrets file."}
+        - {name: catalog, in: query, schema: {type: boolean}, description: "The zone is a catalog."}
+        - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
+      requestBody:
+        description: "Optional: a new TSIG key, as algorithm:name:base64."
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/primaries/remove:
+    post:
+      summary: Stop following a primary
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: drop, in: query, schema: {type: boolean}, description: "Remove the zone too."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/secondaries:
+    get:
+      summary: List the secondaries that get NOTIFY
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Secondaries"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/secondaries/add:
+    post:
+      summary: Send NOTIFY to a secondary
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
+        - {name: key, in: query, schema: {type: string}, description: "The name of a TSIG key of the secrets file."}
+        - {name: patterns, in: query, schema: {type: string}, description: "Its zones, with commas between; all by default."}
+      requestBody:
+        description: "Optional: a new TSIG key, as algorithm:name:base64."
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Secondaries"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/secondaries/remove:
+    post:
+      summary: Stop sending NOTIFY to a secondary
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Secondaries"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/resolvers:
+    get:
+      summary: List the resolvers
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Resolvers"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/resolvers/add:
+    post:
+      summary: Fill a zone from a recursive resolver
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
+        - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
+        - {name: min_ttl_s, in: query, schema: {type: integer}, description: "The floor under TTLs; 300 by default."}
+        - {name: max_names, in: query, schema: {type: integer}, description: "100000 by default."}
+        - {name: types, in: query, schema: {type: string}, description: "The types to fetch, with commas between."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Resolvers"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/resolvers/remove:
+    post:
+      summary: Remove a resolver and its zone
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Resolvers"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/preload:
+    post:
+      summary: Fetch names without tickets
+      x-access: island-admin
+      security: [{token: []}]
+      requestBody:
+        description: "Up to 10,000 names."
+        content:
+          application/json:
+            schema: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  held: {type: integer}
+                  pending: {type: array, items: {type: string}}
+                  refused: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/members:
+    get:
+      summary: Show the island's gateways
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  node: {type: string}
+                  serving: {type: boolean}
+                  cluster: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Add, remove or replace a gateway
+      x-access: island-admin
+      security: [{token: []}]
+      requestBody:
+        description: "Either field, or both to replace one."
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add: {$ref: "#/components/schemas/Member"}
+                remove: {type: [string, "null"]}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup:
+    get:
+      summary: Save the island, with its private keys
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/zip: {}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Taken only over TLS, or from the node's own machine.
+  responses:
+    Error:
+      description: >-
+        400 wrong in itself; 401 no known token; 403 not allowed; 404 not found; 405 wrong method; 409 does not fit
+        the state; 413 too large; 415 wrong media type; 429 too many; 503 try another node; 507 disk nearly full.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Error:
+      type: object
+      properties:
+        error: {type: string}
+    Changed:
+      type: object
+      properties:
+        changed: {type: boolean}
+    Answer:
+      description: "status is ok, nodata, nxdomain, referral, unknown_type, too_long or refused. A ticket adds ticket, name and type, and an inbox seq."
+      type: object
+      properties:
+        status: {type: string}
+        zone: {type: string}
+        serial: {type: integer}
+        stale: {type: boolean}
+        age_s: {type: integer}
+        records: {type: array, items: {type: string}}
+        authority: {type: array, items: {type: string}}
+        zones: {type: array, items: {$ref: "#/components/schemas/ZoneRead"}}
+        ticket: {type: string}
+        name: {type: string}
+        type: {type: string}
+        seq: {type: integer}
+    ZoneRead:
+      type: object
+      properties:
+        zone: {type: string}
+        serial: {type: integer}
+        stale: {type: boolean}
+    Pending:
+      description: "expected_at is null if the plan has no route."
+      type: object
+      properties:
+        status: {type: string}
+        ticket: {type: string}
+        expected_at: {type: [string, "null"]}
+        name: {type: string}
+        type: {type: string}
+    Applied:
+      description: "serials maps each zone to its last serial."
+      type: object
+      properties:
+        applied: {type: integer}
+        serials: {type: object}
+    Status:
+      description: "role is leader, follower or catching-up."
+      type: object
+      properties:
+        island: {type: string}
+        node: {type: string}
+        role: {type: string}
+        answering: {type: boolean}
+        time: {type: string}
+        zones: {type: array, items: {$ref: "#/components/schemas/ZoneStatus"}}
+        tickets_open: {type: integer}
+        requests_sent: {type: integer}
+        alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+        cluster: {$ref: "#/components/schemas/Cluster"}
+        feeds: {type: object}
+        post: {type: object}
+    ZoneStatus:
+      type: object
+      properties:
+        zone: {type: string}
+        serial: {type: [integer, "null"]}
+        stale: {type: boolean}
+        age_s: {type: [integer, "null"]}
+        stale_after_s: {type: integer}
+        origin: {type: string}
+        whole: {type: boolean}
+        names: {type: integer}
+    Alarm:
+      type: object
+      properties:
+        kind: {type: string}
+        subject: {type: string}
+        cause: {type: string}
+    Cluster:
+      type: object
+      properties:
+        cluster: {type: string}
+        condition: {type: string}
+        term: {type: integer}
+        leader: {type: [string, "null"]}
+        committed: {type: integer}
+        applied: {type: integer}
+        checkpoint: {type: integer}
+        disk_nearly_full: {type: boolean}
+        voters: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        peers: {type: array, items: {type: object}}
+    Member:
+      type: object
+      properties:
+        name: {type: string}
+        address: {type: string}
+    Link:
+      description: "One direction. It also has next: the window now open or next to open, or null."
+      type: object
+      properties:
+        from: {type: string}
+        to: {type: string}
+        windows: {type: array, items: {$ref: "#/components/schemas/Window"}}
+    Window:
+      type: object
+      properties:
+        start_ms: {type: integer}
+        end_ms: {type: integer}
+        bits_per_s: {type: integer}
+        delay_ms: {type: integer}
+    ComingContact:
+      type: object
+      properties:
+        from: {type: string}
+        to: {type: string}
+        start: {type: string}
+        end: {type: string}
+        bits_per_s: {type: integer}
+        delay_s: {type: number}
+        open: {type: boolean}
+    Destination:
+      description: "A time is null if the plan has no way."
+      type: object
+      properties:
+        party: {type: string}
+        via: {type: array, items: {type: string}}
+        leaves_at: {type: [string, "null"]}
+        arrives_at: {type: [string, "null"]}
+        answer_at: {type: [string, "null"]}
+        backlog_bytes: {type: integer}
+        drained_at: {type: [string, "null"]}
+    Change:
+      description: "Each list shows at most 100 records."
+      type: object
+      properties:
+        serial: {type: integer}
+        deleted: {type: integer}
+        added: {type: integer}
+        delete: {type: array, items: {type: string}}
+        add: {type: array, items: {type: string}}
+    Federation:
+      type: object
+      properties:
+        parties: {type: array, items: {$ref: "#/components/schemas/Party"}}
+        contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}}
+        versions: {type: object}
+    Party:
+      description: "kind is ISLAND, RELAY or AGENT."
+      type: object
+      properties:
+        name: {type: string}
+        number: {type: integer}
+        kind: {type: string}
+        suffixes: {type: array, items: {type: string}}
+        keys: {type: array, items: {type: string}}
+        authority: {type: boolean}
+    Contact:
+      description: "Times are Unix milliseconds. every_ms is 0 for one window, and until_ms is 2^63-1 for no end."
+      type: object
+      properties:
+        from: {type: string}
+        to: {type: string}
+        start_ms: {type: integer}
+        end_ms: {type: integer}
+        every_ms: {type: integer}
+        bits_per_second: {type: integer}
+        delay_ms: {type: integer}
+        end_delay_ms: {type: integer}
+        until_ms: {type: integer}
+    Directory:
+      description: "rotation is none, announced or switched."
+      type: object
+      properties:
+        keys: {type: array, items: {type: string}}
+        rotation: {type: string}
+        waiting_for: {type: array, items: {type: string}}
+        retires_at: {type: [string, "null"]}
+        plan_version: {type: integer}
+        parties: {type: integer}
+        neighbours_behind: {type: array, items: {type: string}}
+    Followed:
+      type: object
+      properties:
+        zone: {type: string}
+        address: {type: string}
+        key: {type: [string, "null"]}
+        catalog: {type: boolean}
+        member_of: {type: [string, "null"]}
+        serial: {type: [integer, "null"]}
+        age_s: {type: [integer, "null"]}
+        trouble: {type: [string, "null"]}
+    Secondaries:
+      type: object
+      properties:
+        secondaries: {type: array, items: {$ref: "#/components/schemas/Secondary"}}
+    Secondary:
+      type: object
+      properties:
+        address: {type: string}
+        key: {type: [string, "null"]}
+        patterns: {type: array, items: {type: string}}
+    Resolvers:
+      type: object
+      properties:
+        resolvers: {type: array, items: {$ref: "#/components/schemas/Resolver"}}
+    Resolver:
+      type: object
+      properties:
+        zone: {type: string}
+        address: {type: string}
+        serial: {type: integer}
+        names: {type: integer}
+        failing: {type: integer}
+        max_names: {type: integer}
+        min_ttl_s: {type: integer}
+        stale_after_s: {type: integer}
+        trouble: {type: [string, "null"]}
+        types: {type: array, items: {type: string}}
