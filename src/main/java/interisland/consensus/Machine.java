@@ -2,6 +2,7 @@ package interisland.consensus;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an island's log drives. Every call is on the state loop. */
 public interface Machine {
@@ -19,8 +20,16 @@ public interface Machine {
   /**
    * Puts buffered state into the store, which is saved next. The task, on a background thread,
    * writes the machine's own files into the checkpoint's folder.
+   *
+   * @param previous an earlier checkpoint's folder, whose unchanged files the task may link to; it
+   *     may be deleted at any time
    */
-  Runnable checkpoint(Path folder);
+  Runnable checkpoint(Path folder, @Nullable Path previous);
+
+  /** A checkpoint that shares nothing. */
+  default Runnable checkpoint(Path folder) {
+    return checkpoint(folder, null);
+  }
 
   /** Takes on a checkpoint, at start or to catch up. The store already holds it. */
   void restore(Path folder, long position, List<Member> voters);

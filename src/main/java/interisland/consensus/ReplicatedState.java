@@ -91,7 +91,7 @@ final class ReplicatedState {
 
   /** Fixes the present state. The supplier, which must be called, writes it on any thread. */
   Supplier<Checkpoint> beginCheckpoint(Path folder, @Nullable Checkpoint previous) {
-    Runnable machineFiles = machine.checkpoint(folder);
+    Runnable machineFiles = machine.checkpoint(folder, previous == null ? null : previous.folder());
     Runnable storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
     Mark at = mark;
     long of = cluster;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An island's replicated state on one node: it hands each committed command to its subject, and
@@ -169,10 +170,10 @@ public final class IslandState implements Machine, Replica {
   }
 
   @Override
-  public Runnable checkpoint(Path folder) {
+  public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flushes.forEach(Runnable::run);
     store.put(MARKS, Cbor.encode(new Marks(FORMAT, island, epoch, view.position())));
-    return zones.save(folder.resolve(ZONES_FILE));
+    return zones.save(folder.resolve(ZONES_FILE), previous);
   }
 
   @Override

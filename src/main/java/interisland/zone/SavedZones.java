@@ -1,12 +1,14 @@
 package interisland.zone;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
+import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.io.BufferedInputStream;
@@ -21,10 +23,14 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,16 +41,26 @@ import org.jspecify.annotations.Nullable;
  * The zones' file in a checkpoint. After a magic number and a version come frames, each a length, a
  * CRC-32C of the frame's number and bytes, and the bytes: one for the claims and confirmations,
  * then for each zone one that describes it and one for each shard's block, which loading only
- * copies.
+ * copies. A large zone's shards are in a file of their own, named after its contents, which later
+ * checkpoints link to for as long as the zone does not change.
  */
 record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Loaded> zones) {
   private static final int MAGIC = 0x49495a4e; // "IIZN"
   private static final int VERSION = 1;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  record Loaded(Name apex, Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {}
+  private static final String OWN_FILE = "zone-";
+  static final int OWN_FILE_NAMES = 100_000;
 
-  static void write(TableZones zones, Path file) {
+  record Loaded(
+      Name apex,
+      Contents contents,
+      ZoneInfo info,
+      Head head,
+      @Nullable Rr soa,
+      @Nullable String savedAs) {}
+
+  static void write(TableZones zones, Path file, @Nullable Path previous) {
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
       FrameWriter out = new FrameWriter(Channels.newOutputStream(channel));
       List<TableZone> all = zones.zones();
@@ -56,10 +72,12 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       new TreeMap<>(zones.confirmations()).forEach((origin, time) -> top.text(origin).u64(time));
       out.write(top.varint(all.size()).toBytes());
       for (TableZone zone : all) {
-        List<Shard> shards = zone.table().layout().shards();
-        out.write(describe(zone).varint(shards.size()).toBytes());
-        for (Shard shard : shards) {
-          out.write(zone.table().image(shard).pack(ShardImage.Room.SERVING, 0));
+        ByteWriter description = describe(zone).varint(zone.table().layout().shards().size());
+        if (zone.size() >= OWN_FILE_NAMES) {
+          out.write(description.text(saveApart(zone, file, previous)).toBytes());
+        } else {
+          out.write(description.toBytes());
+          writeShards(zone, out);
         }
       }
       out.stream.flush();
@@ -67,6 +85,42 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the name of the zone's file, which is beside the main one. */
+  private static String saveApart(TableZone zone, Path main, @Nullable Path previous)
+      throws IOException {
+    String name = zone.savedAs;
+    if (name != null && previous != null) {
+      try {
+        Files.createLink(main.resolveSibling(name), previous.resolve(name));
+        return name;
+      } catch (NoSuchFileException _) {
+        // That checkpoint is gone, or holds another version.
+      }
+    }
+    Path draft = main.resolveSibling(OWN_FILE + "draft");
+    MessageDigest identity = Sha256.newDigest();
+    identity.update(describe(zone).toBytes());
+    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+      FrameWriter out = new FrameWriter(Channels.newOutputStream(channel));
+      identity.update(writeShards(zone, out));
+      out.stream.flush();
+      channel.force(true);
+    }
+    name = OWN_FILE + HexFormat.of().formatHex(identity.digest());
+    Files.move(draft, main.resolveSibling(name), StandardCopyOption.REPLACE_EXISTING);
+    zone.savedAs = name;
+    return name;
+  }
+
+  /** Returns the frames' checksums. */
+  private static byte[] writeShards(TableZone zone, FrameWriter out) throws IOException {
+    ByteWriter checksums = new ByteWriter();
+    for (Shard shard : zone.table().layout().shards()) {
+      checksums.u32(out.write(zone.table().image(shard).pack(ShardImage.Room.SERVING, 0)));
+    }
+    return checksums.toBytes();
   }
 
   static SavedZones read(Path file) {
@@ -121,9 +175,30 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     Head head = new Head(in.u64(), in.u64(), in.sized(), in.sized());
     Contents.Summary summary = new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64());
     Rr soa = in.u8() == 1 ? Rr.read(in) : null;
+    long count = in.varint();
+    String savedAs = in.remaining() > 0 ? in.text() : null;
+    List<Shard> shards =
+        savedAs == null ? readShards(frames, count) : readApart(frames.file, savedAs, count);
+    TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.SERVING);
+    return new Loaded(apex, new Contents(writer, summary), info, head, soa, savedAs);
+  }
+
+  private static List<Shard> readApart(Path main, String name, long count) throws IOException {
+    if (!name.matches(OWN_FILE + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
+      throw new MalformedException(main + " needs a file that is not beside it: " + name);
+    }
+    Path file = main.resolveSibling(name);
+    try (InputStream stream = Files.newInputStream(file)) {
+      return readShards(new FrameReader(stream, file), count);
+    } catch (EOFException e) {
+      throw new MalformedException(file + " ends early", e);
+    }
+  }
+
+  private static List<Shard> readShards(FrameReader frames, long count) throws IOException {
     List<Shard> shards = new ArrayList<>();
     try {
-      for (long left = in.varint(); left > 0; left--) {
+      for (long left = count; left > 0; left--) {
         int length = frames.fill();
         shards.add(new Shard(frames.buffer, length));
       }
@@ -132,8 +207,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       shards.forEach(Shard::release);
       throw e;
     }
-    TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.SERVING);
-    return new Loaded(apex, new Contents(writer, summary), info, head, soa);
+    return shards;
   }
 
   private static int checksum(int frame, byte[] bytes, int length) {
@@ -153,10 +227,13 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       stream.writeInt(VERSION);
     }
 
-    void write(byte[] bytes) throws IOException {
+    /** Returns the frame's checksum. */
+    int write(byte[] bytes) throws IOException {
+      int checksum = checksum(frame++, bytes, bytes.length);
       stream.writeInt(bytes.length);
-      stream.writeInt(checksum(frame++, bytes, bytes.length));
+      stream.writeInt(checksum);
       stream.write(bytes);
+      return checksum;
     }
   }
 

@@ -21,6 +21,9 @@ final class TableZone implements Zone {
   /** A builder's contents, which the first editor to install them may go on changing. */
   private @Nullable Contents unclaimed;
 
+  /** The name of the file that this version's shards were last saved in, if they had their own. */
+  volatile @Nullable String savedAs;
+
   TableZone(Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {
     this.table = contents.writer().freeze();
     this.summary = contents.summary();

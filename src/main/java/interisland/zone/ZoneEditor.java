@@ -57,9 +57,17 @@ public interface ZoneEditor {
   void setConfirmedAt(String origin, long time);
 
   /**
-   * Captures the present state quickly. The task, on any thread, writes it durably to a new file.
+   * Captures the present state quickly. The task, on any thread, writes it durably to a new file,
+   * and large zones to files beside it.
+   *
+   * @param previous the folder of an earlier save, to which unchanged large zones are linked
    */
-  Runnable save(Path file);
+  Runnable save(Path file, @Nullable Path previous);
+
+  /** A save that shares nothing. */
+  default Runnable save(Path file) {
+    return save(file, null);
+  }
 
   /**
    * Replaces everything with a saved state. Damage throws {@link

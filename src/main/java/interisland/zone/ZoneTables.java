@@ -1,5 +1,7 @@
 package interisland.zone;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.nio.file.Path;
@@ -132,9 +134,9 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
-  public Runnable save(Path file) {
+  public Runnable save(Path file, @Nullable Path previous) {
     TableZones saved = freeze();
-    return () -> SavedZones.write(saved, file);
+    return () -> SavedZones.write(saved, file, previous);
   }
 
   @Override
@@ -146,6 +148,11 @@ public final class ZoneTables implements ZoneEditor {
     }
     setClaims(saved.claims());
     confirmations = new HashMap<>(saved.confirmations());
+    freeze();
+    for (SavedZones.Loaded zone : saved.zones()) {
+      requireNonNull(zones.get(zone.apex().wire(), 0, zone.apex().length())).savedAs =
+          zone.savedAs();
+    }
   }
 
   private TableZones freeze() {

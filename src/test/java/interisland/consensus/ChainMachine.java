@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A machine whose state is a hash of every command so far, kept both in its own file and in the
@@ -86,7 +87,7 @@ final class ChainMachine implements Machine {
   }
 
   @Override
-  public Runnable checkpoint(Path folder) {
+  public Runnable checkpoint(Path folder, @Nullable Path previous) {
     byte[] saved = new ByteWriter().u64(hash).u64(count).toBytes();
     store.put(HASH, saved);
     return () -> {

@@ -1,0 +1,126 @@
+package interisland.zone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.jimfs.Jimfs;
+import interisland.codec.MalformedException;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.store.Folders;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+class LargeZoneFilesTest {
+  private static final Name APEX = Name.of("earth.");
+  private static final Name LAST = Name.of(SavedZones.OWN_FILE_NAMES + ".earth.");
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+  private static final Head HEAD = new Head(1, 2, new byte[] {3}, new byte[] {4});
+
+  private final FileSystem files = Jimfs.newFileSystem();
+  private final ZoneTables tables = new ZoneTables();
+
+  @BeforeEach
+  void installLargeZone() {
+    ZoneEditor.Builder builder = tables.newBuilder(APEX);
+    builder.add(new Rr(APEX, Type.SOA, 60, new byte[22]));
+    builder.add(new Rr(APEX, Type.NS, 60, Name.of("ns.luna.").wire()));
+    for (int i = 1; i <= SavedZones.OWN_FILE_NAMES; i++) {
+      builder.add(address(Name.of(i + ".earth."), 1));
+    }
+    tables.install(builder.finish(), INFO, HEAD);
+  }
+
+  @AfterEach
+  void closeFiles() throws IOException {
+    files.close();
+  }
+
+  @Test
+  void anUnchangedZoneIsSharedWhileOthersChangeAndAfterALoad() throws IOException {
+    Path first = save(tables, "first", null);
+    tables.setConfirmedAt("earth", 77);
+    tables.installPartial(Name.of("luna."), INFO, HEAD);
+    Path second = save(tables, "second", first);
+    Path third = save(load(second), "third", second);
+    assertThat(Files.isSameFile(ownFile(first), ownFile(third))).isTrue();
+    Folders.delete(first);
+    Folders.delete(second);
+    assertHolds(third, 1);
+    assertThat(load(third).snapshot().confirmedAt("earth")).isEqualTo(77);
+  }
+
+  @Test
+  void anotherVersionIsNeverShared() throws IOException {
+    Path first = save(tables, "first", null);
+    tables.put(APEX, LAST, List.of(address(LAST, 2)));
+    Path second = save(tables, "second", first);
+    Path third = save(tables, "third", first);
+    assertHolds(first, 1);
+    assertHolds(second, 2);
+    assertHolds(third, 2);
+  }
+
+  @Test
+  void aZoneIsWrittenAgainWhenThePreviousFolderIsGone() throws IOException {
+    Path first = save(tables, "first", null);
+    Folders.delete(first);
+    assertHolds(save(tables, "second", first), 1);
+  }
+
+  @Test
+  void aDamagedShortOrMissingFileIsRefusedByName() throws IOException {
+    Path folder = save(tables, "first", null);
+    Path file = ownFile(folder);
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+    assertRefused(folder, file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    assertRefused(folder, file);
+    Files.delete(file);
+    assertRefused(folder, file);
+  }
+
+  private static void assertRefused(Path folder, Path file) {
+    assertThatThrownBy(() -> load(folder))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining(file.getFileName().toString());
+  }
+
+  private static void assertHolds(Path folder, int host) {
+    assertThat(load(folder).snapshot().get(APEX).at(LAST)).containsExactly(address(LAST, host));
+  }
+
+  private static Rr address(Name owner, int host) {
+    return new Rr(owner, Type.A, 60, new byte[] {10, 0, 0, (byte) host});
+  }
+
+  private Path save(ZoneTables from, String name, @Nullable Path previous) throws IOException {
+    Path folder = Files.createDirectory(files.getPath(name));
+    from.save(folder.resolve("zones"), previous).run();
+    return folder;
+  }
+
+  private static ZoneTables load(Path folder) {
+    ZoneTables loaded = new ZoneTables();
+    loaded.load(folder.resolve("zones"));
+    return loaded;
+  }
+
+  private static Path ownFile(Path folder) throws IOException {
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.filter(file -> !file.endsWith("zones")).findFirst().orElseThrow();
+    }
+  }
+}
