@@ -5,12 +5,16 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Map;
@@ -26,11 +30,11 @@ class ArchitectureTest {
   /** What a simulation runs. */
   private static final String[] CORES =
       packages(
-          "bundle codec consensus delta directory dns federation feed fence gateway health ledger link lookup outside partial plan post state ticket transfer update upstream zone");
+          "access bundle codec consensus delta directory dns federation feed fence gateway health ledger link lookup outside ownzone partial plan post relay state ticket transfer trust update upstream zone zonefile");
 
-  /** The classes inside core packages that own a socket or a thread. Cores never name them. */
+  /** The classes inside core packages that own a socket, a thread or a source of randomness. */
   private static final String ADAPTERS =
-      ".*\\.(FencePort|PeerAddresses|UdpWire|SocketDialer|OffHeap)(\\$.*)?";
+      ".*\\.(FencePort|JdkCurves|PeerAddresses|RelayProcess|UdpWire|SocketDialer|OffHeap)(\\$.*)?";
 
   private static final DescribedPredicate<JavaClass> IN_A_CORE =
       resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));
@@ -41,12 +45,21 @@ class ArchitectureTest {
   }
 
   @Test
+  void theManualNamesEveryPackage() throws IOException {
+    String manual = Files.readString(Path.of("docs/architecture.md"));
+    assertThat(PRODUCT.getPackage("interisland").getSubpackages())
+        .isNotEmpty()
+        .allSatisfy(each -> assertThat(manual).contains("`" + each.getRelativeName() + "`"));
+  }
+
+  @Test
   void coresKnowNothingOfProcesses() {
     noClasses()
         .that(IN_A_CORE)
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(packages("cli client config emulator http lab node site udp"))
+        .resideInAnyPackage(
+            packages("admin cli client config demo emulator http lab node site udp"))
         .check(PRODUCT);
   }
 

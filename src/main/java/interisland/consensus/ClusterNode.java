@@ -33,10 +33,6 @@ public final class ClusterNode implements ReplicatedLog {
    *
    * @param seeds the members in the config, through whom an empty node finds its island
    */
-  public ClusterNode(Member self, List<Member> seeds, Surroundings around) {
-    this(self, seeds, around, CheckpointPolicy.DEFAULT);
-  }
-
   public ClusterNode(
       Member self, List<Member> seeds, Surroundings around, CheckpointPolicy policy) {
     this.self = self;

@@ -20,10 +20,6 @@ public final class DeltaCodec {
       scripts = new ScriptReader(encoded);
     }
 
-    public boolean hasNext() {
-      return scripts.hasNext();
-    }
-
     public ScriptReader.Transaction next(Held held) {
       return scripts.next(held);
     }

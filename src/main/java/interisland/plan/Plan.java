@@ -38,10 +38,6 @@ public final class Plan {
     }
   }
 
-  public List<Contact> contacts() {
-    return contacts;
-  }
-
   /** Those that the party has a contact with, in either direction, sorted by name. */
   public List<String> neighbours(String party) {
     return List.copyOf(neighbours.getOrDefault(party, Collections.emptySortedSet()));

@@ -37,11 +37,12 @@ public final class BackupFile {
    * @param files the size of each file of the checkpoint
    */
   public record Label(
-      int format, String island, long epoch, long position, long takenAt, Map<String, Long> files) {
-    public long bytes() {
-      return files.values().stream().mapToLong(Long::longValue).sum();
-    }
-  }
+      int format,
+      String island,
+      long epoch,
+      long position,
+      long takenAt,
+      Map<String, Long> files) {}
 
   private interface Sink {
     OutputStream open(String file) throws IOException;

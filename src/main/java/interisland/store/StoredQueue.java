@@ -28,10 +28,6 @@ public final class StoredQueue {
     }
   }
 
-  public long size() {
-    return tail - head;
-  }
-
   public boolean isEmpty() {
     return head == tail;
   }
