@@ -75,6 +75,19 @@ final class Columns {
     return out.toBytes();
   }
 
+  /** How long each packed column is when unpacked. */
+  static int[] lengths(byte[] packed) {
+    ByteReader in = new ByteReader(packed);
+    in.u8();
+    int[] lengths = new int[Column.COUNT];
+    for (int column = 0; column < lengths.length; column++) {
+      int header = in.count(MAX_BYTES * 2 + 1);
+      lengths[column] = header / 2;
+      in.skip(header % 2 == 0 ? lengths[column] : in.count(in.remaining()));
+    }
+    return lengths;
+  }
+
   static byte[][] unpack(byte[] packed) {
     ByteReader in = new ByteReader(packed);
     int format = in.u8();

@@ -1,6 +1,7 @@
 package interisland.update;
 
 import interisland.codec.ByteWriter;
+import interisland.delta.HeapNeed;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.state.Replica;
@@ -23,13 +24,6 @@ import org.xbill.DNS.Rcode;
  * ends only once its changes are durable on a majority and every later lookup shows them.
  */
 public final class Updater {
-  /** The heap that a large transaction needs for each of its edits, on every node. */
-  private static final long HEAP_BYTES_AN_EDIT = 600;
-
-  /** Of its bytes: the records, a buffer that doubles as it grows, and the command. */
-  private static final long COPIES = 5;
-
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
@@ -91,11 +85,11 @@ public final class Updater {
           Refusal.Reason.TOO_LARGE,
           "a transaction may take at most " + (LargeUpload.MAX_BYTES >> 20) + " MiB");
     }
-    if (edits * HEAP_BYTES_AN_EDIT + wireBytes * COPIES > HEAP_BYTES) {
+    if (!HeapNeed.of(edits, wireBytes).fits()) {
       throw new Refusal(
           Refusal.Reason.TOO_LARGE,
           "a transaction of %d edits is too large for this node's heap of %d MiB; split it"
-              .formatted(edits, HEAP_BYTES >> 20));
+              .formatted(edits, HeapNeed.AVAILABLE >> 20));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.client.ApiClient;
 import interisland.codec.Json;
+import interisland.lab.Shell;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,7 @@ class LargeTransactionIT {
 
   @Test
   void itIsShownWholeOrNotAtAllAndReachesTheReplica() throws Exception {
-    List<String> adds =
-        IntStream.range(0, NAMES).mapToObj(i -> "h" + i + ".earth. 60 IN A 10.1.1.1").toList();
-    byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("zone", "earth.", "add", adds));
+    byte[] body = additions("h", NAMES);
     try (Drill drill = Drill.up("large-transaction", 3, 1)) {
       long before = applied(drill);
       ApiClient first = drill.client("earth-1");
@@ -45,6 +44,47 @@ class LargeTransactionIT {
       }
       checkWholeOrAbsent(drill);
     }
+  }
+
+  @Test
+  void aReplicaWithASmallHeapKeepsAnsweringUntilItIsRefilledOrGivenMore() throws Exception {
+    try (Drill drill = Drill.up("small-heap", 1, 1)) {
+      drill.kill("tharsis-1");
+      Shell.run(
+              "env",
+              "INTERISLAND_JAVA_OPTIONS=-Xmx96m",
+              Shell.LAUNCHER,
+              "lab",
+              "start",
+              "tharsis-1",
+              "--dir",
+              drill.lab().lab().folder())
+          .ok();
+
+      drill.client("earth-1").post("/v1/updates", additions("a", 2 * NAMES));
+      awaitHeapAlarm(drill);
+      assertThat(drill.outcome("tharsis-1", "a0.earth.")).isEqualTo("nxdomain");
+      drill.add("tharsis-1", "local.tharsis.");
+      drill.lab().command("refill", "earth.", "--island=tharsis").ok();
+      drill.await("tharsis-1", "a0.earth.", "ok");
+      eventually(() -> assertThat(drill.alarms("tharsis-1")).isEqualTo("[]"));
+
+      drill.client("earth-1").post("/v1/updates", additions("b", 2 * NAMES));
+      awaitHeapAlarm(drill);
+      drill.kill("tharsis-1");
+      drill.lab().restart("tharsis-1");
+      drill.await("tharsis-1", "b0.earth.", "ok");
+    }
+  }
+
+  private static void awaitHeapAlarm(Drill drill) {
+    drill.awaitAlarm("tharsis-1", "heap-too-small");
+  }
+
+  private static byte[] additions(String prefix, int count) {
+    List<String> adds =
+        IntStream.range(0, count).mapToObj(i -> prefix + i + ".earth. 60 IN A 10.1.1.1").toList();
+    return Json.MAPPER.writeValueAsBytes(Map.of("zone", "earth.", "add", adds));
   }
 
   private static long applied(Drill drill) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.client.ApiException;
 import interisland.dns.Serials;
+import interisland.lab.RunningLab;
 import interisland.lab.Shell;
 import interisland.store.Folders;
 import java.io.IOException;
@@ -117,6 +118,46 @@ class RestoreIT {
           .isEqualTo(shown);
       drill.add("earth-1", "later.earth.");
       drill.await("tharsis-1", "later.earth.", "ok");
+    }
+  }
+
+  @Test
+  void aBackupFromBeforeAKeyRotationIsTakenBackAsTheManualSays() throws Exception {
+    try (Drill drill = Drill.up("restore-old-key", 1, 1)) {
+      RunningLab lab = drill.lab();
+      Path backup = drill.file("tharsis.backup");
+      lab.command("backup", backup, "--island=tharsis").ok();
+      for (String island : List.of("--island=tharsis", "--island=earth")) {
+        lab.command("keys", "rotate", island).ok();
+        eventually(() -> lab.command("keys", "retire", island).ok());
+      }
+      for (String island : List.of("--island=tharsis", "--island=earth")) {
+        eventually(
+            () ->
+                assertThat(lab.command("party", "list", "--json", island).json())
+                    .allMatch(party -> party.path("keys").size() == 1));
+      }
+
+      drill.kill("tharsis-1");
+      Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok();
+      lab.restart("tharsis-1");
+      drill.add("tharsis-1", "restored.tharsis.");
+      drill.add("earth-1", "meanwhile.earth.");
+      drill.awaitAlarm("earth-1", "bad-bundles");
+
+      Path entry =
+          Files.writeString(
+              drill.file("party.toml"),
+              lab.command("party", "export", "tharsis", "--island=tharsis").ok());
+      lab.command("party", "add", entry, "--replace-keys", "--island=earth").ok();
+      Path all =
+          Files.writeString(
+              drill.file("export.toml"), lab.command("party", "export", "--island=earth").ok());
+      lab.command("party", "add", all, "--replace-keys", "--local", "--island=tharsis").ok();
+      drill.awaitAlarm("earth-1", "new-epoch");
+      adopt(drill, "earth", "tharsis");
+      drill.await("earth-1", "restored.tharsis.", "ok");
+      drill.await("tharsis-1", "meanwhile.earth.", "ok");
     }
   }
 
