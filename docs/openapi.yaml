@@ -372,7 +372,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/ticket-limit:
     get:
-      summary: Show how many tickets one address may have pending
+      summary: Show the limits on tickets and on names held on demand
       x-access: island-admin
       security: [{token: []}]
       responses:
@@ -384,13 +384,16 @@ paths:
                 type: object
                 properties:
                   per_address: {type: integer}
+                  names: {type: integer}
+                  names_used: {type: integer}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Set that limit
+      summary: Set either limit, or both
       x-access: island-admin
       security: [{token: []}]
       parameters:
-        - {name: per_address, in: query, required: true, schema: {type: integer}, description: "The limit."}
+        - {name: per_address, in: query, schema: {type: integer}, description: "Tickets that one address may have pending."}
+        - {name: names, in: query, schema: {type: integer}, description: "Names that may be held or awaited on demand."}
       responses:
         "200":
           description: Done.
@@ -400,6 +403,8 @@ paths:
                 type: object
                 properties:
                   per_address: {type: integer}
+                  names: {type: integer}
+                  names_used: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/federation:
     get:

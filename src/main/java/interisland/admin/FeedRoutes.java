@@ -38,7 +38,7 @@ public final class FeedRoutes implements RouteGroup {
     router.post("/v1/admin/refill", this::refill, "zone");
     router.get("/v1/admin/trace", this::trace, "zone", "serial");
     router.get("/v1/admin/ticket-limit", this::ticketLimit);
-    router.post("/v1/admin/ticket-limit", this::setTicketLimit, "per_address");
+    router.post("/v1/admin/ticket-limit", this::setTicketLimit, "per_address", "names");
   }
 
   private void choose(Call call, Function<List<ZonePattern>, FeedCommand> command)

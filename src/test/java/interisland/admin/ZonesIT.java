@@ -135,6 +135,13 @@ class ZonesIT {
   }
 
   @Test
+  void theLimitOnNamesIsSetApartFromTheLimitOnTickets() {
+    var limits = lab.command("ticket-limit", "--names=5000", "--island=earth", "--json");
+    assertThat(limits.ok()).contains("per_address");
+    assertThat(limits.json().path("names").asInt()).isEqualTo(5000);
+  }
+
+  @Test
   void aDismissedIslandSubscribesAfresh() {
     at("earth", "dismiss", "tharsis").ok();
     at("earth", "update", "--zone", "earth.", "--add", "later.earth. 60 A 10.0.2.1").ok();
