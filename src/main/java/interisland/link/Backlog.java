@@ -133,6 +133,12 @@ final class Backlog {
    * avoids us in turn, and so takes the other route.
    */
   private Optional<Route> route(String destination, String previous, long now) {
+    if (previous.equals(destination)) {
+      return topology
+          .between(topology.self(), destination, now)
+          .filter(_ -> !silent.contains(destination))
+          .or(() -> route(destination, topology.self(), now));
+    }
     Set<String> back = previous.equals(topology.self()) ? Set.of() : Set.of(previous);
     Set<String> both = new HashSet<>(silent);
     both.addAll(back);

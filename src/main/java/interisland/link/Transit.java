@@ -8,6 +8,12 @@ public final class Transit {
   private static final String UNDELIVERABLE = "undeliverable";
   private static final String FULL = "custody-full";
 
+  /**
+   * A custodian knows only its own neighbours' silence. If the relay at the end of its detours is
+   * dead, it would try one detour after another, so a parcel this far travelled takes none.
+   */
+  private static final int WANDERING_HOPS = 12;
+
   private Transit() {}
 
   /**
@@ -37,7 +43,13 @@ public final class Transit {
       alarms.raise(UNDELIVERABLE, destination, "its parcels go in circles; compare contact plans");
       return true;
     }
-    Lane lane = new Lane(parcel.priority(), destination, neighbour);
+    boolean straight =
+        parcel.hops() >= WANDERING_HOPS
+            && topology.routes().plan().neighbours(topology.self()).contains(destination);
+    Lane lane =
+        straight
+            ? Lane.straight(parcel.priority(), destination)
+            : new Lane(parcel.priority(), destination, neighbour);
     if (!custody.hasRoom(lane)) {
       alarms.raise(FULL, destination, "too many parcels are held here; neighbours keep the rest");
       return false;

@@ -9,6 +9,10 @@ final class Correspondent {
   static final class Streams {
     public long next;
     public Ranges unacknowledged = new Ranges();
+
+    /** When the first unacknowledged piece became the first, or was last sent again. */
+    public long stalledSince;
+
     public long delivered;
     public Ranges received = new Ranges();
 

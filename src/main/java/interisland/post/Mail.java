@@ -81,6 +81,9 @@ final class Mail {
       them.unansweredSince = replica.time();
     }
     Correspondent.Streams streams = them.on(channel);
+    if (streams.unacknowledged.isEmpty()) {
+      streams.stalledSince = replica.time();
+    }
     int at = 0;
     do {
       int length = Math.min(PIECE_BYTES, letter.length - at);
@@ -95,6 +98,9 @@ final class Mail {
 
   void resend(String to, Post.Channel channel, long from, long end) {
     Correspondent them = correspondents.change(to);
+    if (from <= them.on(channel).settled()) {
+      them.on(channel).stalledSince = replica.time();
+    }
     for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
       for (long number = run.from(); number < run.to(); number++) {
         byte[] stored = replica.store().get(outboxKey(them, channel, number));
@@ -214,10 +220,14 @@ final class Mail {
       return;
     }
     for (Post.Channel channel : CHANNELS) {
+      long settled = them.on(channel).settled();
       for (Ranges.Run kept : Ranges.read(receipt.channels().get(channel.code())).runs()) {
         for (Ranges.Run run : them.on(channel).unacknowledged.remove(kept.from(), kept.to())) {
           Custody.deleteRun(replica.store(), number -> outboxKey(them, channel, number), run);
         }
+      }
+      if (them.on(channel).settled() > settled) {
+        them.on(channel).stalledSince = replica.time();
       }
     }
   }

@@ -57,6 +57,8 @@ final class Reminder {
   private long watchedBelow;
   private long first;
   private long progressAt;
+  private @Nullable Trip inherited;
+  private boolean begun;
 
   Reminder(String self, String island, Post.Channel channel) {
     this.island = island;
@@ -70,6 +72,7 @@ final class Reminder {
     Correspondent.Streams streams = them.on(channel);
     if (toResend.isEmpty()) {
       watch(streams, custody, clock.now());
+      checkInherited(them, custody, routes, clock);
       while (toResend.isEmpty()
           && !away.isEmpty()
           && isOverdue(away.getFirst(), streams, routes, clock)) {
@@ -82,6 +85,38 @@ final class Reminder {
     long from = toResend.first();
     long to = toResend.remove(from, from + MAX_PIECES).getLast().to();
     return Optional.of(new PostCommand.Resend(island, channel, from, to));
+  }
+
+  /**
+   * Each leader's own waits start afresh, so leaders that never last a round trip would never send
+   * again. A stall that began before this one is therefore timed from the log, with a round trip to
+   * spare because the log does not say when the pieces left.
+   */
+  private void checkInherited(
+      Correspondent them, Custody custody, Routes routes, MissionClock clock) {
+    Correspondent.Streams streams = them.on(channel);
+    long since = streams.stalledSince;
+    if (streams.unacknowledged.isEmpty() || (inherited != null && inherited.start != since)) {
+      inherited = null;
+    } else if (!begun || (inherited != null && !inherited.routes.equals(routes))) {
+      OptionalLong once = routes.roundTrip(lane.previous(), island, since + 2 * margin(clock));
+      OptionalLong twice =
+          once.isEmpty()
+              ? once
+              : routes.roundTrip(lane.previous(), island, once.getAsLong() + 2 * margin(clock));
+      inherited = new Trip(routes, since, twice);
+    }
+    begun = true;
+    boolean stillHere = custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1);
+    if (inherited != null && !stillHere && inherited.end.orElse(Long.MAX_VALUE) < clock.now()) {
+      inherited = null;
+      long end = them.heardAt > since ? streams.unacknowledged.firstAbsent(first) : first + 1;
+      toResend.add(first, Math.min(end, first + MAX_PIECES));
+    }
+  }
+
+  private static long margin(MissionClock clock) {
+    return MARGIN_MS + (long) (MARGIN_REAL_MS * clock.speed());
   }
 
   private void watch(Correspondent.Streams streams, Custody custody, long now) {
@@ -136,7 +171,7 @@ final class Reminder {
     // Unless later pieces have got there, these may just be queued behind those last acknowledged.
     boolean overtaken =
         streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
-    long margin = MARGIN_MS + (long) (MARGIN_REAL_MS * clock.speed());
+    long margin = margin(clock);
     long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, progressAt)) + margin;
     long latest = clock.now() - margin - batch.backoff;
     if (latest < start) {

@@ -45,6 +45,31 @@ class CrowdTest {
             });
   }
 
+  /** By the plan, an outpost whose pass has just ended is soonest reached through another. */
+  @Test
+  void parcelsDoNotCircleOnDetoursToADeadRelay(@TempDir Path folder) throws IOException {
+    World world = world(folder, 20, 60);
+    world.space().cutOff("orbiter1a", true);
+    Traffic traffic = new Traffic(world, Set.of("orbiter1a"));
+    Set<String> alarms = new HashSet<>();
+    world.outside.repeat(
+        20,
+        () -> {
+          world
+              .machines()
+              .forEach(
+                  machine -> machine.alarms().active().forEach(alarm -> alarms.add(alarm.kind())));
+          world
+              .relays()
+              .forEach(relay -> relay.alarms().active().forEach(alarm -> alarms.add(alarm.kind())));
+        });
+
+    traffic.run(4 * World.HOUR);
+
+    assertThat(alarms).isEmpty();
+    assertThat(traffic.settle(3 * World.HOUR)).isTrue();
+  }
+
   @Test
   void aDeadRelayAndASilentIslandHoldNobodyBack(@TempDir Path folder) throws IOException {
     World world = world(folder, 8, 60);

@@ -86,6 +86,10 @@ public final class Orbiter {
     return requireNonNull(running).relay;
   }
 
+  Alarms alarms() {
+    return requireNonNull(running).alarms;
+  }
+
   String describe() {
     return name
         + (running == null
