@@ -1,5 +1,7 @@
 package interisland.access;
 
+import static interisland.health.Refusal.invalid;
+
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.health.Refusal;
@@ -63,10 +65,6 @@ public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
 
   public int macBytes() {
     return Objects.requireNonNull(MAC_BYTES.get(algorithm));
-  }
-
-  private static Refusal invalid(String message) {
-    return new Refusal(Refusal.Reason.INVALID, message);
   }
 
   @Override

@@ -1,9 +1,9 @@
 package interisland.cli;
 
+import static interisland.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
 import interisland.client.ApiClient;
-import interisland.health.Refusal;
 import interisland.lab.Endpoints;
 import interisland.lab.Lab;
 import java.io.IOException;
@@ -127,9 +127,5 @@ final class Target {
       throw invalid(String.valueOf(e.getMessage()));
     }
     throw invalid(text + " is not a URL such as http://127.0.0.1:8053");
-  }
-
-  private static Refusal invalid(String message) {
-    return new Refusal(Refusal.Reason.INVALID, message);
   }
 }

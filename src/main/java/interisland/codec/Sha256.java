@@ -1,11 +1,15 @@
 package interisland.codec;
 
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
-/** SHA-256. */
+/** SHA-256, and the HMAC made of it. */
 public final class Sha256 {
   public static final int BYTES = 32;
+  private static final String HMAC = "HmacSHA256";
 
   private Sha256() {}
 
@@ -13,6 +17,16 @@ public final class Sha256 {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static Mac newHmac(byte[] key) {
+    try {
+      Mac mac = Mac.getInstance(HMAC);
+      mac.init(new SecretKeySpec(key, HMAC));
+      return mac;
+    } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
   }

@@ -1,5 +1,7 @@
 package interisland.config;
 
+import static interisland.health.Refusal.invalid;
+
 import interisland.codec.MalformedException;
 import interisland.health.Refusal;
 import java.io.IOException;
@@ -154,10 +156,6 @@ public final class Section {
 
   private int lineOf(@Nullable TomlPosition position) {
     return position == null ? line : position.line();
-  }
-
-  private static Refusal invalid(String message) {
-    return new Refusal(Refusal.Reason.INVALID, message);
   }
 
   /** The value of one key, or one item of its array. */

@@ -1,5 +1,6 @@
 package interisland.directory;
 
+import static interisland.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
@@ -141,9 +142,5 @@ final class Amendments {
 
   private static Refusal conflict(String cause) {
     return new Refusal(Refusal.Reason.CONFLICT, cause);
-  }
-
-  private static Refusal invalid(String cause) {
-    return new Refusal(Refusal.Reason.INVALID, cause);
   }
 }

@@ -2,7 +2,6 @@ package interisland.dns;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,7 +12,7 @@ import java.util.List;
  */
 public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
   public static Delta read(ByteReader in) {
-    return new Delta(Rr.read(in), readList(in), readList(in));
+    return new Delta(Rr.read(in), Rr.readList(in), Rr.readList(in));
   }
 
   /** Adds what differs between two sorted lists of records to the deletions and additions. */
@@ -36,8 +35,8 @@ public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
 
   public void write(ByteWriter out) {
     soa.write(out);
-    writeList(out, deletes);
-    writeList(out, adds);
+    Rr.writeList(out, deletes);
+    Rr.writeList(out, adds);
   }
 
   public Name apex() {
@@ -46,20 +45,5 @@ public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
 
   public int serial() {
     return Serials.of(soa);
-  }
-
-  private static void writeList(ByteWriter out, List<Rr> records) {
-    out.varint(records.size());
-    for (Rr record : records) {
-      record.write(out);
-    }
-  }
-
-  private static List<Rr> readList(ByteReader in) {
-    List<Rr> records = new ArrayList<>();
-    for (int left = in.count(in.remaining()); left > 0; left--) {
-      records.add(Rr.read(in));
-    }
-    return records;
   }
 }

@@ -3,7 +3,9 @@ package interisland.dns;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.SVCBBase;
@@ -29,6 +31,21 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
       data = record.rdataToWireCanonical();
     }
     return new Rr(owner, record.getType(), (int) record.getTTL(), data);
+  }
+
+  public static void writeList(ByteWriter out, List<Rr> records) {
+    out.varint(records.size());
+    for (Rr record : records) {
+      record.write(out);
+    }
+  }
+
+  public static List<Rr> readList(ByteReader in) {
+    List<Rr> records = new ArrayList<>();
+    for (int left = in.count(in.remaining()); left > 0; left--) {
+      records.add(read(in));
+    }
+    return records;
   }
 
   public static Rr read(ByteReader in) {

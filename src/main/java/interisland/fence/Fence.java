@@ -1,5 +1,6 @@
 package interisland.fence;
 
+import interisland.codec.Sha256;
 import interisland.state.View;
 import interisland.state.Views;
 import interisland.time.Loop;
@@ -73,7 +74,7 @@ public final class Fence implements Views {
    */
   public void join(byte[] secret, String founding) {
     register.join(
-        Wire.newMac(secret).doFinal(("fence " + founding).getBytes(StandardCharsets.UTF_8)));
+        Sha256.newHmac(secret).doFinal(("fence " + founding).getBytes(StandardCharsets.UTF_8)));
     loop.execute(() -> register.peers().forEach(this::ping));
   }
 

@@ -1,11 +1,10 @@
 package interisland.fence;
 
+import interisland.codec.Sha256;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Writes, authenticates and reads the messages of a node that has joined. One thread owns each. */
@@ -13,7 +12,6 @@ final class Wire {
   private static final byte VERSION = 1;
   private static final int HEADER_BYTES = 2 + 6 * Long.BYTES;
   private static final int TAG_BYTES = 16;
-  private static final String ALGORITHM = "HmacSHA256";
   private static final Message.Kind[] KINDS = Message.Kind.values();
 
   private final Register register;
@@ -58,19 +56,9 @@ final class Wire {
 
   private byte[] tag(byte[] bytes, int length) {
     if (mac == null) {
-      mac = newMac(register.key());
+      mac = Sha256.newHmac(register.key());
     }
     mac.update(bytes, 0, length);
     return Arrays.copyOf(mac.doFinal(), TAG_BYTES);
-  }
-
-  static Mac newMac(byte[] key) {
-    try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(key, ALGORITHM));
-      return mac;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }

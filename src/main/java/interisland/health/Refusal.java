@@ -31,6 +31,10 @@ public final class Refusal extends RuntimeException {
     this.reason = reason;
   }
 
+  public static Refusal invalid(String message) {
+    return new Refusal(Reason.INVALID, message);
+  }
+
   public Reason reason() {
     return reason;
   }

@@ -1,5 +1,6 @@
 package interisland.http;
 
+import static interisland.health.Refusal.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -328,9 +329,5 @@ public final class Call {
       }
     }
     return parameters;
-  }
-
-  static Refusal invalid(String message) {
-    return new Refusal(Refusal.Reason.INVALID, message);
   }
 }

@@ -1,5 +1,6 @@
 package interisland.http;
 
+import interisland.health.Refusal;
 import interisland.server.Answerer;
 import java.io.IOException;
 import java.util.Base64;
@@ -27,7 +28,7 @@ public final class DnsQueryRoutes implements RouteGroup {
     try {
       message = Base64.getUrlDecoder().decode(call.required("dns"));
     } catch (IllegalArgumentException e) {
-      throw Call.invalid("'dns' must be a DNS message in base64url: " + e.getMessage());
+      throw Refusal.invalid("'dns' must be a DNS message in base64url: " + e.getMessage());
     }
     answer(call, message);
   }
@@ -43,7 +44,7 @@ public final class DnsQueryRoutes implements RouteGroup {
   private void answer(Call call, byte[] message) throws IOException {
     byte[] reply = Call.await(answerer.answer(message, call.client(), true));
     if (reply.length == 0) {
-      throw Call.invalid("that is not a DNS query");
+      throw Refusal.invalid("that is not a DNS query");
     }
     call.reply(200, MEDIA_TYPE, reply);
   }

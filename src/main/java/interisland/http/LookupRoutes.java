@@ -2,6 +2,7 @@ package interisland.http;
 
 import interisland.codec.Json;
 import interisland.dns.Name;
+import interisland.health.Refusal;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
 import interisland.state.Replica;
@@ -115,7 +116,7 @@ public final class LookupRoutes implements RouteGroup {
   private static Requester requester(Call call) {
     String secret = call.header("Requester");
     if (secret != null && (secret.isBlank() || secret.length() > MAX_SECRET_CHARACTERS)) {
-      throw Call.invalid(
+      throw Refusal.invalid(
           "the header Requester takes 1 to " + MAX_SECRET_CHARACTERS + " characters");
     }
     return new Requester(call.client(), secret);
@@ -124,14 +125,14 @@ public final class LookupRoutes implements RouteGroup {
   private static int type(String text) {
     int type = RecordText.type(text);
     if (type != Type.ANY && !Type.isRR(type)) {
-      throw Call.invalid(Type.string(type) + " is not a type of record that can be looked up");
+      throw Refusal.invalid(Type.string(type) + " is not a type of record that can be looked up");
     }
     return type;
   }
 
   private static Duration wait(String seconds) {
     if (!seconds.matches("[0-9]+(\\.[0-9]*)?")) {
-      throw Call.invalid("'wait_s' must be a number of seconds, not '" + seconds + "'");
+      throw Refusal.invalid("'wait_s' must be a number of seconds, not '" + seconds + "'");
     }
     return Duration.ofMillis(
         (long) Math.min(Double.parseDouble(seconds) * 1000, (double) MAX_WAIT.toMillis()));

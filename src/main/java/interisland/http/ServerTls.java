@@ -1,5 +1,6 @@
 package interisland.http;
 
+import interisland.health.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +30,7 @@ public final class ServerTls {
   public static SSLContext load(Path certificateFile, Path keyFile) throws IOException {
     Matcher pem = KEY.matcher(Files.readString(keyFile, StandardCharsets.ISO_8859_1));
     if (!pem.find()) {
-      throw Call.invalid(
+      throw Refusal.invalid(
           keyFile + ": no 'BEGIN PRIVATE KEY' block; 'openssl pkcs8 -topk8 -nocrypt' makes one");
     }
     try (InputStream in = Files.newInputStream(certificateFile)) {
@@ -38,7 +39,7 @@ public final class ServerTls {
               .generateCertificates(in)
               .toArray(Certificate[]::new);
       if (chain.length == 0) {
-        throw Call.invalid(certificateFile + ": there is no certificate in it");
+        throw Refusal.invalid(certificateFile + ": there is no certificate in it");
       }
       PrivateKey key =
           KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
@@ -54,7 +55,7 @@ public final class ServerTls {
       context.init(keys.getKeyManagers(), null, null);
       return context;
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw Call.invalid(certificateFile + " and " + keyFile + ": " + e.getMessage());
+      throw Refusal.invalid(certificateFile + " and " + keyFile + ": " + e.getMessage());
     }
   }
 }

@@ -2,6 +2,7 @@ package interisland.http;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.health.Refusal;
 import interisland.update.Transaction;
 import interisland.update.Updater;
 import interisland.zonefile.RecordText;
@@ -68,14 +69,14 @@ final class TransactionLines {
       begun = true;
       line = parser.currentTokenLocation().getLineNr();
       if (first != JsonToken.START_OBJECT) {
-        throw Call.invalid("expected an object with 'zone', and 'delete' or 'add'");
+        throw Refusal.invalid("expected an object with 'zone', and 'delete' or 'add'");
       }
       return transaction(parser);
     } catch (JacksonException e) {
       if (!begun && parser != null) {
         line = parser.currentLocation().getLineNr();
       }
-      throw Call.invalid("not valid JSON: " + e.getOriginalMessage());
+      throw Refusal.invalid("not valid JSON: " + e.getOriginalMessage());
     }
   }
 
@@ -88,22 +89,22 @@ final class TransactionLines {
     Set<String> seen = new HashSet<>();
     for (String field = parser.nextName(); field != null; field = parser.nextName()) {
       if (!seen.add(field)) {
-        throw Call.invalid("'" + field + "' is given twice");
+        throw Refusal.invalid("'" + field + "' is given twice");
       }
       switch (field) {
         case "zone" -> {
           if (parser.nextToken() != JsonToken.VALUE_STRING) {
-            throw Call.invalid("'zone' must be a name in quotes");
+            throw Refusal.invalid("'zone' must be a name in quotes");
           }
           zone = Name.of(parser.getString());
         }
         case "delete" -> deletes = records(parser, field);
         case "add" -> adds = records(parser, field);
-        default -> throw Call.invalid("unknown field '" + field + "': use zone, delete and add");
+        default -> throw Refusal.invalid("unknown field '" + field + "': use zone, delete and add");
       }
     }
     if (zone == null) {
-      throw Call.invalid("'zone' is missing");
+      throw Refusal.invalid("'zone' is missing");
     }
     return new Transaction(zone, deletes, adds);
   }
@@ -123,7 +124,7 @@ final class TransactionLines {
       }
     }
     if (token != JsonToken.END_ARRAY) {
-      throw Call.invalid("'" + field + "' must be a list of records, each in quotes");
+      throw Refusal.invalid("'" + field + "' must be a list of records, each in quotes");
     }
     return records;
   }

@@ -1,7 +1,8 @@
 package interisland.outside;
 
+import static interisland.health.Refusal.invalid;
+
 import interisland.dns.Name;
-import interisland.health.Refusal;
 import interisland.upstream.Server;
 import interisland.zone.ZoneRules;
 import java.util.List;
@@ -61,9 +62,5 @@ public record WayOut(
       throw invalid("'" + text + "' is not a record type that can be fetched; aliases always are");
     }
     return type;
-  }
-
-  private static Refusal invalid(String message) {
-    return new Refusal(Refusal.Reason.INVALID, message);
   }
 }

@@ -1,11 +1,11 @@
 package interisland.server;
 
+import interisland.health.Failures;
 import interisland.health.Refusal;
 import interisland.lookup.Query;
 import interisland.lookup.Responder;
 import interisland.state.View;
 import interisland.ticket.TicketDesk;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +83,7 @@ final class Respondent {
   }
 
   void failed(Query query, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Failures.cause(failure);
     if (cause instanceof Refusal refusal) {
       if (refusal.reason() == Refusal.Reason.UNAVAILABLE) {
         notCurrent(query);

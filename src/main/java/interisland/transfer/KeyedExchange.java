@@ -6,6 +6,7 @@ import interisland.access.Notifications;
 import interisland.access.Right;
 import interisland.access.TsigKey;
 import interisland.dns.Name;
+import interisland.health.Failures;
 import interisland.health.Refusal;
 import interisland.time.Loop;
 import java.io.IOException;
@@ -179,7 +180,7 @@ public final class KeyedExchange implements Exchange {
 
   /** REFUSED would say that nothing changed, which is not known once an update is proposed. */
   private static CompletableFuture<?> updateFailed(Request request, Throwable failure) {
-    return Request.cause(failure) instanceof Refusal refusal
+    return Failures.cause(failure) instanceof Refusal refusal
             && refusal.reason() == Refusal.Reason.UNAVAILABLE
         ? request.reply(Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, refusal.getMessage())
         : request.fail(failure);

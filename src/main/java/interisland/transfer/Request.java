@@ -3,11 +3,11 @@ package interisland.transfer;
 import interisland.access.Exchange;
 import interisland.access.Right;
 import interisland.dns.Name;
+import interisland.health.Failures;
 import interisland.health.Refusal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +77,7 @@ record Request(Message message, @Nullable Signer signer, Exchange.Replies replie
   }
 
   CompletableFuture<?> fail(Throwable failure) {
-    if (!(cause(failure) instanceof Refusal refusal)) {
+    if (!(Failures.cause(failure) instanceof Refusal refusal)) {
       LOG.error("cannot serve {} for {}", message.getQuestion(), replies.client(), failure);
       return reply(
           Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, "internal error; see the node's log");
@@ -93,12 +93,6 @@ record Request(Message message, @Nullable Signer signer, Exchange.Replies replie
       case UNAVAILABLE -> reply(Rcode.REFUSED, ExtendedErrorCodeOption.NOT_READY, reason);
       case CONFLICT, DISK_FULL -> reply(Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, reason);
     };
-  }
-
-  static Throwable cause(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
   }
 
   Message newReply(int rcode, List<EDNSOption> options) {

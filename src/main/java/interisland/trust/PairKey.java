@@ -3,6 +3,7 @@ package interisland.trust;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.codec.ByteWriter;
+import interisland.codec.Sha256;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -21,8 +22,6 @@ final class PairKey {
   static final int SIV_BYTES = 16;
   static final int TAG_BYTES = 8;
 
-  private static final String HMAC = "HmacSHA256";
-
   private final SecretKeySpec cipherKey;
   // Prototypes: only ever cloned, which saves setting up the key for each datagram.
   private final Mac sivMac;
@@ -30,10 +29,10 @@ final class PairKey {
 
   /** The direction names both parties and both keys, the sender's first. */
   PairKey(byte[] sharedSecret, byte[] direction) {
-    Mac derivation = hmac(hmac(direction).doFinal(sharedSecret));
+    Mac derivation = Sha256.newHmac(Sha256.newHmac(direction).doFinal(sharedSecret));
     cipherKey = new SecretKeySpec(derivation.doFinal("cipher".getBytes(UTF_8)), "AES");
-    sivMac = hmac(derivation.doFinal("siv".getBytes(UTF_8)));
-    datagramMac = hmac(derivation.doFinal("datagram".getBytes(UTF_8)));
+    sivMac = Sha256.newHmac(derivation.doFinal("siv".getBytes(UTF_8)));
+    datagramMac = Sha256.newHmac(derivation.doFinal("datagram".getBytes(UTF_8)));
   }
 
   void seal(byte[] context, byte[] plain, ByteWriter out) {
@@ -64,16 +63,6 @@ final class PairKey {
       Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
       cipher.init(Cipher.ENCRYPT_MODE, cipherKey, new IvParameterSpec(siv));
       return cipher.doFinal(input, offset, input.length - offset);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
-  private static Mac hmac(byte[] key) {
-    try {
-      Mac mac = Mac.getInstance(HMAC);
-      mac.init(new SecretKeySpec(key, HMAC));
-      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

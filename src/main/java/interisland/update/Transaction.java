@@ -6,7 +6,6 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.xbill.DNS.Type;
@@ -26,7 +25,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
   }
 
   static Transaction read(ByteReader in) {
-    return new Transaction(Name.fromWire(in.sized()), readList(in), readList(in), in.sized());
+    return new Transaction(Name.fromWire(in.sized()), Rr.readList(in), Rr.readList(in), in.sized());
   }
 
   /** Gathers its edits, which are yet to be applied. */
@@ -52,18 +51,8 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
 
   void write(ByteWriter out) {
     out.sized(zone.wire());
-    for (List<Rr> records : List.of(deletes, adds)) {
-      out.varint(records.size());
-      records.forEach(record -> record.write(out));
-    }
+    Rr.writeList(out, deletes);
+    Rr.writeList(out, adds);
     out.sized(base);
-  }
-
-  private static List<Rr> readList(ByteReader in) {
-    List<Rr> records = new ArrayList<>();
-    for (int left = in.count(in.remaining()); left > 0; left--) {
-      records.add(Rr.read(in));
-    }
-    return records;
   }
 }

@@ -3,6 +3,7 @@ package interisland.update;
 import interisland.codec.ByteWriter;
 import interisland.delta.HeapNeed;
 import interisland.dns.Name;
+import interisland.health.Failures;
 import interisland.health.Refusal;
 import interisland.state.Replica;
 import interisland.state.View;
@@ -14,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -167,7 +167,7 @@ public final class Updater {
   }
 
   private static Refusal refusal(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Failures.cause(failure);
     return cause instanceof Refusal refusal
         ? refusal
         : new Refusal(Refusal.Reason.UNAVAILABLE, "the outcome is unknown: " + cause);

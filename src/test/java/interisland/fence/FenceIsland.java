@@ -4,6 +4,7 @@ import interisland.consensus.Member;
 import interisland.state.View;
 import interisland.time.Scheduler;
 import interisland.zone.Zones;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class FenceIsland {
   private static final Zones NO_ZONES =
       (Zones)
-          java.lang.reflect.Proxy.newProxyInstance(
+          Proxy.newProxyInstance(
               Zones.class.getClassLoader(), new Class<?>[] {Zones.class}, (a, b, c) -> null);
 
   final Scheduler scheduler = new Scheduler();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -143,9 +144,7 @@ class FenceSimulationTest {
       for (String name : island.voters()) {
         CompletableFuture<View> read = island.node(name).fence.read();
         island.scheduler.runUntil(read::isDone, 10);
-        recovered &=
-            read.state() == java.util.concurrent.Future.State.SUCCESS
-                && read.join().position() == last;
+        recovered &= read.state() == Future.State.SUCCESS && read.join().position() == last;
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,7 +185,7 @@ class FenceTest {
         replays.forEach(Runnable::run);
         island.scheduler.runFor(1);
       }
-      assertThat(read.state()).isNotEqualTo(java.util.concurrent.Future.State.SUCCESS);
+      assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
     }
   }
 

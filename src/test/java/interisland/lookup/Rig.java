@@ -16,6 +16,8 @@ import java.util.List;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.Type;
 
 /** Zones from text and a responder, with dnsjava as the independent client. */
 final class Rig {
@@ -48,7 +50,7 @@ final class Rig {
     Message message =
         Message.newQuery(
             org.xbill.DNS.Record.newRecord(
-                org.xbill.DNS.Name.fromConstantString(name), RecordText.type(type), DClass.IN));
+                Name.fromConstantString(name), RecordText.type(type), DClass.IN));
     if (!recursive) {
       message.getHeader().unsetFlag(Flags.RD);
     }
@@ -79,7 +81,7 @@ final class Rig {
 
   static List<String> section(Message reply, int section) {
     return reply.getSection(section).stream()
-        .filter(record -> record.getType() != org.xbill.DNS.Type.OPT)
+        .filter(record -> record.getType() != Type.OPT)
         .map(record -> Rr.of(record).toString())
         .toList();
   }

@@ -2,6 +2,7 @@ package interisland.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -163,8 +164,7 @@ public final class TableBenchmark {
   }
 
   private static long allocatedBytes() {
-    return ((com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean())
-        .getCurrentThreadAllocatedBytes();
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
   }
 
   private static void timed(String step, Runnable work) {

@@ -18,6 +18,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
 
 /**
  * Who gets in, on every call that docs/openapi.yaml lists, and what a permitted caller cannot
@@ -117,8 +119,8 @@ class GuardsIT {
     }
     assertThat(site.call(PUBLIC, FARM, "GET", "/v1/status").status()).isEqualTo(200);
     assertThat(site.call(PUBLIC, ALL, "GET", "/v1/lookup?name=earth").status()).isEqualTo(403);
-    assertThat(dnsOverHttps(PRIVATE)).isEqualTo(org.xbill.DNS.Rcode.NOERROR);
-    assertThat(dnsOverHttps(PUBLIC)).isEqualTo(org.xbill.DNS.Rcode.REFUSED);
+    assertThat(dnsOverHttps(PRIVATE)).isEqualTo(Rcode.NOERROR);
+    assertThat(dnsOverHttps(PUBLIC)).isEqualTo(Rcode.REFUSED);
   }
 
   @Test
@@ -239,7 +241,7 @@ class GuardsIT {
     Path reply = site.folder.resolve("reply");
     site.call(
         from, "", "GET", "/dns-query?dns=AAABAAABAAAAAAAABWVhcnRoAAAGAAE", "-o", reply.toString());
-    return new org.xbill.DNS.Message(Files.readAllBytes(reply)).getRcode();
+    return new Message(Files.readAllBytes(reply)).getRcode();
   }
 
   private Shell.Result post(String token, String path, String body) throws IOException {
