@@ -18,12 +18,14 @@ import java.util.function.Supplier;
 final class Replicas {
   private final Context context;
   private final Serving serving;
+  private final Floors floors;
   private final Supplier<Topology> topology;
   private final Feeds.Listener listener;
 
   Replicas(Context context, Serving serving, Supplier<Topology> topology, Feeds.Listener listener) {
     this.context = context;
     this.serving = serving;
+    floors = new Floors(context.store());
     this.topology = topology;
     this.listener = listener;
   }
@@ -161,18 +163,21 @@ final class Replicas {
     if (zone != null && zone.whole()) {
       context.ledger().remove(listing.apex());
     }
+    long epoch = listing.shape().epoch();
+    long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
     context
         .editor()
         .installPartial(
             listing.apex(),
             new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), 0, false),
-            new Head(listing.shape().epoch(), sequence, new byte[0], new byte[0]));
+            new Head(epoch, floor, new byte[0], new byte[0]));
     listener.zoneChanged(listing.apex());
   }
 
   private void remove(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().origin().equals(feed.origin)) {
+      floors.raise(zone);
       if (zone.whole()) {
         context.ledger().remove(apex);
       } else {
@@ -189,6 +194,10 @@ final class Replicas {
     if (holding != null) {
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
       stopClock(feed, listing.apex());
+      Zone zone = context.zone(listing.apex());
+      if (zone != null && !feed.state.forked.contains(id)) {
+        floors.raise(zone, Math.max(zone.head().sequence(), holding.floor()));
+      }
     }
     feed.copies.dropStaged(id);
     feed.copies.dropKept(id);
@@ -216,6 +225,7 @@ final class Replicas {
             : old.head().epoch() == head.epoch();
     long floor =
         sameHistory ? Math.max(old.head().sequence(), holding == null ? 0 : holding.floor()) : 0;
+    floor = Math.max(floor, floors.take(feed.origin, listing.apex(), head.epoch()));
     if (feed.state.restoredAt != 0 && (!old.whole() || old.info().withheld())) {
       floor = Math.max(floor, listing.sequence());
     }

@@ -19,7 +19,8 @@ enum Rows {
   COPIES(10),
   STAGINGS(11),
   PARTS(12),
-  PARKED(13);
+  PARKED(13),
+  FLOORS(14);
 
   private final int code;
 

@@ -7,6 +7,7 @@ import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
 import interisland.outside.OutsideZone.Entry;
+import interisland.ownzone.Endings;
 import interisland.partial.Partials;
 import interisland.state.Replica;
 import interisland.state.Subject;
@@ -43,16 +44,12 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
       WayOut way, int serial, int names, int failing, @Nullable String trouble) {}
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final Endings endings;
   private final Partials partials;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
   private final Rows<Name, WayOut> ways;
   private final Rows<Name, String> troubles;
-
-  /** The last serial of each way out that was closed. */
-  private final Rows<Name, Integer> endings;
-
   private final Map<Name, OutsideZone> zones = new TreeMap<>();
   private BiConsumer<Name, Name> due = (_, _) -> {};
 
@@ -66,13 +63,12 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
       Supplier<Federation> federation,
       Consumer<Name> infoChanged) {
     this.replica = replica;
-    this.ledger = ledger;
+    endings = new Endings(replica, ledger);
     this.partials = partials;
     this.federation = federation;
     this.infoChanged = infoChanged;
     ways = new Rows<>(replica.store(), keyspace().key(0), Name.class, WayOut.class);
     troubles = new Rows<>(replica.store(), keyspace().key(1), Name.class, String.class);
-    endings = new Rows<>(replica.store(), keyspace().key(2), Name.class, Integer.class);
     partials.resolveWith(this);
   }
 
@@ -167,7 +163,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
   @Override
   public void reload() {
     Set<Name> apexes = new TreeSet<>(zones.keySet());
-    List.of(ways, troubles, endings).forEach(Rows::reload);
+    List.of(ways, troubles).forEach(Rows::reload);
     zones.clear();
     ways.all().keySet().forEach(this::load);
     apexes.addAll(zones.keySet());
@@ -244,8 +240,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
     if (known != null) {
       known.configure(way);
     } else {
-      Integer last = endings.put(apex, null);
-      load(apex).create(way, last == null ? 1 : last + 1);
+      load(apex).create(way, endings.of(apex));
       partials.replaced(apex);
     }
     infoChanged.accept(apex);
@@ -258,11 +253,10 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
     if (zone == null) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " has no resolver here");
     }
-    endings.put(apex, zone.serial());
     zone.erase();
     ways.put(apex, null);
     troubles.put(apex, null);
-    ledger.remove(apex);
+    endings.end(zone.zone());
     partials.replaced(apex);
     showAlarms(apex);
     changed.run();

@@ -6,6 +6,7 @@ import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.ownzone.Endings;
 import interisland.partial.Partials;
 import interisland.state.Replica;
 import interisland.upstream.Rows;
@@ -67,11 +68,11 @@ final class OutsideZone {
             });
   }
 
-  /**
-   * Starts an empty zone. Its sequence starts at the time, so above any that its apex had before.
-   */
-  void create(WayOut way, int serial) {
-    Head head = new Head(replica.epoch(), replica.time(), new byte[0], new byte[0]);
+  /** Starts an empty zone, past where the last one at its apex ended. */
+  void create(WayOut way, Endings.@Nullable Ending last) {
+    int serial = last == null ? 1 : last.serial() + 1;
+    Head head =
+        new Head(replica.epoch(), last == null ? 0 : last.sequence() + 1, new byte[0], new byte[0]);
     replica
         .zones()
         .installPartial(

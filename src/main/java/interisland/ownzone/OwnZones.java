@@ -10,10 +10,10 @@ import interisland.dns.Serials;
 import interisland.federation.Federation;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
+import interisland.ownzone.Endings.Ending;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
@@ -32,18 +32,15 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
 
   private static final int UPLOADS = 0;
   private static final int PARTS = 1;
-  private static final int REMOVED = 2;
+  static final int REMOVED = 2;
 
   private record Upload(long id, int parts) {}
-
-  /** Where a removed zone's history ended. If it comes back, it goes on from there. */
-  private record Ending(int serial, long sequence) {}
 
   /** The records of an upload so far. It spreads the work over the parts, and can be rebuilt. */
   private record Building(Upload upload, ZoneEditor.Builder builder) {}
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final Endings endings;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
@@ -57,7 +54,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
       Predicate<Name> followsPrimary) {
     this.followsPrimary = followsPrimary;
     this.replica = replica;
-    this.ledger = ledger;
+    endings = new Endings(replica, ledger);
     this.federation = federation;
     this.infoChanged = infoChanged;
   }
@@ -126,10 +123,10 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
       throw new Refusal(Refusal.Reason.CONFLICT, "another upload of " + apex + " has begun");
     }
     ZoneEditor.Builder builder = builderAt(apex, before);
-    Ending ending = read(REMOVED, apex, Ending.class);
+    Ending ending = endings.of(apex);
     decode(add.part(), builder, ending);
     if (add.last()) {
-      return create(builder.finish(), add.staleAfterMs(), ending);
+      return create(builder.finish(), add.staleAfterMs());
     }
     Upload after = new Upload(add.upload(), add.index() + 1);
     replica.store().put(key(PARTS, apex).u32(add.index()).toBytes(), add.part());
@@ -145,7 +142,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
       return known.builder();
     }
     ZoneEditor.Builder builder = replica.zones().newBuilder(apex);
-    Ending ending = read(REMOVED, apex, Ending.class);
+    Ending ending = endings.of(apex);
     for (int index = 0; index < upload.parts(); index++) {
       decode(
           requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())),
@@ -168,18 +165,11 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
                     : record));
   }
 
-  private int create(Zone built, long staleAfterMs, @Nullable Ending ending) {
+  private int create(Zone built, long staleAfterMs) {
     Name apex = built.apex();
     ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
-    ledger.create(built, info, replica.epoch());
-    if (ending != null) {
-      Head first = own(apex).head();
-      ledger.install(
-          built,
-          info,
-          new Head(first.epoch(), ending.sequence() + 1, first.chain(), first.digest()));
-    }
-    for (int table : new int[] {UPLOADS, PARTS, REMOVED}) {
+    endings.begin(built, info);
+    for (int table : new int[] {UPLOADS, PARTS}) {
       replica.store().deletePrefix(key(table, apex).toBytes());
     }
     return serial(built);
@@ -199,12 +189,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
 
   private int remove(Name apex) {
     Zone zone = editable(apex);
-    replica
-        .store()
-        .put(
-            key(REMOVED, apex).toBytes(),
-            Cbor.encode(new Ending(serial(zone), zone.head().sequence())));
-    ledger.remove(apex);
+    endings.end(zone);
     return serial(zone);
   }
 
@@ -239,7 +224,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     return row == null ? null : Cbor.decode(row, type);
   }
 
-  private static ByteWriter key(int table, Name apex) {
+  static ByteWriter key(int table, Name apex) {
     return Keyspace.OWN_ZONES.key(table).sized(apex.wire());
   }
 }

@@ -6,6 +6,7 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
 import interisland.dns.Name;
+import interisland.feed.Floors;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.partial.Partials.Arrival;
 import interisland.partial.Section.Item;
@@ -38,12 +39,14 @@ final class ReplyReader {
   private final Replica replica;
   private final ZoneLists lists;
   private final Holdings holdings;
+  private final Floors floors;
   private final Partials.Listener listener;
 
   ReplyReader(Replica replica, ZoneLists lists, Holdings holdings, Partials.Listener listener) {
     this.replica = replica;
     this.lists = lists;
     this.holdings = holdings;
+    floors = new Floors(replica.store());
     this.listener = listener;
   }
 
@@ -149,7 +152,8 @@ final class ReplyReader {
     }
     ZoneInfo info = new ZoneInfo(origin.island, seal.staleAfterMs(), own, false);
     if (editor.snapshot().get(apex) == null) {
-      editor.installPartial(apex, info, seal.head());
+      long floor = floors.take(origin.island, apex, seal.epoch());
+      editor.installPartial(apex, info, new Head(seal.epoch(), floor, new byte[0], new byte[0]));
     }
     Zone zone = requireNonNull(editor.snapshot().get(apex));
     if (zone.whole()) {
@@ -251,6 +255,7 @@ final class ReplyReader {
     if (lists.isListed(apex)) {
       replica.zones().installPartial(apex, zone.info().withConfirmedAt(0), zone.head());
     } else {
+      floors.raise(zone);
       replica.zones().remove(apex);
     }
     listener.zoneChanged(apex);

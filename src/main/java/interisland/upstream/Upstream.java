@@ -3,7 +3,6 @@ package interisland.upstream;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
 import interisland.delta.CopyCodec;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -13,6 +12,7 @@ import interisland.federation.Federation;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
 import interisland.ledger.Ledger;
+import interisland.ownzone.Endings;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
@@ -29,7 +29,6 @@ import interisland.upstream.UpstreamCommand.Notified;
 import interisland.upstream.UpstreamCommand.RemoveSecondary;
 import interisland.upstream.UpstreamCommand.Report;
 import interisland.upstream.UpstreamCommand.Unfollow;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
@@ -56,6 +55,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
 
   private final Replica replica;
   private final Ledger ledger;
+  private final Endings endings;
   private final Supplier<Federation> federation;
   private final Rows<Name, Source> sources;
 
@@ -79,6 +79,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
       Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
     this.replica = replica;
     this.ledger = ledger;
+    endings = new Endings(replica, ledger);
     this.federation = federation;
     this.infoChanged = infoChanged;
     Store store = replica.store();
@@ -233,10 +234,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
     troubles.set(old, null);
     Zone zone = old.catalog() ? null : zone(apex);
     if (zone != null && drop) {
-      replica
-          .store()
-          .put(endingKey(apex), new ByteWriter().varint(zone.head().sequence()).toBytes());
-      ledger.remove(apex);
+      endings.end(zone);
     } else if (zone != null) {
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
@@ -254,20 +252,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
     }
     ZoneEditor.Builder builder = replica.zones().newBuilder(source.apex());
     install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
-    Zone built = builder.finish();
-    ZoneInfo info = info(source, install.confirmedAt());
-    ledger.create(built, info, replica.epoch());
-    byte[] ending = replica.store().get(endingKey(source.apex()));
-    if (ending != null) {
-      // Other islands hold back a copy whose sequence is below one that they have shown.
-      Head first = requireNonNull(zone(source.apex())).head();
-      ledger.install(
-          built,
-          info,
-          new Head(
-              first.epoch(), new ByteReader(ending).varint() + 1, first.chain(), first.digest()));
-      replica.store().delete(endingKey(source.apex()));
-    }
+    endings.begin(builder.finish(), info(source, install.confirmedAt()));
     unchecked.put(source.apex(), null);
     troubles.set(source, null);
   }
@@ -373,10 +358,6 @@ public final class Upstream implements Subject<UpstreamCommand> {
   private void setInfo(Name apex, ZoneInfo info) {
     replica.zones().setInfo(apex, info);
     infoChanged.accept(apex);
-  }
-
-  private byte[] endingKey(Name apex) {
-    return keyspace().key(5).raw(apex.wire()).toBytes();
   }
 
   private void requireUncatalogued(Name apex) {

@@ -16,6 +16,7 @@ import interisland.federation.Party;
 import interisland.ledger.Draft;
 import interisland.ledger.Ledger;
 import interisland.ledger.StoredLedger;
+import interisland.ownzone.Endings;
 import interisland.plan.Contact;
 import interisland.post.MemoryPost;
 import interisland.state.Command;
@@ -237,10 +238,19 @@ final class Archipelago {
 
     /** Only within an entry. */
     void create(String apex, int names, int serial) {
-      ledger.create(
-          Archipelago.zone(apex, names, serial),
-          new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false),
-          replica.state.epoch());
+      remove(Name.of(apex));
+      new Endings(replica.state, ledger)
+          .begin(
+              Archipelago.zone(apex, names, serial),
+              new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
+    }
+
+    /** Only within an entry. */
+    void remove(Name apex) {
+      Zone zone = replica.state.zones().snapshot().get(apex);
+      if (zone != null && zone.info().origin().equals(name)) {
+        new Endings(replica.state, ledger).end(zone);
+      }
     }
 
     void add(String apex, int names) {

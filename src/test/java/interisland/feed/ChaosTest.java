@@ -107,7 +107,7 @@ class ChaosTest {
               if (island.zones().get(extra) == null || random.nextBoolean()) {
                 island.create(extra.toString(), 2, 1);
               } else {
-                island.ledger.remove(extra);
+                island.remove(extra);
               }
             });
       }
