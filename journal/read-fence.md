@@ -65,5 +65,5 @@ sets; other work on those cores is the likely cause, but it was not found.
 Pausing the favoured peer at 20,000/s lost no query, and the slowest took 7.5 and 8.5 ms in two runs,
 as it did without a pause.
 
-At 20,000/s nearly every query gets a round of its own, and the cost is the wake-ups. Not tried:
-a least gap between rounds, and having the workers reply to probes themselves.
+At 20,000/s nearly every query gets a round of its own, and the cost is the wake-ups. Gaps between
+rounds came later: see [lookup-speed.md](lookup-speed.md). Having the workers reply to probes was not tried.

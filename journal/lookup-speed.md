@@ -1,0 +1,70 @@
+# Lookup speed
+
+Current figures are in [docs/performance-lookups.md](../docs/performance-lookups.md). The goal of twice
+Knot's and NSD's rate was not reached.
+
+## Where the time goes
+
+A profile of a saturated node on a very busy machine: 82% kernel, 15% compiled Java. `sendmmsg` was 64%
+and `recvmmsg` 14%. Switching threads was 11% and waking readers 8%. The thread that replies to probes
+took 1.3 of 8.6 µs a lookup, as a round covered at most 64 queries. Choosing an IP ID was 0.8% and the
+route lookup about 3%, so no socket option was tried: forbidding fragments would have changed what
+small paths receive, for 1%.
+
+## Fewer rounds
+
+The variants are in `3b84e50`, chosen by `trial.*` properties; `e8d5d5a` keeps one. Each had one run of
+3 s, at a quarter of the size, with 8 load threads that slept when idle, and a worst day running on the
+guest's other half. The guest waited 312 s and 91 s for its host in those two runs of 3 minutes, so the
+table is weak evidence.
+
+| Workers | Batch | Rounds at once | Longest gap µs | Saturation | CPU µs | CPU µs at 100,000/s |
+|---|---|---|---|---|---|---|
+| 1, no priority | 64 | 2 | 0 | 234,000 | 14.8 | 35.5 |
+| 1 | 256 | 2 | 0 | 266,000 | 13.0 | 35.0 |
+| 1 | 256 | 2 | 250 | 91,000 | 25.2 | 27.4 |
+| 2 | 256 | 2 | 0 | 158,000 | 22.3 | generator behind |
+| 2 | 256 | 2 | 250 | 200,000 | 18.8 | generator behind |
+| 2 | 256 | 2 | 500 | 190,000 | 18.7 | 27.2 |
+| 2 | 256 | 1 | 0 | 403,000 | 12.9 | 39.5 |
+| 2 | 256 | 1 | 1,000 | 466,000 | 10.1 | 26.7 |
+| 2, no fence | 256 | | 250 | 694,000 | 7.9 | 19.4 |
+
+One round at a time did best at saturation, and a gap saved a quarter of the CPU at 100,000 a second.
+So a worker now runs one round at a time unless it takes 500 µs or its batch was full, and leaves a gap
+that grows with the last batch, up to 500 µs. A fixed gap would have slowed a client that asks one
+question at a time. Below 40,000 a second on a worker the gap stays short, so the cost of a round for
+each query remains; a longer one would cap clients with few queries outstanding.
+
+The default went from a worker for every two cores to one for each, since one worker cannot use a
+node's second core. The two were not compared on the final code.
+
+## Priority
+
+Workers first ran at niceness -10, with the same 300 µs slice as the thread that replies to probes. Two
+faults were suspected from the table, and not isolated: saturated workers starve the compiler of a
+cold node (it took half a core eight seconds into one drain), and a probe waits for a worker's slice
+to end. Now the niceness is -5, and the slices are 500 and 100 µs.
+
+## No lease
+
+With those changes the fence cost 2% of the rate at saturation and 7% of the CPU, with ranges that
+overlap. That is under the 10% at which a lease was to be built. Three islands of one node bound what
+any lease could gain: little at saturation, but two thirds of the CPU at 20,000 a second.
+
+## Wrong guesses
+
+- **That a socket costs 3.7 µs a lookup,** as it did for an echo under a simpler load. Under the checking
+  load it costs 6.6 µs with 6 server cores and 16 load threads, and 5.7 µs with 3 and 6. Knot and NSD
+  take 10 to 12 µs, so not even the echo is twice as fast. The echo should have been measured first.
+- **That waking the client explained it.** A generator that polls took the echo only from 157,000 to
+  176,000 a core. It stays, for every system, as a server behind a network card wakes no client.
+- **That a load thread sends 100,000 a second.** Two worst days at 400,000 with four threads measured
+  only the generator. At 200,000 with four it fell behind again, with retries outnumbering lookups.
+
+## Left to find
+
+Whether the island or the generator gave way first at 200,000 a second: run it with `--threads 12`.
+Collector pauses in a drain averaged 3 to 8 ms in most nodes, which could explain a held name's
+p99 of 4.7 ms; no other collector was tried. A miss allocates and crosses three threads even when it
+will be refused or repeats a question, and a flood of them slows every lookup.
