@@ -57,7 +57,7 @@ class LabIT {
           .doesNotContain("EDE");
       eventually(
           () -> {
-            lab.command("lab", "skip", "--to", lab.lab().seconds() + 30).ok();
+            lab.lab().skipTo(lab.lab().seconds() + 30);
             assertThat(lab.dig("tharsis-1", "far.earth.", "+short")).isEqualTo("10.1.1.1\n");
             assertThat(lab.lab().seconds()).isGreaterThan(1320);
           });
