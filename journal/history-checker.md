@@ -37,8 +37,8 @@ machines. Six faults gave 188 to 1,607 ms, all within about a minute of a surviv
 proved: a cold JVM on one effective core applies the log little faster than it grows. Such a node answers by passing
 queries to a peer, and so looks sound; but when one of the other two is struck, the island has to wait for it. In
 steady state the gateway had 50 to 70% of a core there, a third of it in the state loop, and 4 to 30% went to the
-optimising compiler. This is not fixed. Nor is the silence of up to 477 ms when the origin's leader dies during a
-huge transaction, whose cause is unknown.
+optimising compiler. [Silence after a fault](failover.md) follows this up, and the silence of up to 477 ms when the
+origin's leader died during a huge transaction.
 
 **Two of three.** After a power cut of all of Tharsis, two nodes were started. They saved updates 19 s after the cut,
 before the third was started.

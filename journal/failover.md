@@ -1,0 +1,78 @@
+# Silence after a fault
+
+## The problem
+
+With one node struck, the others may be silent for 50 ms. The [history checker](history-checker.md) found up to
+1,607 ms on two-core machines, always soon after a survivor's start, and up to 477 ms when the origin's leader died in
+a huge transaction.
+
+## Passed queries collapsed (4701e9a)
+
+A node that is behind passed up to 512 queries to a peer, and gave each up after 100 ms. That bounded what the sender
+remembered, but not what the peer had queued: each query given up made room for another behind it. Once the peer's
+queue was longer than the timeout, every answer came too late, and stayed so. The death of the favoured peer sets this
+off, as it moves the whole load to a survivor that has never run that code.
+
+`FailoverTest` asks a node that is behind 7,000 times a second for 3 s, and kills one of its peers.
+
+| the survivor's time for a passed query | longest silence before | answered before | now checked |
+|---|---|---|---|
+| 0.3 ms | 52 to 53 ms | about 5,200 of a possible 10,000 | at most 50 ms, and five sixths of the possible |
+| 0.6 ms | 2,810 ms | about 300 of 5,000 | the same |
+| 2 ms | 2,811 ms | about 90 of 1,500 | the same |
+
+The sender now follows the peer's queue by the numbers in its answers. When the head of that queue is 20 ms old, it
+keeps only 16 queries there, and it gives none up while the queue moves. The age of the oldest outstanding query would
+be a worse signal, as one lost datagram or one miss that awaits its ticket would look like congestion. A small fixed
+window would refuse the bursts in which a worker hands queries over.
+
+Queries also went first to the peer that was furthest ahead, for 600 ms after its death, at 10 ms each. They now go to
+the peer that answered last. And each no longer starts a round of its own only to learn that the node is behind.
+
+This would explain the silences on the two-core machines, but was shown only in the test: those machines' records were not
+examined.
+
+## A restarted node began too early (4701e9a)
+
+A node joins when it has applied an entry committed after its start, and by then the log has moved on. It began at once
+to pass all its queries on, with a cold JVM, which took the CPU that it needed to catch up. It also reported itself
+healthy, so that an operator would stop the next node. Now it counts in the others' rounds from joining, but refuses
+lookups until it has once built its peers' floor.
+
+Part of any gain in the checker's figures is that the node says later that it is back: the checker does not time a
+fault that strikes while another node has yet to answer.
+
+## Collection pauses (28a0dda)
+
+The first guess for the huge transaction was a floor ahead of both survivors. Reading the code ruled that out for a
+single fault: the 250 ms of patience lets the offer pass a slow minority, but never the majority. The JVM's log showed
+pauses as long as the silences. With one node of three down, a pause of either survivor stops both. G1 keeps the young generation at a
+twentieth of the heap or more, whatever the pause goal, and nearly all that a draft allocates survives.
+
+Runs of `checks/history run --huge 2400000 --faults 0 --rate 5000`, one each, on 32 cores shared with other work:
+
+| young collections with over 500 MiB in use | load | count | median | p99 | longest | over 50 ms | total |
+|---|---|---|---|---|---|---|---|
+| before | 55 to 90 | 1,312 | 20 ms | 104 ms | 392 ms | 272 | 37 s |
+| `NewSize=8m` | about 50 | 2,500 | 12 ms | 59 ms | 103 ms | 45 | 39 s |
+
+Both rows cover about the origin's part of the run. The loads differ, so the comparison flatters the change. In the
+second run, the six leader kills gave silences of 7, 13, 16, 18, 28 and 75 ms. Most of its long pauses were mixed
+collections, so `G1MixedGCCountTarget=32` spreads those further.
+
+## A run on few cores
+
+`checks/history run --seed 5 --faults 16`, with each gateway of Tharsis held to two CPUs that other work shared (load up
+to 120), broke no promise. Nine of ten single faults gave 7 to 23 ms of silence. The other gave 140 ms, ten seconds
+after the lab's first start. Updates stopped for 1.2 s once, and for 7.7 s once. In that case both islands had nearly
+stopped saving 1.5 s before the kill, which points to the disk that they shared.
+
+## Not done
+
+- **Counting in rounds before the replay ends.** A commit position is a safe floor, but it need not be the position of
+  any view, so an idle island could never show it. Floors would have to become applied positions.
+- **Updates with a survivor behind.** They wait until it has caught up, as a change is shown only once a majority has
+  built it. Holding the island to its slowest node would prevent that, and let one slow node throttle all.
+- **A node restarted in a huge transaction** still has to work it out again, and issues no tickets meanwhile.
+- **Faster replay.** Entries are still applied one at a time.
+- **Remark pauses** of 20 ms, and up to 100 ms on the loaded machine, remain.
