@@ -1,0 +1,65 @@
+# What grew with the federation
+
+Measured with `bench/federation/simulate`: four mission hours, one gateway an island.
+
+## Heartbeats
+
+Latency was at the plan's bound from the first run. The cost was not: every island beats once a minute, and Earth passed
+each beat to every hub, so its work grew with islands times hubs.
+
+| design | Earth's log entries at 10, 100, 300 islands | at 300: MB Earth to trunks, trunks to hub, hub to orbiters |
+|---|---|---|
+| pass on every heartbeat (`d2b313a`) | 4,041, 44,892, 181,838 | 15.7, 18.2, 16.2 |
+| unchanged ones take turns, four a minute for each subscriber | not run, 16,553, 61,571 | 9.5, 5.4, 16.2 |
+| and wait while a later one would arrive as soon (`659796e`) | 3,350, 16,519, 61,302 | 9.0, 5.4, 10.9 |
+
+The 99th percentile of arrival stayed at 1.005 times the bound. The price is that an idle zone's age reads up to 75 minutes
+too high at 300 islands. Subscribers' reports on a quiet feed had to slow down with it, or they would have replaced the
+heartbeats one for one. What remains is mostly real updates times the hubs that follow them.
+
+Not built: one bulletin for many origins. It would save letters but not signatures, which are the origins' own.
+
+## Route search
+
+In a profile of the first minute at 300 islands, 44% of the samples were in building whole search trees, mostly at founding, and a node could
+keep 512 of them. A tree now grows only as far as the party asked for, and 64 are kept. With that, the second step above
+and an index in place of a scan for our own keys, the simulated four hours took 609 s instead of 905 s, on a busy machine.
+
+## Parcels in circles
+
+On 108 machines, with one of two orbiters dead, 10 outposts still had tickets pending after 12 mission hours. The simulation with the same dead
+orbiter had converged on time.
+
+The first guess was wrong. Raft terms stood at up to 22, and a new leader started its wait for a lost piece afresh, so
+elections seemed to be starving the resend. Three hosts' logs showed that nearly all those terms came from the start, when ten JVMs
+shared three cores. The fault was real all the same: `RestlessLeadersTest` failed, and the wait is now bounded from the log.
+
+The cause was in the same logs: over 12,000 alarms that parcels go in circles, which no status page showed because the next
+good parcel clears the alarm. Just after an outpost's pass, the plan's earliest way to it is through another outpost and the
+other orbiter. The live orbiter cannot know that this one is dead. Each outpost handed the parcel back, and the orbiter tried
+the next, until the hop limit. Resends follow the plan, so they probably met the same point of the orbit each time. A hub is near
+enough to resend before the next pass, which would explain why feeds looked well.
+
+| option | verdict |
+|---|---|
+| never detour through an island | gives up arrivals that the plan allows |
+| tell neighbours of silent parties | a new message, with its own staleness |
+| after 12 hops, a neighbour of the destination waits for its own contact | chosen (`70145fa`): no format changes, and a few wasted short hops |
+
+## A silent hub
+
+A quiet feed is no evidence against a hub: in a conjunction every outpost would turn to Earth at once. The bypass goes by the
+hub's own receipts, and only where the plan has a way without it.
+
+## Memory
+
+One gateway alone, among 320 islands, idle for 70 s. Its live heap is 12 MB.
+
+| flags | resident MiB | private |
+|---|---|---|
+| the launcher's | 208 | 164 |
+| `-XX:ArchiveRelocationMode=0`, which gives up the cache's address randomisation | 188 | 123 |
+| and a young generation of 8 MB | 175 | 110 |
+| serial collector, first-tier compiler only, no start-up cache | 134 | 102 |
+
+Even the last misses 128 MiB, so the flags stayed as they are.
