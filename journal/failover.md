@@ -58,7 +58,9 @@ Runs of `checks/history run --huge 2400000 --faults 0 --rate 5000`, one each, on
 
 Both rows cover about the origin's part of the run. The loads differ, so the comparison flatters the change. In the
 second run, the six leader kills gave silences of 7, 13, 16, 18, 28 and 75 ms. Most of its long pauses were mixed
-collections, so `G1MixedGCCountTarget=32` spreads those further.
+collections, so `G1MixedGCCountTarget=32` was added. It showed no gain: in a third run, at a load of 75 to 120, they
+averaged 33 ms against 25 ms. That run's leader kills gave 11, 16, 23, 24, 31 and 72 ms, and once stopped updates for
+4.6 s, which was not looked into. In both runs the silence over 50 ms was at the replica. Neither broke a promise.
 
 ## A run on few cores
 
