@@ -6,12 +6,11 @@ import interisland.bundle.Reassembler;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.health.Alarms;
+import interisland.health.FadingAlarms;
 import interisland.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** Puts frames into bundles, authenticated between neighbours, and takes them out. */
@@ -30,13 +29,12 @@ final class Envelopes {
   private static final String ALARM = "bad-bundles";
   private static final long ALARM_MS = 600_000;
 
-  private final Alarms alarms;
+  private final FadingAlarms alarms;
   private final Reassembler fragments = new Reassembler();
-  private final Map<String, Long> complaints = new TreeMap<>();
   private int sequence;
 
   Envelopes(Alarms alarms, RandomGenerator random) {
-    this.alarms = alarms;
+    this.alarms = new FadingAlarms(alarms, ALARM, ALARM_MS);
     // An island's gateways share a node number, so each counts from a place of its own.
     this.sequence = random.nextInt();
   }
@@ -94,17 +92,10 @@ final class Envelopes {
 
   /** Raises an alarm, which clears once the cause has not come up for a while. */
   void complain(String subject, String cause, long now) {
-    complaints.put(subject, now);
-    alarms.raise(ALARM, subject, cause);
+    alarms.raise(subject, cause, now);
   }
 
   void clearOldAlarms(long now) {
-    for (var entries = complaints.entrySet().iterator(); entries.hasNext(); ) {
-      var entry = entries.next();
-      if (now - entry.getValue() > ALARM_MS) {
-        alarms.clear(ALARM, entry.getKey());
-        entries.remove();
-      }
-    }
+    alarms.clearOld(now);
   }
 }

@@ -1,9 +1,14 @@
 package interisland.link;
 
 import interisland.health.Alarms;
+import interisland.health.FadingAlarms;
+import interisland.time.MissionClock;
 import java.util.function.BiConsumer;
 
-/** Takes other islands' parcels into custody, at a relay or a gateway alike. */
+/**
+ * Takes other islands' parcels into custody, at a relay or a gateway alike. The custody's loop owns
+ * it.
+ */
 public final class Transit {
   private static final String UNDELIVERABLE = "undeliverable";
   private static final String FULL = "custody-full";
@@ -14,18 +19,28 @@ public final class Transit {
    */
   private static final int WANDERING_HOPS = 12;
 
-  private Transit() {}
+  /** Several times the longest pause of a source that keeps sending a parcel again. */
+  private static final long QUIET_MS = 6 * 3_600_000;
+
+  private final Alarms alarms;
+  private final MissionClock clock;
+  private final FadingAlarms undeliverable;
+
+  public Transit(Alarms alarms, MissionClock clock) {
+    this.alarms = alarms;
+    this.clock = clock;
+    undeliverable = new FadingAlarms(alarms, UNDELIVERABLE, QUIET_MS);
+  }
 
   /**
    * Returns false if there is no room, so that the neighbour goes on holding the parcel. One that
    * can never be delivered counts as taken, and is dropped; its source will send it again.
    */
-  public static boolean take(
+  public boolean take(
       Parcel parcel,
       String neighbour,
       Topology topology,
       Custody custody,
-      Alarms alarms,
       BiConsumer<Lane, Long> added) {
     String destination =
         topology
@@ -33,14 +48,15 @@ public final class Transit {
             .filter(name -> !name.equals(topology.self()))
             .orElse(null);
     if (destination == null) {
-      alarms.raise(
-          UNDELIVERABLE,
+      undeliverable.raise(
           neighbour,
-          "it sends parcels for node " + parcel.destination() + ", which is no island known here");
+          "it sends parcels for node " + parcel.destination() + ", which is no island known here",
+          clock.now());
       return true;
     }
     if (parcel.hops() >= Parcel.MAX_HOPS) {
-      alarms.raise(UNDELIVERABLE, destination, "its parcels go in circles; compare contact plans");
+      undeliverable.raise(
+          destination, "its parcels go in circles; compare contact plans", clock.now());
       return true;
     }
     boolean straight =
@@ -60,8 +76,13 @@ public final class Transit {
     return true;
   }
 
+  /** The cure may be at another party, and leave no parcel to pass this way and show it. */
+  public void clearOldAlarms() {
+    undeliverable.clearOld(clock.now());
+  }
+
   /** For when the federation has changed, which is the cure for an unknown destination. */
-  public static void clearAlarms(Alarms alarms) {
+  public void clearAlarms() {
     alarms.active().stream()
         .filter(alarm -> alarm.kind().equals(UNDELIVERABLE))
         .forEach(alarm -> alarms.clear(UNDELIVERABLE, alarm.subject()));

@@ -46,6 +46,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private final Supplier<Routes> routes;
   private final Supplier<Keyring> keyring;
   private final Custody custody;
+  private final Transit transit;
   private final Correspondents correspondents;
   private final Mail mail;
   private @Nullable Topology topology;
@@ -70,6 +71,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     this.routes = routes;
     this.keyring = keyring;
     this.custody = new Custody(replica.store(), Custody.MAX_PARCELS);
+    this.transit = new Transit(replica.alarms(), replica.clock());
     this.correspondents = new Correspondents(replica);
     this.mail =
         new Mail(
@@ -239,6 +241,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
    * The link begins once there is a federation to read, and then follows it and the node's role.
    */
   private void poll() {
+    transit.clearOldAlarms();
     if (loaded && surroundings != null) {
       Topology known = topology();
       if (running == null) {
@@ -284,7 +287,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
       }
       return true;
     }
-    return Transit.take(parcel, arrival.neighbour(), known, custody, replica.alarms(), this::offer);
+    return transit.take(parcel, arrival.neighbour(), known, custody, this::offer);
   }
 
   private void offer(Lane lane, long index) {
@@ -303,7 +306,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private Topology topology() {
     if (topology == null || !topology.isOf(federation.get(), routes.get(), keyring.get())) {
       topology = new Topology(federation.get(), routes.get(), keyring.get());
-      Transit.clearAlarms(replica.alarms());
+      transit.clearAlarms();
       replica.alarms().clear("unknown-party", "post");
       if (running != null) {
         running.link.use(topology);

@@ -35,6 +35,7 @@ public final class Relay implements Link.Keeper, Notices {
   private final Link.Surroundings node;
   private final BooleanSupplier diskNearlyFull;
   private final Custody custody;
+  private final Transit transit;
   private final Link link;
   private final List<Arrival> unsynced = new ArrayList<>();
   private Consumer<Parcel> noticeReader = _ -> {};
@@ -54,6 +55,8 @@ public final class Relay implements Link.Keeper, Notices {
     this.diskNearlyFull = diskNearlyFull;
     custody = new Custody(store, Custody.MAX_PARCELS);
     custody.reload();
+    transit = new Transit(node.alarms(), node.clock());
+    node.loop().repeat(TEND_MS, transit::clearOldAlarms);
     link = new Link(topology, custody, this, node);
     link.lead(custody.snapshot());
   }
@@ -83,7 +86,7 @@ public final class Relay implements Link.Keeper, Notices {
   /** Takes on another federation. */
   public void use(Topology next) {
     topology = next;
-    Transit.clearAlarms(node.alarms());
+    transit.clearAlarms();
     link.use(next);
   }
 
@@ -93,8 +96,7 @@ public final class Relay implements Link.Keeper, Notices {
     if (parcel.isNotice() && parcel.destination() == topology.number(topology.self())) {
       noticeReader.accept(parcel);
     } else if (diskNearlyFull.getAsBoolean()
-        || !Transit.take(
-            parcel, arrival.neighbour(), topology, custody, node.alarms(), link::offer)) {
+        || !transit.take(parcel, arrival.neighbour(), topology, custody, link::offer)) {
       return false;
     }
     if (unsynced.isEmpty()) {

@@ -12,9 +12,11 @@ import interisland.codec.MalformedException;
 import interisland.config.Scenario.Noise;
 import interisland.federation.Party;
 import interisland.health.Alarms;
+import interisland.link.Arrival;
 import interisland.link.Custody;
 import interisland.link.Flight;
 import interisland.link.Lane;
+import interisland.link.Parcel;
 import interisland.link.Progress;
 import interisland.post.Post.Channel;
 import interisland.post.Space.Hours;
@@ -182,6 +184,23 @@ class PostTest {
     a.write("b", Channel.DELTA, 10, 100 * Mail.PIECE_BYTES);
     space.run(2 * DAY);
     assertThat(relay.relay.parcels()).isBetween(1000L, 2200L);
+  }
+
+  @Test
+  void theAlarmForAParcelThatWentInCirclesClearsThoughNoOtherFollows() {
+    Space space = new Space(1, 100).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    Orbiter relay = new Orbiter(space, "r");
+    Parcel weary = new Parcel(1, 2, Parcel.NOTICE_PRIORITY, true, 32, new byte[1]);
+
+    relay.relay.arrived(new Arrival("a", 1, 0, weary.toBytes()));
+
+    space.run(5 * HOUR);
+    assertThat(relay.alarms.active())
+        .singleElement()
+        .matches(alarm -> alarm.cause().contains("circles"));
+    space.run(2 * HOUR);
+    assertThat(relay.alarms.active()).isEmpty();
   }
 
   @Test

@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import interisland.dns.Delta;
 import interisland.dns.Name;
-import interisland.dns.ZonePattern;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
 import interisland.ledger.Step;
@@ -10,7 +9,6 @@ import interisland.simulation.ZoneModel.Version;
 import interisland.update.Applied;
 import interisland.update.Transaction;
 import interisland.zone.Head;
-import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,17 +23,13 @@ import java.util.function.BiConsumer;
  * transactions from their origin, and works out their effect by itself.
  */
 final class Histories {
-  private record Replica(String island, Name apex) {}
-
   /** Hears when an island has saved an update. */
   BiConsumer<Site, Version> saved = (_, _) -> {};
 
   /** Hears when a node has applied a transaction. */
   BiConsumer<Site, ZoneModel> applied = (_, _) -> {};
 
-  /** Set once an operator has given an order after which a full copy may skip serials. */
-  boolean copiesMaySkip;
-
+  final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
   private final World world;
   private final Model model;
@@ -43,7 +37,6 @@ final class Histories {
   private final Referee referee;
   private final List<Transaction> written = new ArrayList<>();
   private final Map<Integer, Version> outcomes = new HashMap<>();
-  private final Map<Replica, Long> reached = new HashMap<>();
 
   Histories(World world, Layout layout, Referee referee) {
     this.world = world;
@@ -98,6 +91,7 @@ final class Histories {
 
   void watch(Machine machine) {
     var island = machine.gateway().island();
+    island.ledger().listen(new Continuity(continuity, machine, referee));
     island
         .ledger()
         .listen(
@@ -110,35 +104,12 @@ final class Histories {
                       for (Step step : island.ledger().history(apex, sequence, Integer.MAX_VALUE)) {
                         check(machine, model.zone(apex), before.epoch(), ++sequence, step);
                       }
-                      reached.merge(new Replica(machine.site.name(), apex), sequence, Math::max);
                       world.outside.execute(() -> applied.accept(machine.site, model.zone(apex)));
                     });
               }
 
               @Override
-              public void replaced(Name apex) {
-                Zone copy = island.state().zones().snapshot().get(apex);
-                if (copy != null
-                    && copy.whole()
-                    && ZonePattern.anyMatches(machine.site.blueprint.replicate(), apex)) {
-                  long sequence = copy.head().sequence();
-                  Replica replica = new Replica(machine.site.name(), apex);
-                  long held = reached.getOrDefault(replica, sequence);
-                  referee.require(
-                      sequence <= held || copiesMaySkip,
-                      Invariant.P4_EVERY_SERIAL_IN_ORDER,
-                      () ->
-                          machine
-                              + " skipped from #"
-                              + held
-                              + " to #"
-                              + sequence
-                              + " of "
-                              + apex
-                              + " by a full copy");
-                  reached.merge(replica, sequence, Math::max);
-                }
-              }
+              public void replaced(Name apex) {}
             });
   }
 

@@ -55,9 +55,10 @@ final class Operator {
             default -> new FeedCommand.Subscribe(List.of(trial.layout.drawPattern()));
           };
       trial.referee.note(order.toString());
-      if (!(order instanceof FeedCommand.Subscribe)) {
-        trial.histories.copiesMaySkip = true;
-        trial.requests.namesMayGo = true;
+      trial.requests.namesMayGo |= !(order instanceof FeedCommand.Subscribe);
+      trial.histories.continuity.anyMaySkip |= order instanceof FeedCommand.Dismiss;
+      if (order instanceof FeedCommand.Refill) {
+        trial.histories.continuity.refilled.add(zone.apex);
       }
       order(through, order);
     }
@@ -178,7 +179,7 @@ final class Operator {
     }
 
     trial.hosts(site).holders.restored();
-    trial.histories.copiesMaySkip = true;
+    trial.histories.continuity.anyMaySkip = true;
     trial.requests.namesMayGo = true;
   }
 

@@ -7,25 +7,32 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.link.Parcel;
+import interisland.partial.AnsweredNames;
 import interisland.trust.CheapCurves;
 import interisland.trust.Keyring;
 import interisland.trust.PartyKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Reads the requests that leave each island, off the wire and by the documented formats (P7). A
- * piece that the link or the post repeats is the same request.
+ * Reads the requests and replies that leave each island, off the wire (P7). A piece that the link
+ * or the post repeats is the same request. Each further request for a name uses up a reply that
+ * answered that very name, so two are never outstanding, except across a restore.
  */
 final class Requests {
-  private record Stream(String from, String to, long epoch, long renewedFor) {}
+  private record Stream(String from, String to, int channel, long epoch, long renewedFor) {}
 
   private record Asked(Stream stream, Name name) {}
+
+  private record Answered(
+      String asker, long askerEpoch, String origin, long originEpoch, Name name) {}
 
   private static final byte[] SHEET_CONTEXT = {0x70, 1};
   private static final int SOURCE_FRAME = 0x10;
@@ -34,7 +41,9 @@ final class Requests {
   private static final int LAST_PIECE = 0x08;
   private static final int RENEWED = 0x10;
 
-  /** Set once held names may have been dropped. A name must then only wait for a reply. */
+  /**
+   * Set once held names may have been dropped. Until then, none that is held is asked for again.
+   */
   boolean namesMayGo;
 
   long names;
@@ -46,10 +55,8 @@ final class Requests {
   private final Map<Stream, NavigableMap<Long, byte[]>> pieces = new HashMap<>();
   private final Map<Stream, Long> nextPiece = new HashMap<>();
   private final Map<Stream, ByteWriter> letters = new HashMap<>();
-  private final Map<List<String>, Long> replies = new HashMap<>();
-
-  /** For each name, how many reply datagrams its origin had sent when it was last requested. */
-  private final Map<Asked, Long> asked = new HashMap<>();
+  private final Set<Asked> asked = new HashSet<>();
+  private final Map<Answered, Integer> unusedReplies = new HashMap<>();
 
   Requests(World world, Model model, Referee referee) {
     this.world = world;
@@ -98,10 +105,9 @@ final class Requests {
     long epoch = sheet.varint();
     long theirEpoch = sheet.varint();
     int kind = sheet.u8();
-    Stream stream = new Stream(sender, to, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
-    if ((kind & 7) == REPLY) {
-      replies.merge(List.of(sender, to), 1L, Long::sum);
-    } else if ((kind & 7) == REQUEST) {
+    int channel = kind & 7;
+    Stream stream = new Stream(sender, to, channel, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
+    if (channel == REQUEST || channel == REPLY) {
       long number = sheet.varint();
       byte[] piece =
           new ByteWriter().u8(kind & LAST_PIECE).raw(sheet.raw(sheet.remaining())).toBytes();
@@ -111,11 +117,11 @@ final class Requests {
           earlier == null || Arrays.equals(earlier, piece),
           Invariant.P7_ONE_REQUEST,
           () -> stream + " has two pieces numbered " + number);
-      assemble(stream);
+      assemble(stream, theirEpoch);
     }
   }
 
-  private void assemble(Stream stream) {
+  private void assemble(Stream stream, long theirEpoch) {
     var known = requireNonNull(pieces.get(stream));
     for (byte[] piece; (piece = known.get(nextPiece.getOrDefault(stream, 0L))) != null; ) {
       nextPiece.merge(stream, 1L, Long::sum);
@@ -125,12 +131,21 @@ final class Requests {
               .raw(Arrays.copyOfRange(piece, 1, piece.length));
       if (piece[0] == LAST_PIECE) {
         letters.remove(stream);
-        readLetter(stream, new ByteReader(letter.toBytes()));
+        if (stream.channel == REQUEST) {
+          readLetter(stream, theirEpoch, new ByteReader(letter.toBytes()));
+        } else {
+          for (Name name : AnsweredNames.in(letter.toBytes())) {
+            unusedReplies.merge(
+                new Answered(stream.to, theirEpoch, stream.from, stream.epoch, name),
+                1,
+                Integer::sum);
+          }
+        }
       }
     }
   }
 
-  private void readLetter(Stream stream, ByteReader letter) {
+  private void readLetter(Stream stream, long theirEpoch, ByteReader letter) {
     letter.u8();
     while (letter.remaining() > 0) {
       boolean forget = letter.varint() == 1;
@@ -140,19 +155,20 @@ final class Requests {
         continue;
       }
       names++;
-      long replied = replies.getOrDefault(List.of(stream.to, stream.from), 0L);
-      Long before = asked.get(new Asked(stream, name));
-      // On meeting a restored origin all is asked again, but the first request may be answered yet.
-      Long first = asked.get(new Asked(new Stream(stream.from, stream.to, stream.epoch, 0), name));
-      asked.put(new Asked(stream, name), before == null && first != null ? first : replied);
-      boolean mayRepeat =
+      if (asked.add(new Asked(stream, name))) {
+        continue;
+      }
+      Answered answered = new Answered(stream.from, stream.epoch, stream.to, theirEpoch, name);
+      referee.require(
+          unusedReplies.merge(answered, -1, Integer::sum) >= 0,
+          Invariant.P7_ONE_REQUEST,
+          () -> stream.from + " asked " + stream.to + " for " + name + " while it was outstanding");
+      referee.require(
           namesMayGo
               || name.toString().startsWith(Workload.UNSURE)
-              || model.enclosing(name).isEmpty();
-      referee.require(
-          before == null || (mayRepeat && replied > before),
+              || model.enclosing(name).isEmpty(),
           Invariant.P7_ONE_REQUEST,
-          () -> stream.from + " asked " + stream.to + " for " + name + " again");
+          () -> stream.from + " asked " + stream.to + " again for " + name + ", which it holds");
     }
   }
 

@@ -1,0 +1,102 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.gateway.Island;
+import interisland.ledger.Ledger;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees that no zone skips serials while an island holds it whole, for itself or as a hub, and that
+ * no island drops a zone that it subscribes to (P4).
+ */
+final class Continuity implements Ledger.Listener {
+  /** What all the nodes of all islands share. */
+  static final class Notes {
+    /** Set by a restore or a dismissal, after which the history may be gone. */
+    boolean anyMaySkip;
+
+    /** Zones of which an operator has ordered a full copy. */
+    final Set<Name> refilled = new HashSet<>();
+
+    private final Map<Replica, Long> reached = new HashMap<>();
+    private final Map<Log, Step> furthest = new HashMap<>();
+  }
+
+  private record Log(String island, long epoch) {}
+
+  private record Replica(Log log, Name apex) {}
+
+  private record Step(long position, Life life) {}
+
+  private final Notes notes;
+  private final Machine machine;
+  private final Life life;
+  private final Island island;
+  private final Referee referee;
+
+  /** Watches the process that is running on a machine. */
+  Continuity(Notes notes, Machine machine, Referee referee) {
+    this.notes = notes;
+    this.machine = machine;
+    this.referee = referee;
+    life = machine.life();
+    island = machine.gateway().island();
+  }
+
+  @Override
+  public void committed(Name apex, Head before, Set<Name> owners) {
+    if (isFirstToApply()) {
+      Zone zone = requireNonNull(island.state().zones().snapshot().get(apex));
+      notes.reached.put(new Replica(log(), apex), zone.head().sequence());
+    }
+  }
+
+  @Override
+  public void replaced(Name apex) {
+    if (isFirstToApply()) {
+      referee.guard(() -> judge(apex, island.state().zones().snapshot().get(apex)));
+    }
+  }
+
+  private void judge(Name apex, @Nullable Zone copy) {
+    Replica replica = new Replica(log(), apex);
+    if (copy == null || !copy.whole()) {
+      notes.reached.remove(replica);
+      referee.require(
+          !ZonePattern.anyMatches(island.feeds().status().patterns(), apex),
+          Invariant.P4_EVERY_SERIAL_IN_ORDER,
+          () -> machine + " dropped " + apex + ", to which it subscribes");
+      return;
+    }
+    long sequence = copy.head().sequence();
+    Long held = notes.reached.put(replica, sequence);
+    referee.require(
+        held == null || sequence <= held || notes.anyMaySkip || notes.refilled.contains(apex),
+        Invariant.P4_EVERY_SERIAL_IN_ORDER,
+        () ->
+            "%s skipped from #%d to #%d of %s by a full copy"
+                .formatted(machine, held, sequence, apex));
+  }
+
+  /** Nodes that lag or replay repeat the island's past, so each log entry is judged only once. */
+  private boolean isFirstToApply() {
+    Step now = new Step(island.state().position(), life);
+    return notes
+        .furthest
+        .merge(log(), now, (old, _) -> old.position < now.position ? now : old)
+        .equals(now);
+  }
+
+  private Log log() {
+    return new Log(machine.site.name(), island.state().epoch());
+  }
+}
