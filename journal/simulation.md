@@ -1,8 +1,8 @@
 # Simulating whole federations
 
 Each part had a seeded test of its own, against stand-ins for its neighbours. Nothing had run the parts
-together under faults. [The simulation](../docs/simulation.md) does, and found thirteen faults, nearly all between
-two parts or two faults.
+together under faults. [The simulation](../docs/simulation.md) does, and found thirteen faults while it was written, nearly all between
+two parts or two faults. [The campaign](#the-campaign) and a review of the checks found more.
 
 ## Faults found
 
@@ -31,6 +31,61 @@ again, which would strand them as in 3.
 
 Four of the thirteen (5 to 8) come from a clock that was wrong and then right. Code that compared two times
 had mostly allowed for that; code that stored a deadline had not.
+
+## The campaign
+
+These seeds replay on the commits named. [The totals](../docs/simulation.md#the-campaign) are in the manual.
+
+| seed | commit | invariant | cause | outcome |
+|---|---|---|---|---|
+| 110000 | a0f070b | P4 | Copies piled up at a relay; see below. | **open** |
+| 114850 | a0f070b | false alarm | A notice for a relay reached its hop limit. Only another parcel for that relay, or a new federation, cleared `undeliverable`, and neither came. | It fades after six quiet hours: `PostTest.theAlarmForAParcel…` |
+| 126532 | d5b149c | false alarm | A checkpoint that was asked for met a full disk. None was due again before 32 MiB more of log, so `checkpoint-failed` stayed. | It is tried again every 5 s: `WorldTest.aCheckpointThatWasAskedFor…` |
+
+Each fixed seed passes on its own commit with only its fix applied.
+
+### Seed 110000
+
+After its year, this seed's relay held 3,281 parcels for a link of 5.6 kbit/s that is open a third of the time. To hurry the
+retries of silent parties, the simulation then skips a mission hour after every 17 minutes. For a busy link each skip is an
+outage that the plan does not show: every report and receipt is overdue at once, the hop sends again, and so does the source.
+
+| tried | parcels at the relay after 100 s | converged |
+|---|---|---|
+| as it is | 5,883 | no |
+| no skips | | yes, in 29 s |
+| the source sends all again only if that stream has moved, and not on any receipt from the island | 3,765 | no |
+
+The third slowed the growth, but would cost a round trip whenever a resend is lost too, so it was not kept. The likely cure is for a custodian
+to recognise a piece that it already holds, which it cannot yet do. The skips were left as they are: a link can fail that often.
+
+## A review of the checks
+
+Two checks had been loosened after failures. Both loosenings were right about the product, and both checks were weaker than their promises.
+
+| | it allowed | now |
+|---|---|---|
+| P7 | After a plan change, an unsubscribe or a restore, any name could be asked for again once *any* reply datagram had left its origin, even a heartbeat. | Replies are parsed too. Each further request uses up a reply that answered that name, between the same two epochs. |
+| P4 | Skips went unseen in zones that a hub held for others, and in those subscribed to after the founding. Any refill or unsubscribe, anywhere, excused all later skips. | Every zone is followed for as long as it is held whole, and may be dropped only if the island does not subscribe to it. A refill excuses its own zone, and an unsubscribe nothing. |
+
+A dismissal or a restore still excuses every later skip in its run, and a seeded replica is followed only from its first transaction or copy. The stricter checks have
+found no fault in the product so far. Two faults were planted for them, but the old checks catch those too.
+
+## Older serials, found by reading
+
+The simulation never removes a zone, so the limits of P2 were read against the code. Each of these showed an older serial in
+`ReturningZoneTest` before 622eb28.
+
+| case | shown | cause |
+|---|---|---|
+| A withheld copy is dropped by an unsubscribe, and taken again from a hub that is behind | 6, then 1 | the floor went with the holding |
+| Replies from a zone that was removed and added again overtake the zone list, and a hub's copy follows | 7, then 2 | the list emptied the replica, and set its sequence to 0 |
+| `zone add` after `primary remove --drop` | 4, then 1 | files, primaries and resolvers each kept their own record of where a zone had ended |
+
+A replica now keeps a floor for each zone that it lets go (`feed.Floors`), and an origin one ending for each apex (`ownzone.Endings`).
+
+A primary's first copy still takes any serial. Refusing an older one would keep P2, but RFC 9432 gives a member a new label to have its state
+thrown away, and the zone would be absent until its serial was raised. The [promises](../docs/promises.md) say so.
 
 ## Wrong guesses
 
@@ -69,6 +124,6 @@ the scheduler 8%, the memory store 9%, checkpoints 7%), so only shorter runs wou
 
 ## Planted faults
 
-All 19 of `checks/plant` were caught by their own invariant, 15 of them by seed 7 or earlier. The slowest were a dead peer
+The first 19 of `checks/plant` were caught by their own invariant, 15 of them by seed 7 or earlier. The slowest were a dead peer
 that is waited for (seed 54), a loss at a relay that is not made good (33), a node that stays out (14), and an
 acknowledgement before the sync (10, after four seeds had broken another invariant).

@@ -58,6 +58,9 @@ final class Applier {
   private long restUntilNanos;
   private boolean writing;
 
+  /** The last checkpoint could not be written. Only another clears the alarm. */
+  private boolean failed;
+
   Applier(
       DataFolder data,
       Surroundings around,
@@ -215,7 +218,7 @@ final class Applier {
         bytesSinceCheckpoint >= policy.logBytes()
             || nanosSinceCheckpoint >= policy.applyMs() * 1_000_000;
     return (wanted > checkpointed && applied >= wanted)
-        || (large && around.state().nanos() - restUntilNanos >= 0);
+        || ((large || failed) && around.state().nanos() - restUntilNanos >= 0);
   }
 
   private void checkpoint() {
@@ -225,6 +228,7 @@ final class Applier {
     Path folder = data.newScratch("checkpoint");
     Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint);
     writing = true;
+    failed = false;
     around
         .background()
         .execute(
@@ -249,6 +253,7 @@ final class Applier {
                     .execute(
                         () -> {
                           wanted = 0;
+                          failed = true;
                           rest(RETRY_NANOS);
                         });
                 around.raft().execute(() -> listener.checkpointFailed(e));

@@ -266,6 +266,29 @@ class WorldTest {
     assertArrives(world, 60_000);
   }
 
+  @Test
+  void aCheckpointThatWasAskedForAndFailedIsTriedAgain() {
+    World world = start(byRelay(1, true));
+    Machine earth = first(world, "earth");
+    BooleanSupplier alarmed =
+        () ->
+            earth.alarms().active().stream()
+                .anyMatch(alarm -> alarm.kind().equals("checkpoint-failed"));
+    for (int delay = 0; delay < 30 && !alarmed.getAsBoolean(); delay++) {
+      var _ = earth.gateway().cluster().pinCheckpoint();
+      world.run(delay);
+      earth.disk.setFreeBytes(0);
+      world.run(50);
+      earth.disk.setFreeBytes(1L << 40);
+      world.run(3000);
+    }
+    assertThat(alarmed.getAsBoolean()).as("the disk filled during a checkpoint").isTrue();
+
+    world.run(10_000);
+
+    assertThat(earth.alarms().active()).isEmpty();
+  }
+
   private static Blueprint islands(int nodes, boolean whole) {
     Zone zone =
         ZoneFiles.parse(
