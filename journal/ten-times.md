@@ -1,0 +1,53 @@
+# What ten times the size exposed
+
+The run is `bench/ten-times`: 20 million names and 10 million tickets on four live nodes of five. Its
+figures are in docs/performance-ten-times.md. The machine's load was 35 to 130, so bytes here mean more
+than seconds. A rehearsal with 40,000 names and 70,000 tickets showed neither of the two faults.
+
+## Checkpoints rewrote zones that had not changed
+
+In a blackout only tickets change. But each checkpoint linked the store's tables and wrote all zones
+afresh, 1.4 GB. It showed as a data folder that swung between 1.8 and 3.4 GB.
+
+| build | written by one node |
+|---|---|
+| one file for all zones (f148708) | 24 GB before the fourth million tickets, 101 GB just past the ninth |
+| a file for each large zone, linked while unchanged (6d22028) | 2.7 to 3.0 GB just past the second million; the zone files were still those of the founding |
+
+| option | verdict |
+|---|---|
+| Link the one file while the snapshot is the same | Not built. Any local update or heartbeat would rewrite the 20 million remote names. |
+| A file for each zone of 100,000 names or more | Chosen. Small zones stay together, so 40,000 of them are not 40,000 files. |
+| Write only the shards that changed | Not built. It is what a large zone with a trickle of edits needs: that is still written whole. |
+
+The file's name comes from its contents, and only the version that was saved or loaded knows it. So a
+checkpoint that failed, or one fetched from a peer, cannot lend the wrong version. The simulation's zones
+are too small to take this path; `LargeZoneFilesTest` and real backups, restores and fetches did.
+
+## The heap grew around nothing
+
+Resident memory went from 1.7 GB to between 4.3 and 5.1 GB over 10 million tickets, which should cost
+none. A class histogram found about 12 MB live; one heap had 3.2 GB committed.
+
+My first guess was the checkpoints, which made 70% of the garbage. That was half of it: without them
+memory still reached 2.8 to 3.0 GB. The collector's log showed the rest. G1 added 2 MB every fourth young
+collection and did not mark in the time watched. It shrinks only after marking, and its periodic
+collection waits for a quiet minute. Two concurrent collections took one heap from 644 to 116 MB, with
+pauses of at most 23 ms.
+
+A lower, fixed threshold for marking was not tried, as a node that holds a large transaction would then
+mark without end. Instead a node asks for a concurrent collection every 30 s while its heap is over
+192 MiB (65cd071). Side by side, four minutes into answering the tickets:
+
+| | committed heap |
+|---|---|
+| two nodes with it, started just before | 82 and 182 MiB |
+| three without, which had also issued the tickets | 906 to 1,500 MiB |
+
+The ages differ, so this is not a clean comparison, and the cost of its pauses to lookups is unmeasured.
+
+## Left as found
+
+- Tickets are answered at about 9,500 a second, and a fetch takes about 0.2 s meanwhile.
+- Requests and replies each took about 40 bytes of link a name, with no loss. I did not find out why.
+- A returning node fetches the whole checkpoint, though it already has the same file of 1.4 GB.
