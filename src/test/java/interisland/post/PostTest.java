@@ -204,6 +204,22 @@ class PostTest {
   }
 
   @Test
+  void aRelayHoldsOneCopyOfWhatIsSentAgainWhileItsReportsAreLost() {
+    Space space = neverUpTogether();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter relay = new Orbiter(space, "r");
+    space.direction("r", "a").drop = () -> true;
+    a.write("b", Channel.DELTA, 1, 100 * Mail.PIECE_BYTES);
+
+    space.run(3 * HOUR);
+
+    assertThat(a.status().neighbours().getFirst().resentParcels()).isGreaterThan(100);
+    assertThat(relay.relay.parcels()).isEqualTo(100);
+    arrives(space, b, "a", 1, HOUR + MINUTE);
+  }
+
+  @Test
   void aRelayWithAFullDiskLeavesParcelsWithTheirSender() {
     Space space = new Space(1, 1).islands("a", "b").relays("r");
     space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
