@@ -231,6 +231,15 @@ class RestoreIT {
       drill.await("tharsis-1", "left.earth.", "ok");
       drill.add("tharsis-1", "forgotten.tharsis.");
       drill.await("earth-1", "forgotten.tharsis.", "ok");
+      // Only a receipt that Earth has sent can show later that it forgot the letter.
+      eventually(
+          () ->
+              assertThat(
+                      drill
+                          .status("tharsis-1")
+                          .at("/post/destinations/0/unacknowledged_pieces")
+                          .asString())
+                  .isEqualTo("0"));
       drill.kill("earth-1");
       Folders.delete(drill.data("earth-1"));
       Folders.move(drill.file("old-copy"), drill.data("earth-1"));
@@ -240,7 +249,7 @@ class RestoreIT {
       drill.add("earth-1", "further.earth.");
 
       eventually(() -> assertThat(drill.alarms("tharsis-1")).contains("forked-history"));
-      assertThat(drill.alarms("earth-1")).contains("rolled-back");
+      drill.awaitAlarm("earth-1", "rolled-back");
       assertThat(drill.outcome("tharsis-1", "left.earth.")).isEqualTo("ok");
       assertThat(drill.outcome("tharsis-1", "further.earth.")).isEqualTo("nxdomain");
       adopt(drill, "tharsis", "earth");
