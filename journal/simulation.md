@@ -38,9 +38,10 @@ These seeds replay on the commits named. [The totals](../docs/simulation.md#the-
 
 | seed | commit | invariant | cause | outcome |
 |---|---|---|---|---|
-| 110000 | a0f070b | P4 | Copies piled up at a relay; see below. | **open** |
+| 110000, 135050 | a0f070b, 66a4624 | P4 | Copies piled up at a relay; see below. | A relay takes no copy of what it holds: `PostTest.aRelayHoldsOneCopy…` |
 | 114850 | a0f070b | false alarm | A notice for a relay reached its hop limit. Only another parcel for that relay, or a new federation, cleared `undeliverable`, and neither came. | It fades after six quiet hours: `PostTest.theAlarmForAParcel…` |
 | 126532 | d5b149c | false alarm | A checkpoint that was asked for met a full disk. None was due again before 32 MiB more of log, so `checkpoint-failed` stayed. | It is tried again every 5 s: `WorldTest.aCheckpointThatWasAskedFor…` |
+| 140450 | e6561ac | false alarm | After a key was retired, a parcel that did not open was the last between two idle islands, whose letters had all been acknowledged. Only a good parcel cleared `unknown-key`. | It fades too: `PostTest.theAlarmForAWrongKey…` |
 
 Each fixed seed passes on its own commit with only its fix applied.
 
@@ -55,9 +56,14 @@ outage that the plan does not show: every report and receipt is overdue at once,
 | as it is | 5,883 | no |
 | no skips | | yes, in 29 s |
 | the source sends all again only if that stream has moved, and not on any receipt from the island | 3,765 | no |
+| the relay recognises a parcel that it holds | | yes |
 
-The third slowed the growth, but would cost a round trip whenever a resend is lost too, so it was not kept. The likely cure is for a custodian
-to recognise a piece that it already holds, which it cannot yet do. The skips were left as they are: a link can fail that often.
+The third slowed the growth, but would cost a round trip whenever a resend is lost too, so it was not kept. The source
+had been blamed, and the seed was left open, until seed 135050 showed 3,466 parcels at a relay with few pieces unacknowledged. Counting
+distinct parcels there found one notice held 5,781 times, and 22 parcels of replies held 1,134 times. Copies multiply from hop to hop.
+
+The relay's memory of parcels (`link.Duplicates`) is not replicated, so gateways that forward still keep copies. The skips were left as they
+are: a link can fail that often.
 
 ## A review of the checks
 

@@ -20,7 +20,7 @@ public final class Transit {
   private static final int WANDERING_HOPS = 12;
 
   /** Several times the longest pause of a source that keeps sending a parcel again. */
-  private static final long QUIET_MS = 6 * 3_600_000;
+  public static final long QUIET_MS = 6 * 3_600_000;
 
   private final Alarms alarms;
   private final MissionClock clock;

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
+import interisland.health.FadingAlarms;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Parcel;
 import interisland.link.Ranges;
 import interisland.link.Topology;
+import interisland.link.Transit;
 import interisland.state.Replica;
 import interisland.trust.Keyring;
 import java.io.UncheckedIOException;
@@ -51,6 +53,7 @@ final class Mail {
   private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
 
   private final Replica replica;
+  private final FadingAlarms unknownKeys;
   private final Correspondents correspondents;
   private final Supplier<Topology> topology;
   private final BiConsumer<Lane, Parcel> dispatch;
@@ -65,6 +68,12 @@ final class Mail {
     this.correspondents = correspondents;
     this.topology = topology;
     this.dispatch = dispatch;
+    unknownKeys = new FadingAlarms(replica.alarms(), "unknown-key", Transit.QUIET_MS);
+  }
+
+  /** A late copy under a retired key may be the last that an idle correspondent sends. */
+  void clearOldAlarms() {
+    unknownKeys.clearOld(replica.clock().now());
   }
 
   static int priority(Post.Channel channel) {
@@ -138,9 +147,8 @@ final class Mail {
     }
     byte[] plain = known.keyring().open(from, Sheet.context(), parcel.sealed()).orElse(null);
     if (plain == null) {
-      replica
-          .alarms()
-          .raise("unknown-key", from, "its letters do not open with the keys listed here");
+      unknownKeys.raise(
+          from, "its letters do not open with the keys listed here", replica.clock().now());
       return;
     }
     replica.alarms().clear("unknown-key", from);

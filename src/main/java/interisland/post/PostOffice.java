@@ -242,6 +242,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
    */
   private void poll() {
     transit.clearOldAlarms();
+    mail.clearOldAlarms();
     if (loaded && surroundings != null) {
       Topology known = topology();
       if (running == null) {

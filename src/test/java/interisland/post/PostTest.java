@@ -405,6 +405,24 @@ class PostTest {
   }
 
   @Test
+  void theAlarmForAWrongKeyStaysWhileLettersComeAndThenClears() {
+    Space space = new Space(1, 100).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    Island a = new Island(space, "a");
+    var _ = new Orbiter(space, "r");
+    space.parties.set(0, new Party("a", 1, Party.Kind.ISLAND, List.of(), List.of()));
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 1, 100);
+    space.run(12 * HOUR);
+    assertThat(b.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("unknown-key");
+
+    a.destroy();
+    space.run(7 * HOUR);
+
+    assertThat(b.alarms.active()).isEmpty();
+  }
+
+  @Test
   void aWrongKeyRaisesAnAlarmAndLettersFollowOnceItIsRight() {
     Space space = new Space(1, 1).islands("a", "b").relays("r");
     space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
