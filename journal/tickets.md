@@ -46,3 +46,26 @@ The rest were refused, most likely by the DNS server's limit of 2,048 waiting mi
 ticket for a new name takes two reads and seven writes. In the profile, reads were about half of the native time, and the two
 that remain are for keys that are almost never there. Things to try: one write batch for a command, one multi-get for its
 reads, a filter on the write buffer, and saving a queue's ends once for each command.
+
+## Batching the writes
+
+Small writes now gather in a map and reach RocksDB as one sorted batch (`05e388b`), and the write buffer has a
+filter. `bench/interfaces --tests tickets` offered 402,000 new names at 20,100 a second to three nodes of two cores,
+on an otherwise idle guest, old (`6737bce`) and new in turn. `dnsperf` was not yet kept off the nodes' cores.
+
+| | tickets issued | p50 ms | p99 ms |
+|---|---|---|---|
+| one call a write | 305,242 to 315,618 | 117 to 183 | 953 to 1,193 |
+| batches | 373,387 to 384,004 | 40 to 56 | 652 to 723 |
+
+It helped, and the target is still far off. We had expected the writes to be most of the cost. Afterwards the
+profile showed the two reads of absent keys, through every table's partitioned filter, and a fifth of the node
+in kernel wake-ups for the DNS port and the fence. A filter in memory over all tickets would remove the reads, but
+tickets are meant to cost no memory, so it was not built.
+
+## A limit on names
+
+The first version limited tickets for each address but not the names behind them. Every reply, even "no such
+name", becomes a held verdict in memory, so a blackout's worth of junk would have exhausted all nodes at once when
+the link opened. Held and awaited names are now counted, and a miss for a further name is refused past 30 million
+(`6a6029c`). Dropping absent names early was rejected, since an uncollected ticket must still find its answer.
