@@ -15,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a DNS message from a client and gives its reply, for every transport. It owns no socket or
@@ -27,8 +26,8 @@ public final class Answerer {
   final Fence fence;
   final Access access;
   final MissionClock clock;
+  final Misses misses;
   private final Loop loop;
-  private final Misses misses;
   private final Exchange exchange;
   private final LongConsumer used;
   private final Counters counters = new Counters();
@@ -46,11 +45,11 @@ public final class Answerer {
     this.fence = fence;
     this.loop = loop;
     this.access = access;
-    this.misses = new Misses(desk);
     this.exchange = exchange;
     this.clock = clock;
     this.used = used;
     this.respondent = newRespondent();
+    this.misses = new Misses(desk, loop, respondent);
     fence.answerPassed(this::answerForPeer);
   }
 
@@ -90,25 +89,6 @@ public final class Answerer {
     return new Respondent(new Responder(used), counters);
   }
 
-  /** Gives the reply to a miss, or null if too many wait. */
-  @Nullable CompletableFuture<byte[]> miss(Query asked, InetAddress client) {
-    CompletableFuture<TicketDesk.Pending> issued = misses.issue(client, asked);
-    if (issued == null) {
-      return null;
-    }
-    Query query = asked.copy();
-    return issued.handleAsync(
-        (ticket, failure) -> {
-          if (failure == null) {
-            respondent.pending(query, ticket);
-          } else {
-            respondent.failed(query, failure);
-          }
-          return respondent.take();
-        },
-        loop);
-  }
-
   private CompletableFuture<byte[]> lookUp(byte[] message, Query query, Exchange.Replies replies) {
     InetAddress client = replies.client();
     if (!access.mayLookUp(client)) {
@@ -133,11 +113,10 @@ public final class Answerer {
 
   private CompletableFuture<byte[]> respond(Query query, InetAddress client, View view) {
     if (!respondent.respond(query, view, clock.now())) {
-      CompletableFuture<byte[]> reply = miss(query, client);
+      CompletableFuture<byte[]> reply = misses.answer(query, client, respondent);
       if (reply != null) {
         return reply;
       }
-      respondent.overloaded(query);
     }
     return CompletableFuture.completedFuture(respondent.take());
   }

@@ -3,45 +3,75 @@ package interisland.server;
 import interisland.lookup.Query;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketDesk;
+import interisland.time.Loop;
 import java.net.InetAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the misses that wait for a durable ticket, so that one address's flood takes only its
- * share. Any thread may call.
+ * Replies to the DNS port's misses. A refusal or a repeat is dealt with on the caller's thread, so
+ * only a miss that needs the log costs more than a lookup. Any thread may call.
  */
 final class Misses {
   static final int MAX_WAITING = 16_384;
   static final int MAX_WAITING_PER_ADDRESS = 2048;
 
-  /** Addresses share counts by hash, so that forged ones cost no memory. */
-  private static final int BUCKETS = 4093;
-
   private final TicketDesk desk;
+  private final Loop loop;
+  private final Respondent late;
+  private final Floods floods = new Floods();
   private final AtomicInteger waiting = new AtomicInteger();
-  private final AtomicIntegerArray waitingByAddress = new AtomicIntegerArray(BUCKETS);
+  private final Map<InetAddress, Integer> waitingByAddress = new ConcurrentHashMap<>();
 
-  Misses(TicketDesk desk) {
+  /** The loop owns the respondent, and writes with it the replies that had to wait. */
+  Misses(TicketDesk desk, Loop loop, Respondent late) {
     this.desk = desk;
+    this.loop = loop;
+    this.late = late;
   }
 
-  /** Null if too many wait already. */
-  @Nullable CompletableFuture<TicketDesk.Pending> issue(InetAddress client, Query query) {
-    int bucket = Math.floorMod(client.hashCode(), BUCKETS);
-    if (waiting.get() >= MAX_WAITING || waitingByAddress.get(bucket) >= MAX_WAITING_PER_ADDRESS) {
+  /** Gives the reply that is to come, or null if the caller's respondent has written it. */
+  @Nullable CompletableFuture<byte[]> answer(Query query, InetAddress client, Respondent caller) {
+    if (!floods.admits(client, loop.nanos())) {
+      caller.noTicket(query, "this address misses too fast; ask again more slowly");
+      return null;
+    }
+    if (waiting.get() >= MAX_WAITING
+        || waitingByAddress.getOrDefault(client, 0) >= MAX_WAITING_PER_ADDRESS) {
+      caller.overloaded(query);
       return null;
     }
     CompletableFuture<TicketDesk.Pending> ticket =
         desk.issue(new Requester(client, null), query.name(), query.type(), false);
-    waiting.incrementAndGet();
-    waitingByAddress.incrementAndGet(bucket);
-    return ticket.whenComplete(
-        (_, _) -> {
-          waiting.decrementAndGet();
-          waitingByAddress.decrementAndGet(bucket);
-        });
+    if (ticket.state() == Future.State.SUCCESS) {
+      caller.pending(query, ticket.resultNow());
+      return null;
+    }
+    return await(ticket, query.copy(), client);
+  }
+
+  private CompletableFuture<byte[]> await(
+      CompletableFuture<TicketDesk.Pending> ticket, Query query, InetAddress client) {
+    count(client, 1);
+    return ticket.handleAsync(
+        (pending, failure) -> {
+          count(client, -1);
+          if (failure == null) {
+            late.pending(query, pending);
+          } else {
+            late.failed(query, failure);
+          }
+          return late.take();
+        },
+        loop);
+  }
+
+  private void count(InetAddress client, int change) {
+    waiting.addAndGet(change);
+    waitingByAddress.merge(client, change, (a, b) -> a + b == 0 ? null : a + b);
   }
 }

@@ -220,9 +220,8 @@ final class UdpWorker implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
   private void miss(Batch batch, int slot, Query query) {
     LateReplies replies = new LateReplies(socket, batch.envelope(slot));
-    CompletableFuture<byte[]> reply = answerer.miss(query, replies.client());
+    CompletableFuture<byte[]> reply = answerer.misses.answer(query, replies.client(), respondent);
     if (reply == null) {
-      respondent.overloaded(query);
       reply(batch, slot);
     } else {
       reply.thenCompose(replies::send);

@@ -7,40 +7,53 @@ import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.partial.Partials;
 import interisland.state.Replica;
-import java.util.ArrayList;
+import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers this node's misses into commands. The first leaves at once, and those that come while it
- * commits share the next, so batches grow with the load. Any thread may call.
+ * commits share the next, so batches grow with the load. Addresses take turns, so one that asks
+ * much waits for its own misses alone. Any thread may call.
  */
 public final class BatchingDesk implements TicketDesk {
   /** Misses that await a command. Past this, the node turns them away rather than answer late. */
   static final int MAX_QUEUED = 16_384;
 
-  private static final int MAX_BATCH = 256;
-  private static final int MAX_IN_FLIGHT = 8;
+  private static final int MAX_BATCH = 1024;
+  private static final int MAX_BATCH_PER_ADDRESS = 256;
+
+  /** As many as the log sends at once. More would only wait there, out of turn. */
+  private static final int MAX_IN_FLIGHT = 2;
 
   /** Full disks may have stopped the log, and then only waiting would tell. */
   private static final int FULL_DISK_PATIENCE_MS = 1000;
 
-  private record Waiting(Application application, CompletableFuture<Pending> result) {}
+  private record Waiting(
+      InetAddress address, Application application, CompletableFuture<Pending> result) {}
 
   private final Replica replica;
+  private final Repeats repeats;
   private final Partials partials;
-  private final ArrayBlockingQueue<Waiting> queue = new ArrayBlockingQueue<>(MAX_QUEUED);
+  private final Queue<Waiting> arrived = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queued = new AtomicInteger();
   private final AtomicBoolean scheduled = new AtomicBoolean();
+
+  // The state loop owns these.
+  private final Turns<InetAddress, Waiting> turns = new Turns<>();
   private int inFlight;
 
   public BatchingDesk(Tickets tickets) {
     replica = tickets.replica;
+    repeats = tickets.repeats;
     partials = tickets.partials;
   }
 
@@ -50,11 +63,17 @@ public final class BatchingDesk implements TicketDesk {
     Question question = new Question(name, type, confirm);
     Application application =
         new Application(requester.inbox(), requester.address().getAddress(), question);
-    CompletableFuture<Pending> result = new CompletableFuture<>();
-    if (!queue.offer(new Waiting(application, result))) {
+    Pending known = repeats.find(application);
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
+    if (queued.incrementAndGet() > MAX_QUEUED) {
+      queued.decrementAndGet();
       return CompletableFuture.failedFuture(
           new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
     }
+    CompletableFuture<Pending> result = new CompletableFuture<>();
+    arrived.add(new Waiting(requester.address(), application, result));
     if (scheduled.compareAndSet(false, true)) {
       replica.loop().execute(this::propose);
     }
@@ -77,16 +96,20 @@ public final class BatchingDesk implements TicketDesk {
     // While the log is busy the flag stays set, and the end of a command calls again.
     while (inFlight < MAX_IN_FLIGHT) {
       scheduled.set(false);
-      List<Waiting> batch = new ArrayList<>();
-      if (queue.drainTo(batch, MAX_BATCH) == 0) {
+      for (Waiting next; (next = arrived.poll()) != null; ) {
+        turns.add(next.address, next);
+      }
+      if (turns.isEmpty()) {
         return;
       }
+      List<Waiting> batch = turns.take(MAX_BATCH, MAX_BATCH_PER_ADDRESS);
+      queued.addAndGet(-batch.size());
       ByteWriter out = new ByteWriter();
       batch.forEach(waiting -> waiting.application.write(out));
       inFlight++;
       replica
           .propose(new TicketCommand.Issue(out.toBytes(), replica.log().diskNearlyFull()))
-          .whenCompleteAsync((results, failure) -> finish(batch, results, failure), replica.loop());
+          .whenComplete((results, failure) -> finish(batch, results, failure));
     }
   }
 

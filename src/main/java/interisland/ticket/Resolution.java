@@ -49,12 +49,12 @@ final class Resolution {
   private final Replica replica;
   private final Partials partials;
   private final TicketBook book;
-  private final Consumer<byte[]> delivered;
+  private final Consumer<Application> delivered;
   private final StoredQueue names;
   private final StoredQueue subtrees;
 
-  /** The consumer hears of each inbox that grows. */
-  Resolution(Replica replica, Partials partials, TicketBook book, Consumer<byte[]> delivered) {
+  /** The consumer hears of each ticket that enters its inbox. */
+  Resolution(Replica replica, Partials partials, TicketBook book, Consumer<Application> delivered) {
     this.replica = replica;
     this.partials = partials;
     this.book = book;
@@ -111,7 +111,7 @@ final class Resolution {
 
   void answer(Ticket ticket, boolean homeless) {
     book.answer(ticket, homeless, replica.time());
-    delivered.accept(ticket.application().inbox());
+    delivered.accept(ticket.application());
   }
 
   private Fate decide(Question question, Wake wake) {

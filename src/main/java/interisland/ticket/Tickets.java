@@ -50,6 +50,7 @@ public final class Tickets implements Subject<TicketCommand> {
   final Replica replica;
   final Partials partials;
   final InboxWatchers watchers;
+  final Repeats repeats;
   private final Audit audit;
   private final Chore chore;
   private @Nullable Loaded loaded;
@@ -62,6 +63,7 @@ public final class Tickets implements Subject<TicketCommand> {
     this.replica = replica;
     this.partials = partials;
     watchers = new InboxWatchers(replica.loop());
+    repeats = new Repeats(replica);
     audit = new Audit(replica, partials);
     chore = new Chore(replica, this::due);
     Arrivals arrivals = new Arrivals();
@@ -130,10 +132,16 @@ public final class Tickets implements Subject<TicketCommand> {
     limitPerAddress = settings.limitPerAddress;
     nameLimit = settings.nameLimit;
     TicketBook book = new TicketBook(replica.store(), settings.secret);
-    loaded = new Loaded(book, new Resolution(replica, partials, book, watchers::delivered));
+    loaded = new Loaded(book, new Resolution(replica, partials, book, this::delivered));
+    repeats.clear();
     open = book.open();
     issued = book.issued();
     watchers.wakeAll();
+  }
+
+  private void delivered(Application application) {
+    repeats.forget(application);
+    watchers.delivered(application.inbox());
   }
 
   @Override
@@ -168,6 +176,7 @@ public final class Tickets implements Subject<TicketCommand> {
     // The miss was seen in an earlier view, and its reply may have come since.
     boolean missed = question.isMissedBy(answer, replica.island());
     Ticket ticket = book.latest(application);
+    boolean repeated = ticket != null && !ticket.answered();
     if (ticket == null || (ticket.answered() && missed)) {
       if (diskNearlyFull) {
         return denied(
@@ -192,9 +201,13 @@ public final class Tickets implements Subject<TicketCommand> {
       }
     }
     boolean confirming = answer.status() != Answer.Status.MISS;
-    return new TicketCommand.Granted(
-        book.ids.id(ticket),
-        missed ? partials.want(answer.last(), question.type(), confirming) : null);
+    Partials.Fetch fetch =
+        missed ? partials.want(answer.last(), question.type(), confirming) : null;
+    String id = book.ids.id(ticket);
+    if (repeated && fetch != null) {
+      repeats.note(application, new TicketDesk.Pending(id, partials.expectedAt(fetch)));
+    }
+    return new TicketCommand.Granted(id, fetch);
   }
 
   private static Issued denied(Refusal.Reason reason, String message) {

@@ -94,6 +94,48 @@ class TicketsTest {
   }
 
   @Test
+  void aHostThatAsksMuchDelaysNoOther() {
+    world.link(false);
+    var many =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> mars.desk.issue(host(1), Name.of("n" + i + ".earth"), Type.A, false))
+            .toList();
+    mars.ask(host(2), "www.earth", false);
+    assertThat(mars.tickets.issued()).isLessThan(1000);
+    assertThat(many.stream().map(future -> mars.replica.await(future).id()).distinct())
+        .hasSize(10_000);
+  }
+
+  @Test
+  void aRepeatedQuestionNeedsNoLogUntilItsTicketIsAnswered() {
+    new Island(world, "luna");
+    world.link(false);
+    String id = mars.ask("dome.luna");
+    mars.ask("dome.luna");
+    mars.replica.stalled = true;
+    assertThat(mars.ask("dome.luna")).isEqualTo(id);
+
+    mars.replica.stalled = false;
+    assertThat(mars.ask(host(2), "dome.luna", false)).isNotEqualTo(id);
+    assertThat(mars.ask(host(1), "dome.luna", true)).isNotEqualTo(id);
+    world.link(true);
+    world.settle();
+    assertThat(mars.slip(id).homeless()).isTrue();
+    assertThat(mars.ask("dome.luna")).isNotEqualTo(id);
+  }
+
+  @Test
+  void aRepeatsExpectedTimeFollowsTheClock() {
+    world.link(false);
+    mars.ask("www.earth");
+    mars.ask("www.earth");
+    world.skippedMs = Repeats.KEEP_MS;
+    long now = world.clock.now();
+    var ticket = mars.replica.await(mars.desk.issue(host(1), Name.of("www.earth"), Type.A, false));
+    assertThat(ticket.expectedAt().orElseThrow()).isGreaterThanOrEqualTo(now);
+  }
+
+  @Test
   void anAliasStaysPendingUntilItsWholeChainIsHeld() {
     Island luna = new Island(world, "luna");
     luna.create("luna.", "dome.luna. 60 IN A 192.0.2.9");

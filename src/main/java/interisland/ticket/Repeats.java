@@ -1,0 +1,92 @@
+package interisland.ticket;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import interisland.codec.ByteWriter;
+import interisland.state.Replica;
+import interisland.ticket.TicketDesk.Pending;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending tickets that were lately asked for a second time, so that a third needs no log entry.
+ * Every node notes them as it applies the log, and nothing replicated depends on them. The state
+ * loop changes it, and any thread may {@link #find}.
+ */
+final class Repeats {
+  static final int MAX_KEPT = 131_072;
+
+  /** In mission time. It is also how old a repeat's expected time may be. */
+  static final long KEEP_MS = 30_000;
+
+  private static final long SWEEP_MS = 1000;
+
+  private record Known(String key, Pending ticket, long since) {
+    boolean holdsAt(long now) {
+      return now >= since && now - since < KEEP_MS;
+    }
+  }
+
+  private final Replica replica;
+  private final Map<String, Known> known = new ConcurrentHashMap<>();
+  private final Deque<Known> oldestFirst = new ArrayDeque<>();
+  private boolean sweeping;
+
+  Repeats(Replica replica) {
+    this.replica = replica;
+  }
+
+  @Nullable Pending find(Application application) {
+    Known found = known.isEmpty() ? null : known.get(key(application));
+    return found != null && found.holdsAt(replica.clock().now()) ? found.ticket : null;
+  }
+
+  void note(Application application, Pending ticket) {
+    Known entry = new Known(key(application), ticket, replica.clock().now());
+    known.put(entry.key, entry);
+    oldestFirst.add(entry);
+    if (oldestFirst.size() > MAX_KEPT) {
+      dropOldest();
+    }
+    if (!sweeping) {
+      sweep();
+    }
+  }
+
+  /** The ticket is answered. */
+  void forget(Application application) {
+    if (!known.isEmpty()) {
+      known.remove(key(application));
+    }
+  }
+
+  void clear() {
+    known.clear();
+    oldestFirst.clear();
+  }
+
+  private void sweep() {
+    long now = replica.clock().now();
+    while (!oldestFirst.isEmpty() && !oldestFirst.element().holdsAt(now)) {
+      dropOldest();
+    }
+    sweeping = !oldestFirst.isEmpty();
+    if (sweeping) {
+      replica.loop().schedule(SWEEP_MS, this::sweep);
+    }
+  }
+
+  private void dropOldest() {
+    Known oldest = oldestFirst.remove();
+    known.remove(oldest.key, oldest);
+  }
+
+  /** Text, as a hash map copes with texts that were made to collide. */
+  private static String key(Application application) {
+    ByteWriter key = application.question().write(new ByteWriter().sized(application.inbox()));
+    return new String(key.toBytes(), ISO_8859_1);
+  }
+}
