@@ -31,7 +31,26 @@ The second passed every invariant that we had written. It showed only as logged 
 MicroRaft catches its own failed assertions. The test now fails on any error that it logs. After the
 three fixes, 8,000 seeds ran clean, in 28 s.
 
-From reading its source: with four voters it commits on two. So a replacement removes before it adds.
+## An even number of voters
+
+With four, six or eight voters MicroRaft commits on half, and elects with more than half. That is safe, but P3 promises a
+majority of the disks. Its classes are final and it has no setting for this.
+
+| option | verdict |
+|---|---|
+| Apply only up to a position that a majority hold | Two commit positions, of which followers must be told both. Not built. |
+| Hold acknowledgements back until a majority have sent them | The driver would repeat MicroRaft's handling of replies, flow control included. Not built. |
+| Show it one more voter, which never answers | Chosen. Three of five is three of four, for commits, elections and a leader's stepping down. The phantom exists only in `RaftModels`: no log or message names it. |
+
+`ClusterNodeTest` tries two to nine voters. Before the change it failed for four, six and eight.
+
+## Who is running
+
+A removal is refused if it would leave no running majority. "Running" first meant a greeting in the last 1.6 s, so a node
+that had just died still counted: of three voters the leader removed the other live one, and the island stopped until the
+dead one returned. `MembersIT` met this only when its command started quickly. A shorter window would only narrow the gap.
+The leader now sends a nonce when the order reaches it, and counts those who echo it. A node that dies after its echo
+still stops the island, as it would a moment after the change.
 
 ## Figures
 

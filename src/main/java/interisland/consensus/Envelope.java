@@ -48,6 +48,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
                   .u8(bit(change.add()));
           case Message.ChangeRefused refused ->
               out.u8('N').u64(refused.request()).text(refused.reason());
+          case Message.RollCall call -> out.u8('L').u64(call.nonce());
+          case Message.Present present -> out.u8('P').u64(present.nonce());
         };
     return whole.toBytes();
   }
@@ -82,6 +84,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
       case 'U' -> new Message.Unsound(in.u64());
       case 'M' -> new Message.Change(in.u64(), Members.readAll(in), Members.read(in), in.u8() != 0);
       case 'N' -> new Message.ChangeRefused(in.u64(), in.text());
+      case 'L' -> new Message.RollCall(in.u64());
+      case 'P' -> new Message.Present(in.u64());
       default -> throw new MalformedException("an unknown kind of peer message");
     };
   }

@@ -7,11 +7,15 @@ import interisland.time.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,19 @@ final class MemberChanges {
     }
   }
 
+  /** What the leader has learned since a request first reached it. */
+  private static final class Hearing {
+    final Message.Change change;
+    final long nonce;
+    final Set<Member> present = new HashSet<>();
+    boolean shown;
+
+    Hearing(Message.Change change, long nonce) {
+      this.change = change;
+      this.nonce = nonce;
+    }
+  }
+
   private final Member self;
   private final Peers peers;
   private final Consumer<Message> toLeader;
@@ -45,16 +62,20 @@ final class MemberChanges {
   private @Nullable Order order;
   private final Supplier<CompletableFuture<List<Member>>> shownVoters;
 
-  /** On the leader: the request for which readers were seen to have reached its voters. */
-  private Message.@Nullable Change cleared;
+  private final RandomGenerator random;
+
+  /** On the leader: the latest request of each asker. */
+  private final Map<Member, Hearing> hearings = new HashMap<>();
 
   MemberChanges(
       Member self,
       Peers peers,
       Loop loop,
+      RandomGenerator random,
       Consumer<Message> toLeader,
       Supplier<CompletableFuture<List<Member>>> shownVoters) {
     this.loop = loop;
+    this.random = random;
     this.shownVoters = shownVoters;
     this.self = self;
     this.peers = peers;
@@ -89,7 +110,7 @@ final class MemberChanges {
                   + " is already a member; a node with an empty folder catches up by itself"));
     } else {
       if (joining != null) {
-        // Removing first avoids four voters, of whom MicroRaft lets two commit.
+        // Removing first keeps a dead member from raising the majority.
         steps.add(voters.size() == 1 ? 0 : steps.size(), new Step(joining, true));
       }
       order = new Order(id, steps, done);
@@ -98,6 +119,7 @@ final class MemberChanges {
   }
 
   void tick(List<Member> voters) {
+    hearings.keySet().removeIf(asker -> !asker.equals(self) && peers.current(asker) == null);
     Order now = order;
     if (now != null && ++now.ticks > PATIENCE_TICKS) {
       Member awaited = awaited(now);
@@ -124,7 +146,7 @@ final class MemberChanges {
 
   /** On the leader: makes a change, or tells the asker why it is not safe. */
   void asked(Member asker, Message.Change change, RaftDriver raft, long logBase) {
-    String reason = decide(change, raft, logBase);
+    String reason = decide(asker, change, raft, logBase);
     if (reason != null && asker.equals(self)) {
       refused(new Message.ChangeRefused(change.request(), reason));
     } else if (reason != null) {
@@ -132,7 +154,14 @@ final class MemberChanges {
     }
   }
 
-  private @Nullable String decide(Message.Change change, RaftDriver raft, long logBase) {
+  void present(Member member, long nonce) {
+    hearings.values().stream()
+        .filter(hearing -> hearing.nonce == nonce)
+        .forEach(hearing -> hearing.present.add(member));
+  }
+
+  private @Nullable String decide(
+      Member asker, Message.Change change, RaftDriver raft, long logBase) {
     List<Member> voters = new ArrayList<>(raft.voters());
     Member member = change.member();
     if (!voters.equals(change.voters())) {
@@ -160,25 +189,46 @@ final class MemberChanges {
     if (voters.stream().filter(this::isRunning).count() <= voters.size() / 2) {
       return "the change would leave no running majority";
     }
-    if (member.equals(self)) {
-      // A node whose log holds its own removal cannot be elected, yet the others might need that
-      // log. So a leader leaves its removal to its successor.
-      voters.stream().filter(this::isRunning).findFirst().ifPresent(raft::handOver);
-    } else if (change.equals(cleared)) {
-      raft.change(member, change.add());
-    } else {
-      var _ =
-          shownVoters
-              .get()
-              .thenAcceptAsync(
-                  shown -> {
-                    if (Set.copyOf(shown).equals(Set.copyOf(change.voters()))) {
-                      cleared = change;
-                    }
-                  },
-                  loop);
+    Hearing hearing = hearings.get(asker);
+    if (hearing == null || !hearing.change.equals(change)) {
+      hearing = new Hearing(change, random.nextLong());
+      hearings.put(asker, hearing);
+    }
+    if (isCleared(hearing, voters)) {
+      hearings.remove(asker);
+      if (member.equals(self)) {
+        // A node whose log holds its own removal cannot be elected, yet the others might need that
+        // log. So a leader leaves its removal to its successor.
+        voters.stream().filter(hearing.present::contains).findFirst().ifPresent(raft::handOver);
+      } else {
+        raft.change(voters, member);
+      }
     }
     return null;
+  }
+
+  /**
+   * Whether readers have reached the present voters, and a majority of the next have answered since
+   * the order came. A greeting proves less: it may be a dead node's last. If not, asks again.
+   */
+  private boolean isCleared(Hearing hearing, List<Member> next) {
+    hearing.present.add(self);
+    hearing.present.removeIf(member -> !isRunning(member));
+    if (hearing.shown
+        && next.stream().filter(hearing.present::contains).count() > next.size() / 2) {
+      return true;
+    }
+    next.stream()
+        .filter(member -> !hearing.present.contains(member))
+        .forEach(member -> peers.send(member, new Message.RollCall(hearing.nonce)));
+    var _ =
+        shownVoters
+            .get()
+            .thenAcceptAsync(
+                shown ->
+                    hearing.shown |= Set.copyOf(shown).equals(Set.copyOf(hearing.change.voters())),
+                loop);
+    return false;
   }
 
   private void advance(List<Member> voters) {

@@ -44,4 +44,9 @@ sealed interface Message {
   record Change(long request, List<Member> voters, Member member, boolean add) implements Message {}
 
   record ChangeRefused(long request, String reason) implements Message {}
+
+  /** The leader asks who is running, before it changes the members. */
+  record RollCall(long nonce) implements Message {}
+
+  record Present(long nonce) implements Message {}
 }

@@ -89,7 +89,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     peers = new Peers(self, seeds, around);
     shelf = new CheckpointShelf(data, around);
     sender = new CheckpointSender(around, peers, this::pin, this::failed);
-    changes = new MemberChanges(self, peers, around.raft(), this::toLeader, shownVoters);
+    changes = new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters);
     catchUp =
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
     standing = new Standing(self, around, peers, shelf);
@@ -384,6 +384,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Fetch request -> sender.fetch(from, request);
       case Message.Read read -> sender.read(from, read);
       case Message.Unsound(long transfer) -> sender.unsound(from, transfer);
+      case Message.RollCall(long nonce) -> peers.send(from, new Message.Present(nonce));
+      case Message.Present(long nonce) -> changes.present(from, nonce);
       case Message.Change change when driver.isLeader() ->
           changes.asked(from, change, driver, requireNonNull(log).base());
       default -> {}

@@ -146,11 +146,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   }
 
   /** Appends a change of voters, unless one is under way. */
-  void change(Member member, boolean add) {
-    node.changeMembership(
-        RaftModels.endpoint(member),
-        RaftModels.mode(add),
-        state.committedGroupMembers().getLogIndex());
+  void change(List<Member> voters, Member changed) {
+    node.replicate(RaftModels.change(new Operation.Voters(voters, changed)));
   }
 
   /** Asks a voter to take over as leader. */
@@ -180,6 +177,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
+    if (RaftModels.isPhantom(target)) {
+      return;
+    }
     storage.attempt(
         () -> {
           RaftMessage sent =

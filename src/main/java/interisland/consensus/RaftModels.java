@@ -13,11 +13,18 @@ import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Converts between our values and MicroRaft's. */
 final class RaftModels {
   static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
   static final String GROUP = "island";
+
+  /**
+   * MicroRaft commits on half of an even number of voters. So such a group gets one more, which
+   * never answers: a majority of the odd group is then a majority of the real voters.
+   */
+  private static final RaftEndpoint PHANTOM = () -> "(phantom)";
 
   private record Endpoint(Member member) implements RaftEndpoint {
     @Override
@@ -37,7 +44,11 @@ final class RaftModels {
   }
 
   static List<Member> members(Collection<RaftEndpoint> endpoints) {
-    return endpoints.stream().map(RaftModels::member).toList();
+    return endpoints.stream().filter(each -> !isPhantom(each)).map(RaftModels::member).toList();
+  }
+
+  static boolean isPhantom(RaftEndpoint endpoint) {
+    return endpoint.equals(PHANTOM);
   }
 
   static LogRecord record(LogEntry entry) {
@@ -53,14 +64,7 @@ final class RaftModels {
     Object operation = record.operation();
     if (new ByteReader(record.operation()).u8() == Operation.VOTERS
         && Operation.decode(record.operation()) instanceof Operation.Voters change) {
-      operation =
-          FACTORY
-              .createUpdateRaftGroupMembersOpBuilder()
-              .setMembers(endpoints(change.voters()))
-              .setVotingMembers(endpoints(change.voters()))
-              .setEndpoint(endpoint(change.changed()))
-              .setMode(mode(change.voters().contains(change.changed())))
-              .build();
+      operation = change(change);
     }
     return FACTORY
         .createLogEntryBuilder()
@@ -70,10 +74,17 @@ final class RaftModels {
         .build();
   }
 
-  static MembershipChangeMode mode(boolean add) {
-    return add
-        ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER
-        : MembershipChangeMode.REMOVE_MEMBER;
+  static UpdateRaftGroupMembersOp change(Operation.Voters change) {
+    return FACTORY
+        .createUpdateRaftGroupMembersOpBuilder()
+        .setMembers(endpoints(change.voters()))
+        .setVotingMembers(endpoints(change.voters()))
+        .setEndpoint(endpoint(change.changed()))
+        .setMode(
+            change.voters().contains(change.changed())
+                ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER
+                : MembershipChangeMode.REMOVE_MEMBER)
+        .build();
   }
 
   /**
@@ -128,6 +139,9 @@ final class RaftModels {
   }
 
   private static List<RaftEndpoint> endpoints(List<Member> members) {
-    return members.stream().map(RaftModels::endpoint).toList();
+    return Stream.concat(
+            members.stream().map(RaftModels::endpoint),
+            members.size() % 2 == 0 ? Stream.of(PHANTOM) : Stream.empty())
+        .toList();
   }
 }

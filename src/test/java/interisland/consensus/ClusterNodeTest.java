@@ -215,6 +215,51 @@ class ClusterNodeTest {
         .hasMessageContaining("no running majority");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 600, 1000, 1400})
+  void aNodeThatHasJustDiedDoesNotCountTowardsARemoval(int millisDead) {
+    island.assertConverges();
+    Node leader = island.leader();
+    List<Node> followers = island.followers();
+    followers.getFirst().kill();
+    island.run(millisDead);
+    assertThat(refusalOf(island, leader.log.remove(followers.getLast().member.name())))
+        .hasMessageContaining("no running majority");
+    assertThat(island.voters()).hasSize(3);
+    island.assertConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9})
+  void aCommandNeedsMoreThanHalfOfTheVoters(int size) {
+    assertOnlyAMajorityCommits(new SimulatedIsland(1, size));
+  }
+
+  @Test
+  void aCommandNeedsThreeOfFourVotersAfterAChange() {
+    Node fresh = island.newNode();
+    fresh.start();
+    island.await(island.leader().log.add(fresh.member));
+    assertOnlyAMajorityCommits(island);
+
+    SimulatedIsland five = new SimulatedIsland(1, 5);
+    five.await(five.leader().log.remove(five.followers().getFirst().member.name()));
+    assertOnlyAMajorityCommits(five);
+  }
+
+  private static void assertOnlyAMajorityCommits(SimulatedIsland island) {
+    island.assertConverges();
+    Node leader = island.leader();
+    List<Node> followers = island.followers();
+    int spare = followers.size() / 2;
+    followers.subList(0, spare).forEach(Node::kill);
+    island.write(leader, 3);
+    followers.get(spare).kill();
+    CompletableFuture<Object> result = leader.propose(100);
+    island.await("an outcome", result::isDone, 60_000);
+    assertThat(result).isCompletedExceptionally();
+  }
+
   @Test
   void unsafeChangesOfMembersAreRefused() {
     Node leader = island.leader();

@@ -47,6 +47,8 @@ class EnvelopeTest {
           new Message.Offer(4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
           new Message.Chunk(new Message.Read(1, 2, 3), new byte[] {4}),
           new Message.Unsound(1),
+          new Message.RollCall(-7),
+          new Message.Present(-7),
           new Message.Change(1, List.of(MEMBER), MEMBER, true),
           new Message.ChangeRefused(1, "why"));
 
