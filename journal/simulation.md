@@ -62,8 +62,10 @@ The third slowed the growth, but would cost a round trip whenever a resend is lo
 had been blamed, and the seed was left open, until seed 135050 showed 3,466 parcels at a relay with few pieces unacknowledged. Counting
 distinct parcels there found one notice held 5,781 times, and 22 parcels of replies held 1,134 times. Copies multiply from hop to hop.
 
-The relay's memory of parcels (`link.Duplicates`) is not replicated, so gateways that forward still keep copies. The skips were left as they
-are: a link can fail that often.
+At first only relays did so, from a table in memory, which could not decide for a gateway's replicated custody. The question is now put
+to the custody itself: is this parcel among the last 16,384 of its queue? A ring of hashes, rebuilt from the store, only speeds the
+answer, so all gateways agree. An index in the store was not built: it would cost a read and a delete for each parcel released, where runs
+are now deleted at once. The skips were left as they are: a link can fail that often.
 
 ## A review of the checks
 

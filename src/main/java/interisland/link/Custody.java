@@ -40,6 +40,7 @@ public final class Custody {
   // An empty shelf stays, so that an index is never used twice and a late release is harmless.
   private final Map<Lane, Shelf> shelves = new TreeMap<>();
   private final Set<Lane> changed = new TreeSet<>();
+  private final Map<Lane, Duplicates> duplicates = new TreeMap<>();
   private long parcels;
 
   public Custody(Store store, long limit) {
@@ -50,6 +51,7 @@ public final class Custody {
   public void reload() {
     shelves.clear();
     changed.clear();
+    duplicates.clear();
     parcels = 0;
     for (Shelf shelf : all(SHELVES, Shelf.class)) {
       shelves.put(shelf.lane(), shelf);
@@ -78,6 +80,19 @@ public final class Custody {
     return shelf.next();
   }
 
+  /** Whether the very same parcel is among the lane's latest, and still held. */
+  boolean holds(Lane lane, Parcel parcel) {
+    Shelf shelf = shelf(lane);
+    return !shelf.held().isEmpty()
+        && duplicates
+            .computeIfAbsent(lane, _ -> new Duplicates(index -> readHeld(lane, index)))
+            .holds(parcel.toBytes(), shelf.held().first(), shelf.next());
+  }
+
+  private byte @Nullable [] readHeld(Lane lane, long index) {
+    return shelf(lane).held().contains(index) ? read(lane, index) : null;
+  }
+
   byte @Nullable [] read(Lane lane, long index) {
     return store.get(key(PARCELS, lane).u64(index).toBytes());
   }
@@ -97,6 +112,9 @@ public final class Custody {
       deleteRun(store, index -> key(PARCELS, lane).u64(index).toBytes(), run);
       parcels -= run.to() - run.from();
       changed.add(lane);
+    }
+    if (shelf(lane).held().isEmpty()) {
+      duplicates.remove(lane);
     }
   }
 

@@ -1,45 +1,54 @@
 package interisland.link;
 
+import interisland.codec.Sha256;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Recognises a parcel that a neighbour sends again while it is still held here. Otherwise each hop
- * that misses a report doubles it, and the copies crowd out new parcels. One that has come round
- * again has more hops, so it is never taken for a copy. This is kept in memory, so it cannot decide
- * for a gateway's replicated custody. The custody's loop owns it.
+ * Finds a parcel among the latest that one lane holds. It only spares reading them all: the answer
+ * depends on the store alone, so a gateway that has just started decides as its peers do.
  */
-public final class Duplicates {
-  private static final int MAX_REMEMBERED = 16_384;
+final class Duplicates {
+  private static final int LATEST = 16_384;
 
-  private record Sighting(String neighbour, int hash) {
-    static Sighting of(Arrival arrival) {
-      return new Sighting(arrival.neighbour(), Arrays.hashCode(arrival.parcel()));
+  private final LongFunction<byte @Nullable []> held;
+
+  /** A ring of the parcels' hashes, up to the index {@link #end}. */
+  private int[] hashes = new int[0];
+
+  private long end;
+
+  Duplicates(LongFunction<byte @Nullable []> held) {
+    this.held = held;
+  }
+
+  /** The lane holds nothing outside of the indexes from {@code first} up to {@code next}. */
+  boolean holds(byte[] parcel, long first, long next) {
+    long from = Math.max(first, next - LATEST);
+    if (next - from > hashes.length) {
+      hashes = new int[(int) Long.highestOneBit(2 * (next - from) - 1)];
+      end = from;
     }
-  }
-
-  private record Place(Lane lane, long index) {}
-
-  private final Custody custody;
-  private final SequencedMap<Sighting, Place> places = new LinkedHashMap<>();
-
-  public Duplicates(Custody custody) {
-    this.custody = custody;
-  }
-
-  public boolean isHeld(Arrival arrival) {
-    Place place = places.get(Sighting.of(arrival));
-    return place != null
-        && Arrays.equals(
-            custody.read(place.lane, place.index),
-            Parcel.read(arrival.parcel()).passedOn().toBytes());
-  }
-
-  public void taken(Arrival arrival, Lane lane, long index) {
-    places.putLast(Sighting.of(arrival), new Place(lane, index));
-    if (places.size() > MAX_REMEMBERED) {
-      places.pollFirstEntry();
+    for (end = Math.max(end, from); end < next; end++) {
+      byte[] other = held.apply(end);
+      hashes[slot(end)] = other == null ? 0 : hash(other);
     }
+    int hash = hash(parcel);
+    for (long index = from; index < next; index++) {
+      if (hashes[slot(index)] == hash && Arrays.equals(held.apply(index), parcel)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int slot(long index) {
+    return (int) index & (hashes.length - 1);
+  }
+
+  private static int hash(byte[] parcel) {
+    return ByteBuffer.wrap(Sha256.of(parcel)).getInt();
   }
 }

@@ -34,7 +34,9 @@ public final class Transit {
 
   /**
    * Returns false if there is no room, so that the neighbour goes on holding the parcel. One that
-   * can never be delivered counts as taken, and is dropped; its source will send it again.
+   * can never be delivered counts as taken, and is dropped; its source will send it again. So does
+   * a copy of one that is still held, or each hop that misses a report would double it. One that
+   * has come round again has more hops, so it is never taken for a copy.
    */
   public boolean take(
       Parcel parcel,
@@ -66,13 +68,17 @@ public final class Transit {
         straight
             ? Lane.straight(parcel.priority(), destination)
             : new Lane(parcel.priority(), destination, neighbour);
+    Parcel passed = parcel.passedOn();
+    if (custody.holds(lane, passed)) {
+      return true;
+    }
     if (!custody.hasRoom(lane)) {
       alarms.raise(FULL, destination, "too many parcels are held here; neighbours keep the rest");
       return false;
     }
     alarms.clear(FULL, destination);
     alarms.clear(UNDELIVERABLE, destination);
-    added.accept(lane, custody.add(lane, parcel.passedOn()));
+    added.accept(lane, custody.add(lane, passed));
     return true;
   }
 

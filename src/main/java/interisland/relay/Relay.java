@@ -6,7 +6,6 @@ import interisland.directory.RelayDirectory;
 import interisland.health.Refusal;
 import interisland.link.Arrival;
 import interisland.link.Custody;
-import interisland.link.Duplicates;
 import interisland.link.Lane;
 import interisland.link.Link;
 import interisland.link.Notices;
@@ -36,7 +35,6 @@ public final class Relay implements Link.Keeper, Notices {
   private final Link.Surroundings node;
   private final BooleanSupplier diskNearlyFull;
   private final Custody custody;
-  private final Duplicates duplicates;
   private final Transit transit;
   private final Link link;
   private final List<Arrival> unsynced = new ArrayList<>();
@@ -57,7 +55,6 @@ public final class Relay implements Link.Keeper, Notices {
     this.diskNearlyFull = diskNearlyFull;
     custody = new Custody(store, Custody.MAX_PARCELS);
     custody.reload();
-    duplicates = new Duplicates(custody);
     transit = new Transit(node.alarms(), node.clock());
     node.loop().repeat(TEND_MS, transit::clearOldAlarms);
     link = new Link(topology, custody, this, node);
@@ -99,13 +96,7 @@ public final class Relay implements Link.Keeper, Notices {
     if (parcel.isNotice() && parcel.destination() == topology.number(topology.self())) {
       noticeReader.accept(parcel);
     } else if (diskNearlyFull.getAsBoolean()
-        || !(duplicates.isHeld(arrival)
-            || transit.take(
-                parcel,
-                arrival.neighbour(),
-                topology,
-                custody,
-                (lane, index) -> offer(arrival, lane, index)))) {
+        || !transit.take(parcel, arrival.neighbour(), topology, custody, link::offer)) {
       return false;
     }
     if (unsynced.isEmpty()) {
@@ -113,11 +104,6 @@ public final class Relay implements Link.Keeper, Notices {
     }
     unsynced.add(arrival);
     return true;
-  }
-
-  private void offer(Arrival arrival, Lane lane, long index) {
-    duplicates.taken(arrival, lane, index);
-    link.offer(lane, index);
   }
 
   @Override

@@ -220,6 +220,35 @@ class PostTest {
   }
 
   @Test
+  void anIslandThatForwardsHoldsOneCopyOnEveryGatewayAcrossRestarts() {
+    Space space =
+        new Space(1, 1)
+            .islands("a", "b", "via")
+            .link("a", "via", ALWAYS, RATE, 2 * SECOND, CLEAN)
+            .link("via", "b", new Hours(HOUR, DAY, 0), RATE, SECOND, CLEAN)
+            .publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Island via = new Island(space, "via", 3, 1);
+    space.direction("via", "a").drop = () -> true;
+    a.write("b", Channel.DELTA, 1, 100 * Mail.PIECE_BYTES);
+
+    space.run(5 * MINUTE);
+    via.gateways.get(1).reloadFromStore();
+    via.killLeader();
+    space.run(5 * MINUTE);
+
+    assertThat(a.status().neighbours().getFirst().resentParcels()).isGreaterThan(1000);
+    for (Island.Gateway gateway : via.gateways) {
+      gateway.post.flush();
+      Custody custody = new Custody(gateway.store, 0);
+      custody.reload();
+      assertThat(custody.parcels()).isEqualTo(100);
+    }
+    arrives(space, b, "a", 1, HOUR);
+  }
+
+  @Test
   void aRelayWithAFullDiskLeavesParcelsWithTheirSender() {
     Space space = new Space(1, 1).islands("a", "b").relays("r");
     space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
