@@ -276,20 +276,30 @@ static void prefetch(const struct client *client, int socket, int replies) {
         __builtin_prefetch(facts[at] = facts[at]->next);
 }
 
-static void receive(struct client *client, int64_t wait) {
+static void receive(struct client *client, int socket) {
+  struct batch *in = &client->in;
+  int replies = recvmmsg(client->sockets[socket], in->messages, BATCH, MSG_DONTWAIT, NULL);
+  if (replies <= 0)
+    return;
+  client->now = monotonic() - client->run->start;
+  prefetch(client, socket, replies);
+  for (int at = 0; at < replies; at++)
+    take(client, socket, &in->addresses[at], in->bytes[at], in->messages[at].msg_len);
+}
+
+// On loopback a server's own thread delivers each reply. If the socket were in an epoll set, that
+// thread would also fight this one for the set's lock, and the server would be charged for it.
+static void receive_from_all(struct client *client) {
+  for (int socket = 0; socket < SOCKETS; socket++)
+    receive(client, socket);
+}
+
+static void await_and_receive(struct client *client, int64_t wait) {
   struct epoll_event ready[SOCKETS];
   struct timespec timeout = {0, wait < 0 ? 0 : wait};
   int sockets = epoll_pwait2(client->poller, ready, SOCKETS, &timeout, NULL);
-  struct batch *in = &client->in;
-  for (int i = 0; i < sockets; i++) {
-    int socket = ready[i].data.u32;
-    int replies = recvmmsg(client->sockets[socket], in->messages, BATCH, MSG_DONTWAIT, NULL);
-    client->now = monotonic() - client->run->start;
-    prefetch(client, socket, replies);
-    for (int at = 0; at < replies; at++)
-      take(client, socket, &in->addresses[at], in->bytes[at], in->messages[at].msg_len);
-  }
-  flush(client);
+  for (int i = 0; i < sockets; i++)
+    receive(client, ready[i].data.u32);
 }
 
 static int64_t earlier(int64_t a, int64_t b) { return a < b ? a : b; }
@@ -308,7 +318,11 @@ void *client_run(void *argument) {
       wake = earlier(wake, next_due(client));
     if (client->timers_done < client->timers_set)
       wake = earlier(wake, client->timers[client->timers_done % TIMERS].deadline);
-    receive(client, run->spin ? 0 : wake - (monotonic() - run->start));
+    if (run->spin)
+      receive_from_all(client);
+    else
+      await_and_receive(client, wake - (monotonic() - run->start));
+    flush(client);
   }
   for (int i = 0; i < SOCKETS; i++) {
     uint32_t memory[SK_MEMINFO_VARS] = {0};
@@ -344,7 +358,7 @@ struct client *client_new(struct run *run, int index, struct second *tally) {
     struct epoll_event event = {EPOLLIN, {.u32 = i}};
     if (fd < 0 ||
         setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &(int){RECEIVE_BUFFER_BYTES}, sizeof(int)) ||
-        epoll_ctl(client->poller, EPOLL_CTL_ADD, fd, &event))
+        (!run->spin && epoll_ctl(client->poller, EPOLL_CTL_ADD, fd, &event)))
       die("opening a socket", strerror(errno));
   }
   prepare(&client->in, false);
