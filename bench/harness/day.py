@@ -13,8 +13,12 @@ from harness.workload import Workload
 
 IDLE_BEFORE_SKIP_S = 4
 STALLED_AFTER_S = 20
-SKIP_STEP_S = LIGHT_S / 2 + 15
-MAX_SKIPS = 24
+SKIP_TAKES_S = 5
+MAX_CROSSINGS = 12
+
+# Bursts of traffic and their receipts arrive at about these seconds past each multiple of the light
+# time. A sender takes a receipt that is 30 s late for lost, so a skip must not jump over them.
+ARRIVALS_S = range(-20, 141, 20)
 LATE = "p99 over 50 ms"
 
 
@@ -56,6 +60,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
         note("waiting for the tickets' replies")
         _skip_until(lab, lambda: all(lab.status(each)["tickets_open"] == 0 for each in alive))
         answering = lab.servers() if figures["catch_up_s"] else alive
+        note("reading every host's inbox")
         count, bad = tickets.check(ticket_log, workload, list(map(lab.url, answering)))
         for fault in bad[:10]:
             note(fault)
@@ -110,10 +115,14 @@ def _rejoin(lab: Lab, killed: Server | None, workload: Workload) -> float | None
 
 def _skip_until(lab: Lab, done: Callable[[], bool]) -> bool:
     """Skips on whenever all links are idle. What falls due in a skip arrives late, never early."""
-    for _ in range(MAX_SKIPS):
+    for _ in range(MAX_CROSSINGS):
         Traffic(lab, IDLE_BEFORE_SKIP_S / 2).await_idle()
         if done():
             return True
-        lab.skip_to(lab.now() + SKIP_STEP_S)
+        crossings = (lab.now() - BLACKOUT_S - ARRIVALS_S[0]) // LIGHT_S + 1
+        for second in ARRIVALS_S:
+            moment = BLACKOUT_S + crossings * LIGHT_S + second
+            if moment > lab.now() + SKIP_TAKES_S:
+                lab.skip_to(moment)
         note(f"skipped to {lab.now() - BLACKOUT_S:.0f} s after the contact's opening")
     return False
