@@ -7,6 +7,7 @@ import interisland.consensus.ReplicatedLog;
 import interisland.health.Alarms;
 import interisland.health.Refusal;
 import interisland.store.MemoryStore;
+import interisland.store.Store;
 import interisland.time.Loop;
 import interisland.time.MissionClock;
 import interisland.time.Scheduler;
@@ -34,12 +35,17 @@ public final class LocalReplica implements ReplicatedLog, Views {
   private long position;
 
   public LocalReplica(String island, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
+    this(island, new MemoryStore(), zones, scheduler, clock);
+  }
+
+  public LocalReplica(
+      String island, Store store, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
     this.scheduler = scheduler;
     Loop loop = scheduler.newHost();
     state =
         new IslandState(
             island,
-            new MemoryStore(),
+            store,
             zones,
             this,
             new IslandState.Surroundings(loop, loop, clock, new Alarms()),

@@ -15,6 +15,8 @@ import interisland.partial.ZoneLists;
 import interisland.post.MemoryPost;
 import interisland.post.Post;
 import interisland.state.LocalReplica;
+import interisland.store.MemoryStore;
+import interisland.store.Store;
 import interisland.time.MissionClock;
 import interisland.time.Scheduler;
 import interisland.zone.Claim;
@@ -70,8 +72,12 @@ public final class Island implements ZoneLists {
   private final String name;
 
   public Island(World world, String name) {
+    this(world, name, new MemoryStore());
+  }
+
+  Island(World world, String name, Store store) {
     this.name = name;
-    replica = new LocalReplica(name, zones, world.scheduler, world.clock);
+    replica = new LocalReplica(name, store, zones, world.scheduler, world.clock);
     ledger = new StoredLedger(replica.state.store(), zones);
     post = world.network.join(replica);
     partials = replica.state.add(new Partials(replica.state, ledger, post, this));
