@@ -179,6 +179,7 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
+        - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -193,6 +194,7 @@ paths:
               schema:
                 type: object
                 properties:
+                  raised: {type: boolean, description: "Whether the serial is above the file's."}
                   zone: {type: string}
                   serial: {type: integer}
                   names: {type: integer}
@@ -349,6 +351,16 @@ paths:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/rewind:
+    post:
+      summary: Show zones that are held back for their serials
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: patterns, in: query, required: true, schema: {type: string}, description: "Zone patterns, with commas between."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {type: object, required: [zones], properties: {zones: {type: array, items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/adopt:
     post:

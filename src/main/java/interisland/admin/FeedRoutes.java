@@ -1,6 +1,5 @@
 package interisland.admin;
 
-import interisland.access.Grant;
 import interisland.access.Right;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** An operator's orders about feeds and tickets. */
 public final class FeedRoutes implements RouteGroup {
@@ -43,11 +41,7 @@ public final class FeedRoutes implements RouteGroup {
 
   private void choose(Call call, Function<List<ZonePattern>, FeedCommand> command)
       throws IOException {
-    Grant grant = call.grant();
-    List<ZonePattern> patterns =
-        Stream.of(call.required("patterns").split(",", -1)).map(ZonePattern::of).toList();
-    // A wildcard's own name matches a grant only if the grant covers all that the wildcard does.
-    patterns.forEach(pattern -> grant.require(Right.ADMIN, pattern.name()));
+    List<ZonePattern> patterns = Orders.patterns(call);
     boolean changed = orders.give(command.apply(patterns));
     call.json(
         200,

@@ -3,13 +3,16 @@ package interisland.admin;
 import interisland.access.Grant;
 import interisland.access.Right;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.health.Refusal;
 import interisland.http.Call;
 import interisland.state.Command;
 import interisland.state.Replica;
 import interisland.state.Views;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Takes an HTTP call's thread to the island's state and back. Every method may block. */
 record Orders(Replica replica, Views views) {
@@ -34,6 +37,16 @@ record Orders(Replica replica, Views views) {
     Name apex = Name.of(call.required("zone"));
     grant.require(Right.ADMIN, apex);
     return apex;
+  }
+
+  /** The patterns that a call gives, once its caller is known to administer them. */
+  static List<ZonePattern> patterns(Call call) {
+    Grant grant = call.grant();
+    List<ZonePattern> patterns =
+        Stream.of(call.required("patterns").split(",", -1)).map(ZonePattern::of).toList();
+    // A wildcard's own name matches a grant only if the grant covers all that the wildcard does.
+    patterns.forEach(pattern -> grant.require(Right.ADMIN, pattern.name()));
+    return patterns;
   }
 
   static long number(Call call, String name) {

@@ -76,16 +76,14 @@ public final class UpstreamRoutes implements RouteGroup {
             call.flag("catalog"),
             null);
     OwnZones.checkBound(source.staleAfterMs());
-    call.json(200, Map.of("changed", orders.give(new UpstreamCommand.Follow(source))));
+    var _ = orders.give(new UpstreamCommand.Follow(source));
+    call.json(200, Map.of("changed", true));
   }
 
   private void unfollow(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    call.json(
-        200,
-        Map.of(
-            "changed",
-            orders.give(new UpstreamCommand.Unfollow(Orders.zone(call), call.flag("drop")))));
+    var _ = orders.give(new UpstreamCommand.Unfollow(Orders.zone(call), call.flag("drop")));
+    call.json(200, Map.of("changed", true));
   }
 
   private void primaries(Call call) throws IOException {

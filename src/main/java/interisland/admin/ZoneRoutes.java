@@ -8,6 +8,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
 import interisland.gateway.Island;
 import interisland.health.Refusal;
 import interisland.http.Call;
@@ -18,9 +19,11 @@ import interisland.ledger.Step;
 import interisland.ownzone.OwnZoneCommand;
 import interisland.ownzone.OwnZones;
 import interisland.ownzone.ZoneDifference;
+import interisland.shown.Rewind;
 import interisland.state.Views;
 import interisland.update.Transaction;
 import interisland.update.Updater;
+import interisland.upstream.UpstreamCommand;
 import interisland.zone.Zone;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -29,6 +32,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,16 +63,18 @@ public final class ZoneRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post("/v1/admin/zones/add", this::add, "zone", "stale_after_s", "format");
+    router.post("/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "format");
     router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
     router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
     router.post("/v1/admin/zones/remove", this::remove, "zone");
+    router.post("/v1/admin/rewind", this::rewind, "patterns");
     router.get("/v1/admin/history", this::history, "zone", "after", "limit");
   }
 
   private void add(Call call) throws IOException {
     Name apex = Orders.zone(call);
     long bound = boundOrUsual(call);
+    boolean keepSerial = call.flag("keep_serial");
     requireRoom();
     Zone zone = ZoneUpload.read(call, apex);
     long upload = random.nextLong();
@@ -76,10 +83,21 @@ public final class ZoneRoutes implements RouteGroup {
     for (int index = 0; parts.hasNext(); index++) {
       byte[] part = parts.next();
       serial =
-          orders.give(new OwnZoneCommand.Add(apex, upload, index, part, !parts.hasNext(), bound));
+          orders.give(
+              new OwnZoneCommand.Add(
+                  apex, upload, index, part, !parts.hasNext(), bound, keepSerial));
     }
     call.json(
-        200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial), "names", zone.size()));
+        200,
+        Map.of(
+            "zone",
+            apex,
+            "serial",
+            Integer.toUnsignedLong(serial),
+            "raised",
+            serial != Serials.of(requireNonNull(zone.soa())),
+            "names",
+            zone.size()));
   }
 
   private void load(Call call) throws IOException {
@@ -125,6 +143,18 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = Orders.zone(call);
     int serial = orders.give(new OwnZoneCommand.Remove(apex));
     call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
+  }
+
+  private void rewind(Call call) throws IOException {
+    List<ZonePattern> patterns = Orders.patterns(call);
+    SortedSet<Name> zones = new TreeSet<>(orders.give(new Rewind(patterns)));
+    zones.addAll(orders.give(new UpstreamCommand.Rewind(patterns)));
+    if (zones.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "no zone that matches " + patterns + " is held back here for its serial");
+    }
+    call.json(200, Map.of("zones", zones));
   }
 
   /** It ends at a fenced view, so that it shows no serial sooner than a lookup could. */

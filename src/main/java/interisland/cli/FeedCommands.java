@@ -11,14 +11,14 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands about feeds and tickets. */
 final class FeedCommands {
+  static final String PATTERN =
+      "earth. is that zone, '*.earth.' every zone below it, and '*.' all.";
+
   private FeedCommands() {}
 
   /** Changes the subscriptions, and shows them. */
   abstract static class Choose extends Order {
-    @Parameters(
-        arity = "1..*",
-        paramLabel = "PATTERN",
-        description = "earth. is that zone, '*.earth.' every zone below it, and '*.' all.")
+    @Parameters(arity = "1..*", paramLabel = "PATTERN", description = PATTERN)
     private List<String> patterns = new ArrayList<>();
 
     JsonNode choose(String call) throws IOException {

@@ -20,6 +20,8 @@ import picocli.CommandLine.Parameters;
     name = "form",
     description = "Give a gateway of a new island its first state. Run it once on each node.")
 final class FormCommand implements Callable<Integer> {
+  private static final int REBUILT_LEAP = 1_000_000_000;
+
   @Parameters(paramLabel = "CONFIG")
   private Path file = Path.of("");
 
@@ -29,13 +31,29 @@ final class FormCommand implements Callable<Integer> {
       description = "On every node but the first: the number that the first one printed.")
   private @Nullable Long epoch;
 
+  @Option(
+      names = "--rebuilt",
+      description =
+          "The island has run before, so clients must not see its zone files' serials again.")
+  private boolean rebuilt;
+
+  @Option(
+      names = "--leap",
+      paramLabel = "N",
+      description = "As --rebuilt, which raises every serial by 1000 million, but by this much.")
+  private @Nullable Integer leap;
+
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
+    NewEpoch.checkLeap(leap);
     NodeConfig config = NodeConfig.read(file);
     long formed =
-        Founder.form(config, epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch));
+        Founder.form(
+            config,
+            epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch),
+            leap != null ? leap : rebuilt ? REBUILT_LEAP : 0);
     output.result(
         new TreeMap<>(
             Map.of("node", config.node(), "data", config.data().toString(), "epoch", formed)),
@@ -51,8 +69,11 @@ final class FormCommand implements Callable<Integer> {
             .filter(member -> epoch == null && !member.name().equals(config.node()))
             .map(
                 member ->
-                    "\n  interisland form %s --epoch %d"
-                        .formatted(file.resolveSibling(member.name() + ".toml"), formed))
+                    "\n  interisland form %s --epoch %d%s"
+                        .formatted(
+                            file.resolveSibling(member.name() + ".toml"),
+                            formed,
+                            leap != null ? " --leap " + leap : rebuilt ? " --rebuilt" : ""))
             .collect(Collectors.joining());
     return commands.isEmpty()
         ? ""

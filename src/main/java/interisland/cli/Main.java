@@ -49,6 +49,7 @@ public final class Main {
           FeedCommands.Trace.class,
           FeedCommands.Refill.class,
           FeedCommands.Adopt.class,
+          ZoneCommands.Rewind.class,
           FeedCommands.Dismiss.class,
           FeedCommands.TicketLimit.class,
           UpstreamCommands.Primary.class,

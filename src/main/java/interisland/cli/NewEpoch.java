@@ -2,6 +2,7 @@ package interisland.cli;
 
 import interisland.config.NodeConfig;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.gateway.Restoration;
 import interisland.health.Refusal;
 import interisland.recovery.StoppedNode;
@@ -32,9 +33,7 @@ final class NewEpoch {
   private Map<String, Long> serials = new LinkedHashMap<>();
 
   StoppedNode.Choices choices(@Nullable Long epoch) {
-    if (leap != null && (leap < 1 || leap > Restoration.MAX_LEAP)) {
-      throw new Refusal(Refusal.Reason.INVALID, "--leap must be from 1 to " + Restoration.MAX_LEAP);
-    }
+    checkLeap(leap);
     Map<Name, Integer> chosen = new TreeMap<>();
     serials.forEach(
         (zone, serial) -> {
@@ -45,6 +44,12 @@ final class NewEpoch {
           chosen.put(Name.of(zone), serial.intValue());
         });
     return new StoppedNode.Choices(epoch, leap, chosen);
+  }
+
+  static void checkLeap(@Nullable Integer leap) {
+    if (leap != null && (leap < 1 || leap > Serials.MAX_LEAP)) {
+      throw new Refusal(Refusal.Reason.INVALID, "--leap must be from 1 to " + Serials.MAX_LEAP);
+    }
   }
 
   /** These options as they were given. */
@@ -81,7 +86,7 @@ final class NewEpoch {
     return """
         %s begins the epoch %d.
         %s
-        Replicas that miss until they are refilled: %d.
+        Zones that miss until their origin or primary confirms them: %d.
         Each island that holds its zones must run: interisland adopt %1$s"""
         .formatted(
             config.party().name(),

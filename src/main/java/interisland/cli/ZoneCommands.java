@@ -7,7 +7,9 @@ import interisland.zonefile.ZoneFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** {@code interisland zone} and {@code interisland history}. */
+/** {@code interisland zone}, {@code rewind} and {@code history}. */
 @Command(
     name = "zone",
     description = "Add, load, set or remove an island's own zones.",
@@ -66,15 +68,24 @@ final class ZoneCommands {
     @Option(names = "--stale-after", paramLabel = "SECONDS", description = BOUND)
     private @Nullable Long bound;
 
+    @Option(
+        names = "--keep-serial",
+        description = "Take the file's serial, even if clients may have seen a later one.")
+    private boolean keepSerial;
+
     @Override
     JsonNode send() throws IOException {
-      return sendFile("zones/add", "stale_after_s", bound);
+      return sendFile("zones/add", "stale_after_s", bound, "keep_serial", keepSerial);
     }
 
     @Override
     String describe(JsonNode result) {
       return "Added %s at serial %s, with %s names."
-          .formatted(result.path("zone").asString(), result.path("serial"), result.path("names"));
+              .formatted(
+                  result.path("zone").asString(), result.path("serial"), result.path("names"))
+          + (result.path("raised").asBoolean()
+              ? " That is above the file's, as clients may have seen this zone before."
+              : "");
     }
   }
 
@@ -137,6 +148,25 @@ final class ZoneCommands {
     @Override
     String describe(JsonNode result) {
       return "Removed %s, which was at serial %s.".formatted(zone, result.path("serial"));
+    }
+  }
+
+  @Command(
+      name = "rewind",
+      description =
+          "Show a zone that is held back for its serial, though clients may have seen a later one.")
+  static final class Rewind extends Order {
+    @Parameters(arity = "1..*", paramLabel = "PATTERN", description = FeedCommands.PATTERN)
+    private List<String> patterns = new ArrayList<>();
+
+    @Override
+    JsonNode send() throws IOException {
+      return post("rewind", "patterns", String.join(",", patterns));
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return "Clients may now see an older serial of: " + list(result.path("zones"));
     }
   }
 

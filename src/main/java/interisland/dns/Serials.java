@@ -4,6 +4,9 @@ import java.nio.ByteBuffer;
 
 /** SOA serials, which are 32 bits and wrap (RFC 1982). They label versions and never order them. */
 public final class Serials {
+  /** Well under 2^31, so that serials from long before a leap stay older too. */
+  public static final int MAX_LEAP = 2_000_000_000;
+
   private static final int FROM_END = 20;
 
   private Serials() {}
@@ -21,5 +24,9 @@ public final class Serials {
   /** False for serials 2^31 apart, which have no order. */
   public static boolean isNewer(int serial, int than) {
     return serial - than > 0;
+  }
+
+  public static boolean isAtLeast(int serial, int least) {
+    return serial - least >= 0;
   }
 }

@@ -126,6 +126,11 @@ public final class Feeds implements Subject<FeedCommand> {
     listeners.add(listener);
   }
 
+  /** Tells the listeners that a zone which was withheld for no reason of the feeds' is shown. */
+  public void released(Name apex) {
+    listeners.forEach(listener -> listener.zoneChanged(apex));
+  }
+
   /** Starts following an island's zone list, if we do not yet. Only while a command is applied. */
   public void follow(String origin) {
     if (registry().topology().isIsland(origin)) {

@@ -234,7 +234,9 @@ final class Replicas {
             feed.origin,
             listing.shape().staleAfterMs(),
             Math.min(confirmedAt, beatTime(feed)),
-            true);
+            true,
+            // Sequences say nothing about two sides of a fork, so their serials must be compared.
+            old.info().barred() || feed.state.forked.contains(id));
     context.ledger().install(copy, info, head);
     if (holding != null) {
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
@@ -256,7 +258,7 @@ final class Replicas {
       return;
     }
     long confirmedAt = zone.info().confirmedAt();
-    boolean withheld = zone.info().withheld();
+    boolean withheld = zone.info().behind();
     Holding holding = feed.holdings.get(listing.id());
     if (holding != null && !feed.state.forked.contains(listing.id())) {
       long sequence = zone.head().sequence();
@@ -278,10 +280,15 @@ final class Replicas {
       withheld = feed.state.unconfirmed || sequence < holding.floor();
     }
     ZoneInfo info =
-        new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), confirmedAt, withheld);
+        new ZoneInfo(
+            feed.origin,
+            listing.shape().staleAfterMs(),
+            confirmedAt,
+            withheld,
+            zone.info().barred());
     if (!info.equals(zone.info())) {
       context.editor().setInfo(listing.apex(), info);
-      if (withheld != zone.info().withheld()) {
+      if (withheld != zone.info().behind()) {
         listener.zoneChanged(listing.apex());
       }
     }

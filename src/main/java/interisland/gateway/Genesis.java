@@ -12,6 +12,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.feed.Feeds;
 import interisland.health.Refusal;
+import interisland.ownzone.Endings;
 import interisland.state.Command;
 import interisland.store.Disk;
 import interisland.trust.Curves;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
  * @param replicate the remote zones to be pushed here whole
  * @param secret the root of the ticket IDs
  * @param orders an operator's first commands
+ * @param leap 0 for a new island. For one that has run before, how far its serials move on
  */
 public record Genesis(
     String island,
@@ -45,8 +47,9 @@ public record Genesis(
     List<ZonePattern> replicate,
     byte[] secret,
     long ticketsPerAddress,
-    List<Command<?>> orders) {
-  /** An island that starts with no orders. */
+    List<Command<?>> orders,
+    int leap) {
+  /** A new island that starts with no orders. */
   public Genesis(
       String island,
       long epoch,
@@ -67,7 +70,8 @@ public record Genesis(
         replicate,
         secret,
         ticketsPerAddress,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** A zone that the island is the origin of. */
@@ -93,13 +97,20 @@ public record Genesis(
               zone ->
                   made.ledger()
                       .create(
-                          zone.built(),
+                          leap == 0
+                              ? zone.built()
+                              : Restoration.withSerial(
+                                  zone.built(), Restoration.serial(zone.built()) + leap),
                           new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
                           epoch));
           if (seededWith.isEmpty()) {
             made.feeds().found(replicate);
           } else {
             seed(made.feeds(), seededWith);
+          }
+          if (leap != 0) {
+            made.feeds().restored();
+            new Endings(made.state(), made.ledger()).leap(leap);
           }
           orders.forEach(made.state()::applyAtFounding);
           made.state().finishEntry();
@@ -141,6 +152,9 @@ public record Genesis(
             .sized(Cbor.encode(federation))
             .sized(secret)
             .u64(ticketsPerAddress);
+    if (leap != 0) {
+      input.u32(leap);
+    }
     keys.forEach(key -> input.text(key.privateText()));
     orders.forEach(order -> input.sized(Cbor.encode(order)));
     replicate.forEach(pattern -> input.text(pattern.toString()));

@@ -8,6 +8,7 @@ import interisland.outside.Outside;
 import interisland.ownzone.OwnZones;
 import interisland.partial.Partials;
 import interisland.post.PostOffice;
+import interisland.shown.SerialGuard;
 import interisland.state.IslandState;
 import interisland.ticket.Tickets;
 import interisland.trust.Curves;
@@ -46,6 +47,7 @@ public record Island(
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
+    state.add(new SerialGuard(state, feeds::released));
     return new Island(
         state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside);
   }

@@ -9,10 +9,12 @@ import interisland.consensus.Member;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
+import interisland.ownzone.Endings;
 import interisland.state.IslandState;
 import interisland.store.Disk;
 import interisland.trust.Curves;
 import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import java.nio.file.Path;
@@ -37,9 +39,6 @@ public record Restoration(
   private static final long LEAST_LEAP = 100_000_000;
   private static final long LEAP_A_SECOND = 100;
 
-  /** Well under 2^31, so that serials from before the backup stay older too (RFC 1982). */
-  public static final int MAX_LEAP = 2_000_000_000;
-
   /** An own zone's serial in the checkpoint, and from now on. */
   public record Renewed(Name apex, int before, int after) {}
 
@@ -47,7 +46,7 @@ public record Restoration(
    * What a restore made.
    *
    * @param checkpoint the new cluster's first
-   * @param withheld the number of whole replicas that miss until they are refilled
+   * @param withheld the number of whole zones that miss until their origin or primary confirms them
    */
   public record Outcome(Path checkpoint, List<Renewed> zones, int withheld) {}
 
@@ -65,7 +64,8 @@ public record Restoration(
    * It grows with time, so that a second restore from one backup passes the first.
    */
   public static int leapAfter(long elapsedMs) {
-    return Math.clamp(LEAST_LEAP + elapsedMs / 1000 * LEAP_A_SECOND, (int) LEAST_LEAP, MAX_LEAP);
+    return Math.clamp(
+        LEAST_LEAP + elapsedMs / 1000 * LEAP_A_SECOND, (int) LEAST_LEAP, Serials.MAX_LEAP);
   }
 
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
@@ -109,6 +109,7 @@ public record Restoration(
               made.feeds().restored();
               made.partials().restored();
               made.outside().restored(leap);
+              new Endings(state, made.ledger()).leap(leap);
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()
@@ -135,16 +136,21 @@ public record Restoration(
   }
 
   private Renewed renew(Island made, Zone zone) {
-    // A primary elsewhere owns the serial of a zone that follows it.
-    boolean follows = zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN;
-    int next = serials.getOrDefault(zone.apex(), serial(zone) + (follows ? 0 : leap));
-    ZoneEditor.Builder builder = made.state().zones().newBuilder(zone.apex());
-    builder.add(Serials.with(requireNonNull(zone.soa()), next));
+    // A primary elsewhere owns the serial of a zone that follows it, and must confirm it first.
+    boolean waits =
+        zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN && !serials.containsKey(zone.apex());
+    int next = serials.getOrDefault(zone.apex(), serial(zone) + (waits ? 0 : leap));
+    made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
+    return new Renewed(zone.apex(), serial(zone), next);
+  }
+
+  static Zone withSerial(Zone zone, int serial) {
+    ZoneEditor.Builder builder = new ZoneBuilder(zone.apex());
+    builder.add(Serials.with(requireNonNull(zone.soa()), serial));
     for (Name owner : zone.names()) {
       zone.at(owner).forEach(builder::add);
     }
-    made.ledger().create(builder.finish(), zone.info(), epoch);
-    return new Renewed(zone.apex(), serial(zone), next);
+    return builder.finish();
   }
 
   private byte[] digest(IslandState state) {
@@ -160,7 +166,7 @@ public record Restoration(
         .toList();
   }
 
-  private static int serial(Zone zone) {
+  static int serial(Zone zone) {
     return Serials.of(requireNonNull(zone.soa()));
   }
 }

@@ -30,9 +30,10 @@ public final class Founder {
    * Founds one node, and returns the island's epoch.
    *
    * @param epoch what the island's first node returned; empty on that first node
+   * @param leap see {@link Genesis#leap}
    */
-  public static long form(NodeConfig config, OptionalLong epoch) {
-    Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now));
+  public static long form(NodeConfig config, OptionalLong epoch, int leap) {
+    Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now), leap);
     try (RocksDisk disk = disk(config)) {
       genesis.found(disk, Curves.REAL, List.of());
     }
@@ -55,7 +56,7 @@ public final class Founder {
         Stream.concat(nodes.values().stream().map(List::getFirst), elsewhere.stream())
             .toList()
             .parallelStream()
-            .map(config -> genesis(config, epoch))
+            .map(config -> genesis(config, epoch, 0))
             .toList();
     islands.subList(0, nodes.size()).parallelStream()
         .forEach(
@@ -77,7 +78,7 @@ public final class Founder {
     return new RocksDisk(Folders.create(config.data()));
   }
 
-  private static Genesis genesis(NodeConfig config, long epoch) {
+  private static Genesis genesis(NodeConfig config, long epoch, int leap) {
     GatewayConfig gateway =
         config
             .gateway()
@@ -101,6 +102,7 @@ public final class Founder {
         gateway.replicate(),
         gateway.islandSecret(),
         gateway.ticketsPerAddress().map(Long::valueOf).orElse(Tickets.DEFAULT_LIMIT_PER_ADDRESS),
-        gateway.orders());
+        gateway.orders(),
+        leap);
   }
 }

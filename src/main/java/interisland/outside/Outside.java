@@ -240,7 +240,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
     if (known != null) {
       known.configure(way);
     } else {
-      load(apex).create(way, endings.of(apex));
+      load(apex).create(way, endings.firstSerial(apex, 1), endings.firstSequence(apex));
       partials.replaced(apex);
     }
     infoChanged.accept(apex);

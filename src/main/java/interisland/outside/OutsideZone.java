@@ -6,7 +6,6 @@ import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.ownzone.Endings;
 import interisland.partial.Partials;
 import interisland.state.Replica;
 import interisland.upstream.Rows;
@@ -68,11 +67,9 @@ final class OutsideZone {
             });
   }
 
-  /** Starts an empty zone, past where the last one at its apex ended. */
-  void create(WayOut way, Endings.@Nullable Ending last) {
-    int serial = last == null ? 1 : last.serial() + 1;
-    Head head =
-        new Head(replica.epoch(), last == null ? 0 : last.sequence() + 1, new byte[0], new byte[0]);
+  /** Starts an empty zone. */
+  void create(WayOut way, int serial, long sequence) {
+    Head head = new Head(replica.epoch(), sequence, new byte[0], new byte[0]);
     replica
         .zones()
         .installPartial(

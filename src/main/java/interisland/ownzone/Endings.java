@@ -6,10 +6,14 @@ import interisland.codec.Cbor;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.ledger.Ledger;
+import interisland.shown.LastShown;
 import interisland.state.Replica;
+import interisland.store.Keyspace;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import java.util.Arrays;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +22,15 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Endings {
-  /** The last serial and sequence that a zone had. */
-  public record Ending(int serial, long sequence) {}
+  private static final byte[] LEAPS = Keyspace.OWN_ZONES.key(OwnZones.LEAPS).toBytes();
+
+  /**
+   * The last version that a zone had.
+   *
+   * @param leapt the sum of the island's leaps that this serial is known to be past
+   */
+  private record Ending(
+      int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
 
   private final Replica replica;
   private final Ledger ledger;
@@ -29,28 +40,79 @@ public final class Endings {
     this.ledger = ledger;
   }
 
-  public @Nullable Ending of(Name apex) {
-    byte[] row = replica.store().get(key(apex));
-    return row == null ? null : Cbor.decode(row, Ending.class);
+  /** The last serial at an apex that now has no zone, be it of an own zone or of a replica. */
+  public OptionalInt lastSerial(Name apex) {
+    Ending ending = of(apex);
+    LastShown shown = LastShown.read(replica.store(), apex);
+    if (shown != null && (ending == null || !shown.origin().equals(replica.island()))) {
+      return OptionalInt.of(shown.serial());
+    }
+    return ending == null ? OptionalInt.empty() : OptionalInt.of(ending.serial);
+  }
+
+  /** Whether these records are known not to be those that the apex last had. */
+  public boolean differs(Zone built) {
+    Ending ending = of(built.apex());
+    return ending != null
+        && ending.digest != null
+        && ending.serial == Serials.of(requireNonNull(built.soa()))
+        && !Arrays.equals(ending.digest, Ledger.Copy.of(built).digest());
+  }
+
+  /**
+   * The serial for a zone that this island numbers itself: the one proposed, unless a later one was
+   * shown, or may have been in a time that the island has no record of.
+   */
+  public int firstSerial(Name apex, int proposed) {
+    int last = lastSerial(apex).orElse(proposed - 1);
+    Ending ending = of(apex);
+    long owed = leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
+    return (Serials.isNewer(proposed, last) ? proposed : last + 1)
+        + (int) Math.min(owed, Serials.MAX_LEAP);
+  }
+
+  /** Other islands hold back a sequence below one that they have shown. */
+  public long firstSequence(Name apex) {
+    Ending ending = of(apex);
+    return ending == null ? 0 : ending.sequence + 1;
+  }
+
+  /** At a restore or a rebuilding: any zone may have been here, and have got this far on. */
+  public void leap(int leap) {
+    replica.store().put(LEAPS, Cbor.encode(leaps() + leap));
   }
 
   /** Removes an own zone. */
   public void end(Zone zone) {
-    Ending ending = new Ending(Serials.of(requireNonNull(zone.soa())), zone.head().sequence());
+    Ending ending =
+        new Ending(
+            Serials.of(requireNonNull(zone.soa())),
+            zone.head().sequence(),
+            zone.head().digest(),
+            zone.info().behind() ? 0 : leaps());
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     ledger.remove(zone.apex());
   }
 
-  /** Adds an own zone. Other islands hold back a sequence below one that they have shown. */
+  /** Adds an own zone. */
   public void begin(Zone built, ZoneInfo info) {
     ledger.create(built, info, replica.epoch());
-    Ending ending = of(built.apex());
-    if (ending != null) {
+    long sequence = firstSequence(built.apex());
+    if (sequence > 0) {
       Head first = requireNonNull(replica.zones().snapshot().get(built.apex())).head();
-      ledger.install(
-          built, info, new Head(first.epoch(), ending.sequence + 1, first.chain(), first.digest()));
+      ledger.install(built, info, new Head(first.epoch(), sequence, first.chain(), first.digest()));
       replica.store().delete(key(built.apex()));
     }
+  }
+
+  private long leaps() {
+    byte[] row = replica.store().get(LEAPS);
+    return row == null ? 0 : Cbor.decode(row, Long.class);
+  }
+
+  private @Nullable Ending of(Name apex) {
+    byte[] row = replica.store().get(key(apex));
+    return row == null ? null : Cbor.decode(row, Ending.class);
   }
 
   private static byte[] key(Name apex) {

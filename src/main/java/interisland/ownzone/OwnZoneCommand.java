@@ -3,6 +3,7 @@ package interisland.ownzone;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.dns.Name;
 import interisland.state.Command;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's changes to an island's own zones. Each gives the zone's serial afterwards. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -12,8 +13,16 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
    *
    * @param upload tells this upload's parts from another's
    * @param last if so, the zone is added
+   * @param keepSerial whether to take its serial even if a later one may have been shown
    */
-  record Add(Name apex, long upload, int index, byte[] part, boolean last, long staleAfterMs)
+  record Add(
+      Name apex,
+      long upload,
+      int index,
+      byte[] part,
+      boolean last,
+      long staleAfterMs,
+      @Nullable Boolean keepSerial)
       implements OwnZoneCommand {}
 
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}

@@ -10,7 +10,6 @@ import interisland.dns.Serials;
 import interisland.federation.Federation;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
-import interisland.ownzone.Endings.Ending;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
@@ -33,6 +32,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   private static final int UPLOADS = 0;
   private static final int PARTS = 1;
   static final int REMOVED = 2;
+  static final int LEAPS = 3;
 
   private record Upload(long id, int parts) {}
 
@@ -122,9 +122,8 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     } else if (!before.equals(read(UPLOADS, apex, Upload.class))) {
       throw new Refusal(Refusal.Reason.CONFLICT, "another upload of " + apex + " has begun");
     }
-    ZoneEditor.Builder builder = builderAt(apex, before);
-    Ending ending = endings.of(apex);
-    decode(add.part(), builder, ending);
+    ZoneEditor.Builder builder = builderAt(add, before);
+    decode(add, add.part(), builder);
     if (add.last()) {
       return create(builder.finish(), add.staleAfterMs());
     }
@@ -135,33 +134,30 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     return 0;
   }
 
-  private ZoneEditor.Builder builderAt(Name apex, Upload upload) {
+  private ZoneEditor.Builder builderAt(OwnZoneCommand.Add add, Upload upload) {
+    Name apex = add.apex();
     Building known = building;
     building = null;
     if (known != null && known.upload().equals(upload)) {
       return known.builder();
     }
     ZoneEditor.Builder builder = replica.zones().newBuilder(apex);
-    Ending ending = endings.of(apex);
+
     for (int index = 0; index < upload.parts(); index++) {
       decode(
-          requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())),
-          builder,
-          ending);
+          add, requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())), builder);
     }
     return builder;
   }
 
   /** A zone that comes back must not show a serial older than its last. */
-  private static void decode(byte[] part, ZoneEditor.Builder builder, @Nullable Ending ending) {
+  private void decode(OwnZoneCommand.Add add, byte[] part, ZoneEditor.Builder builder) {
     CopyCodec.decode(
         part,
         record ->
             builder.add(
-                ending != null
-                        && record.type() == Type.SOA
-                        && !Serials.isNewer(Serials.of(record), ending.serial())
-                    ? Serials.with(record, ending.serial() + 1)
+                record.type() == Type.SOA && !Boolean.TRUE.equals(add.keepSerial())
+                    ? Serials.with(record, endings.firstSerial(add.apex(), Serials.of(record)))
                     : record));
   }
 
@@ -182,7 +178,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     replica
         .zones()
         .setInfo(
-            apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.withheld()));
+            apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.behind()));
     infoChanged.accept(apex);
     return serial(zone);
   }

@@ -15,7 +15,8 @@ public enum Keyspace {
   UPSTREAM(9),
   UPDATE(10),
   OUTSIDE(11),
-  OWN_ZONES(12);
+  OWN_ZONES(12),
+  SHOWN(13);
 
   private final int code;
 

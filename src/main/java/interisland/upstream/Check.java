@@ -21,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -111,9 +110,7 @@ final class Check {
   /** False if theirs is newer. */
   private static boolean isSame(int theirs, int ours) {
     if (theirs != ours && !Serials.isNewer(theirs, ours)) {
-      throw new Behind(
-          "its serial, %s, is not newer than ours, %s. Raise it there"
-              .formatted(Integer.toUnsignedString(theirs), Integer.toUnsignedString(ours)));
+      throw new Behind(Trouble.older(theirs, ours));
     }
     return theirs == ours;
   }
@@ -164,8 +161,18 @@ final class Check {
           .thenComposeAsync(
               members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
     }
-    Zone ours = upstream.zone(apex);
-    return inBackground(() -> ours == null ? install(theirs) : replace(ours, theirs))
+    Zone ours = upstream.zones.get(apex);
+    String objection = ours == null ? upstream.zones.objection(theirs) : null;
+    if (objection != null) {
+      throw new Behind(objection);
+    }
+    boolean afresh =
+        ours == null
+            || (upstream.zones.isRewound(apex)
+                && !Serials.isNewer(
+                    Serials.of(requireNonNull(theirs.soa())),
+                    Serials.of(requireNonNull(ours.soa()))));
+    return inBackground(() -> afresh ? install(theirs) : replace(requireNonNull(ours), theirs))
         .thenCompose(replica::propose)
         .thenApply(_ -> false);
   }
@@ -182,7 +189,7 @@ final class Check {
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, false);
     ByteWriter encoded = new ByteWriter();
     if (same && delta.isPresent()) {
-      throw new Behind("its records differ from ours at the same serial. Raise the serial there");
+      throw new Behind(Trouble.DIFFERENT);
     }
     delta.ifPresent(change -> change.write(encoded));
     return new UpstreamCommand.Advance(source, Serials.of(soa), encoded.toBytes(), beganAt);
@@ -216,8 +223,7 @@ final class Check {
       Source now = members.get(old.apex());
       if (old.equals(now)) {
         members.remove(old.apex());
-      } else if (old.isMemberOf(apex)
-          && (now == null || !Objects.equals(now.member(), old.member()))) {
+      } else if (old.isMemberOf(apex) && now == null) {
         removed.add(old.apex());
       }
     }
@@ -248,7 +254,7 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Deque<UpstreamCommand> commands) {
-    CompletableFuture<Boolean> done = completedFuture(false);
+    CompletableFuture<?> done = completedFuture(false);
     for (UpstreamCommand command : commands) {
       done = done.thenComposeAsync(_ -> replica.propose(command), replica.loop());
     }

@@ -2,6 +2,14 @@ package interisland.upstream;
 
 /** Why a zone could not be brought up to date. */
 public record Trouble(Kind kind, String cause) {
+  static final String DIFFERENT =
+      "its records differ from ours at the same serial. Raise the serial there, or take them with `interisland rewind`";
+
+  static String older(int theirs, int ours) {
+    return "its serial, %s, is not newer than ours, %s. Raise it there, or take it with `interisland rewind`"
+        .formatted(Integer.toUnsignedString(theirs), Integer.toUnsignedString(ours));
+  }
+
   /** Each has an alarm. */
   public enum Kind {
     UNREACHABLE("primary-unreachable"),

@@ -2,17 +2,13 @@ package interisland.upstream;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteReader;
-import interisland.delta.CopyCodec;
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.health.Refusal;
-import interisland.ledger.Draft;
 import interisland.ledger.Ledger;
-import interisland.ownzone.Endings;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
@@ -30,10 +26,10 @@ import interisland.upstream.UpstreamCommand.RemoveSecondary;
 import interisland.upstream.UpstreamCommand.Report;
 import interisland.upstream.UpstreamCommand.Unfollow;
 import interisland.zone.Zone;
-import interisland.zone.ZoneEditor;
-import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,20 +50,15 @@ public final class Upstream implements Subject<UpstreamCommand> {
       Source source, @Nullable Rr soa, long confirmedAt, @Nullable Trouble trouble) {}
 
   private final Replica replica;
-  private final Ledger ledger;
-  private final Endings endings;
+
   private final Supplier<Federation> federation;
   private final Rows<Name, Source> sources;
 
-  /**
-   * Zones that were here before their primary was, and have not yet been compared with its copy.
-   */
-  private final Rows<Name, Boolean> unchecked;
-
+  final FollowedZones zones;
   private final Catalogs catalogs;
   private final Secondaries secondaries;
   private final Troubles troubles;
-  private final Consumer<Name> infoChanged;
+
   private int sourceCount;
   private Consumer<Source> due = _ -> {};
 
@@ -78,13 +69,12 @@ public final class Upstream implements Subject<UpstreamCommand> {
   public Upstream(
       Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
     this.replica = replica;
-    this.ledger = ledger;
-    endings = new Endings(replica, ledger);
+
     this.federation = federation;
-    this.infoChanged = infoChanged;
+
     Store store = replica.store();
     sources = new Rows<>(store, keyspace().key(0), Name.class, Source.class);
-    unchecked = new Rows<>(store, keyspace().key(1), Name.class, Boolean.class);
+    zones = new FollowedZones(replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5));
     catalogs = new Catalogs(replica, keyspace().key(2));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
@@ -112,12 +102,10 @@ public final class Upstream implements Subject<UpstreamCommand> {
   }
 
   /** Any thread may call, with a snapshot of the zones. */
-  public Standing standing(Source source, Zones zones) {
+  public Standing standing(Source source, Zones snapshot) {
     Name apex = source.apex();
     Catalogs.Catalog catalog = catalogs.get(apex);
-    Zone held = source.catalog() || unchecked.get(apex) != null ? null : zones.get(apex);
-    // A zone may have been added by other means while the first copy was awaited.
-    Zone zone = held != null && held.whole() && held.info().confirmedAt() >= 0 ? held : null;
+    Zone zone = source.catalog() ? null : zones.checked(apex, snapshot);
     return catalog != null
         ? new Standing(source, catalog.soa(), catalog.confirmedAt(), troubles.of(apex))
         : new Standing(
@@ -156,7 +144,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
   @Override
   public void reload() {
     sources.reload();
-    unchecked.reload();
+    zones.reload();
     catalogs.reload();
     secondaries.reload();
     troubles.reload();
@@ -175,6 +163,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
         requireUncatalogued(unfollow.apex());
         unfollow(unfollow.apex(), unfollow.drop());
       }
+      case UpstreamCommand.Rewind rewind -> {
+        return rewind(rewind.zones());
+      }
       case AddSecondary add -> secondaries.add(add.secondary());
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
@@ -191,18 +182,18 @@ public final class Upstream implements Subject<UpstreamCommand> {
         report.failed().forEach(this::fail);
       }
     }
-    return true;
+    return List.of();
   }
 
   private void follow(Source source) {
     Name apex = source.apex();
     Source old = sources.get(apex);
-    Zone zone = source.catalog() ? null : zone(apex);
+
     if (!source.catalog()) {
       federation.get().requireOrigin(apex, replica.island());
     }
     if ((old != null && old.catalog() != source.catalog())
-        || (!source.catalog() && isOtherwiseHeld(apex))) {
+        || (!source.catalog() && zones.isOtherwiseHeld(apex))) {
       throw new Refusal(Refusal.Reason.CONFLICT, apex + " is in other use here; remove that first");
     }
     if (old == null && sourceCount >= MAX_SOURCES) {
@@ -213,67 +204,65 @@ public final class Upstream implements Subject<UpstreamCommand> {
     sourceCount += old == null ? 1 : 0;
     catalogs.forget(apex);
     troubles.set(source, null);
-    if (zone != null) {
-      if (old == null || !old.primary().socket().equals(source.primary().socket())) {
-        unchecked.put(apex, true);
-      }
-      long confirmedAt = old == null ? replica.time() : zone.info().confirmedAt();
-      setInfo(apex, info(source, confirmedAt));
+    if (!source.catalog()) {
+      zones.attach(source, old);
     }
     due.accept(source);
   }
 
   private void unfollow(Name apex, boolean drop) {
-    Source old = sources.put(apex, null);
+    Source old = sources.get(apex);
     if (old == null) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " follows no primary here");
     }
+    if (!old.catalog()) {
+      zones.detach(apex, drop);
+    }
+    sources.put(apex, null);
     sourceCount--;
-    unchecked.put(apex, null);
     catalogs.forget(apex);
     troubles.set(old, null);
-    Zone zone = old.catalog() ? null : zone(apex);
-    if (zone != null && drop) {
-      endings.end(zone);
-    } else if (zone != null) {
-      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
+  }
+
+  private List<Name> rewind(List<ZonePattern> patterns) {
+    List<Name> rewound = new ArrayList<>();
+    for (Source source : sources()) {
+      Name apex = source.apex();
+      if (!ZonePattern.anyMatches(patterns, apex)) {
+        continue;
+      }
+      Trouble trouble = troubles.of(apex);
+      if (trouble != null && trouble.kind() == Trouble.Kind.BEHIND) {
+        if (source.catalog()) {
+          catalogs.forget(apex);
+        } else {
+          zones.takeAnySerial(apex);
+        }
+        due.accept(source);
+        rewound.add(apex);
+      } else if (zones.showUnconfirmed(apex)) {
+        rewound.add(apex);
+      }
     }
+    return rewound;
   }
 
   private void install(Install install) {
     Source source = install.source();
     requireCurrent(source);
     federation.get().requireOrigin(source.apex(), replica.island());
-    if (isOtherwiseHeld(source.apex())) {
+    if (zones.isOtherwiseHeld(source.apex())) {
       throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
     }
-    if (zone(source.apex()) != null) {
-      throw overtaken();
-    }
-    ZoneEditor.Builder builder = replica.zones().newBuilder(source.apex());
-    install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
-    endings.begin(builder.finish(), info(source, install.confirmedAt()));
-    unchecked.put(source.apex(), null);
+    zones.install(install);
     troubles.set(source, null);
   }
 
   private void advance(Advance advance) {
-    Name apex = advance.source().apex();
     requireCurrent(advance.source());
-    Draft draft = ledger.draft(apex);
-    if (zone(apex) == null || Serials.of(draft.soa()) != advance.serial()) {
-      throw overtaken();
-    }
-    for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
-      draft.apply(Delta.read(in));
-    }
-    ledger.commit(draft);
-    if (requireNonNull(zone(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
-      setInfo(apex, info(advance.source(), advance.confirmedAt()));
-    }
-    unchecked.put(apex, null);
+    int serial = zones.advance(advance);
     if (advance.confirmedAt() != 0) {
-      confirm(new Confirmed(apex, Serials.of(draft.soa()), advance.confirmedAt()));
+      confirm(new Confirmed(advance.source().apex(), serial, advance.confirmedAt()));
     }
   }
 
@@ -285,10 +274,10 @@ public final class Upstream implements Subject<UpstreamCommand> {
       return foreign.getMessage();
     }
     Source old = sources.get(member.apex());
-    if (isOtherwiseHeld(member.apex())
+    if (zones.isOtherwiseHeld(member.apex())
         || (old != null
             ? !old.isMemberOf(requireNonNull(member.member()).catalog())
-            : zone(member.apex()) != null)) {
+            : zones.get(member.apex()) != null)) {
       return "the zone " + member.apex() + " is here already";
     }
     if (old == null && sourceCount >= MAX_SOURCES) {
@@ -326,7 +315,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
     if (catalog != null) {
       catalogs.put(apex, catalog.soa(), at, catalog.ignored());
     } else {
-      setInfo(apex, requireNonNull(zone(apex)).info().withConfirmedAt(at));
+      zones.confirm(standing.source, at);
     }
     troubles.set(standing.source, null);
   }
@@ -337,27 +326,6 @@ public final class Upstream implements Subject<UpstreamCommand> {
     if (source != null && standing(source, replica.zones().snapshot()).confirmedAt <= failed.at()) {
       troubles.set(source, failed.trouble());
     }
-  }
-
-  /** The island's own whole zone at an apex. */
-  @Nullable Zone zone(Name apex) {
-    Zone zone = replica.zones().snapshot().get(apex);
-    return zone != null && zone.whole() && zone.info().origin().equals(replica.island())
-        ? zone
-        : null;
-  }
-
-  private boolean isOtherwiseHeld(Name apex) {
-    return zone(apex) == null && replica.zones().snapshot().get(apex) != null;
-  }
-
-  private ZoneInfo info(Source source, long confirmedAt) {
-    return new ZoneInfo(replica.island(), source.staleAfterMs(), confirmedAt, false);
-  }
-
-  private void setInfo(Name apex, ZoneInfo info) {
-    replica.zones().setInfo(apex, info);
-    infoChanged.accept(apex);
   }
 
   private void requireUncatalogued(Name apex) {
@@ -372,12 +340,7 @@ public final class Upstream implements Subject<UpstreamCommand> {
 
   private void requireCurrent(Source source) {
     if (!source.equals(sources.get(source.apex()))) {
-      throw overtaken();
+      throw FollowedZones.overtaken();
     }
-  }
-
-  private static Refusal overtaken() {
-    return new Refusal(
-        Refusal.Reason.UNAVAILABLE, "the zone or its primary changed during the transfer");
   }
 }

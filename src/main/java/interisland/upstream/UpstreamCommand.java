@@ -3,20 +3,28 @@ package interisland.upstream;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
 import interisland.state.Command;
 import java.util.List;
 
 /**
  * An operator's orders, and what the leader has learnt from a primary. The latter name the source
- * that they were made for, and are void if the operator has changed it since.
+ * that they were made for, and are void if the operator has changed it since. Only {@link Rewind}
+ * has a result that is not empty.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface UpstreamCommand extends Command<Boolean> {
+public sealed interface UpstreamCommand extends Command<List<Name>> {
   /** Follows a zone or a catalog, or changes its primary, key or bound. */
   record Follow(Source source) implements UpstreamCommand {}
 
   /** Stops following. Unless it is dropped, the zone stays, and takes updates here. */
   record Unfollow(Name apex, boolean drop) implements UpstreamCommand {}
+
+  /**
+   * Leave to show these zones at an older serial: that of a primary that is behind, or else that of
+   * the backup. It gives the zones that it concerns.
+   */
+  record Rewind(List<ZonePattern> zones) implements UpstreamCommand {}
 
   record AddSecondary(Secondary secondary) implements UpstreamCommand {}
 

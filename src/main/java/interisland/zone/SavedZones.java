@@ -156,7 +156,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     Contents.Summary summary = zone.summary();
     ByteWriter out = new ByteWriter().sized(zone.apex().wire());
     out.text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
-    out.u8(info.withheld() ? 1 : 0);
+    out.u8((info.behind() ? 1 : 0) | (info.barred() ? 2 : 0));
     out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
     out.u8(summary.whole() ? 1 : 0).u64(summary.size());
     out.u64(summary.cutLengths()).u64(summary.wildcardLengths());
@@ -171,7 +171,9 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
   private static Loaded readZone(FrameReader frames) throws IOException {
     ByteReader in = frames.next();
     Name apex = Name.fromWire(in.sized());
-    ZoneInfo info = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), in.u8() == 1);
+    ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), false);
+    int flags = in.u8();
+    ZoneInfo info = shown.withWithheld((flags & 1) != 0).withBarred((flags & 2) != 0);
     Head head = new Head(in.u64(), in.u64(), in.sized(), in.sized());
     Contents.Summary summary = new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64());
     Rr soa = in.u8() == 1 ? Rr.read(in) : null;

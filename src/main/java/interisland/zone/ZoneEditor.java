@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,13 @@ public interface ZoneEditor {
 
   void advance(Name apex, Rr soa, Head head);
 
+  /** Sets all but {@link ZoneInfo#barred}. */
   void setInfo(Name apex, ZoneInfo info);
+
+  void bar(Name apex, boolean barred);
+
+  /** The listener hears the apex of each zone that changed, by the time of the next snapshot. */
+  void onChange(Consumer<Name> listener);
 
   void setClaims(List<Claim> claims);
 

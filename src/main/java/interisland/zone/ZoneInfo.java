@@ -7,9 +7,11 @@ package interisland.zone;
  * @param staleAfterMs the staleness bound
  * @param confirmedAt the mission time from which its age runs, {@link #WITH_ORIGIN} or {@link
  *     #WITH_REPLIES}
- * @param withheld true while every lookup must miss, as the zone is behind what may have been shown
+ * @param behind true until the zone has caught up with what may have been shown of its history
+ * @param barred true while its serial is older than one that was shown of another history
  */
-public record ZoneInfo(String origin, long staleAfterMs, long confirmedAt, boolean withheld) {
+public record ZoneInfo(
+    String origin, long staleAfterMs, long confirmedAt, boolean behind, boolean barred) {
   /** The zone is as fresh as its origin's last heartbeat, so an idle zone needs no upkeep. */
   public static final long WITH_ORIGIN = -1;
 
@@ -21,11 +23,25 @@ public record ZoneInfo(String origin, long staleAfterMs, long confirmedAt, boole
     return origin + " replies";
   }
 
-  public ZoneInfo withConfirmedAt(long time) {
-    return new ZoneInfo(origin, staleAfterMs, time, withheld);
+  public ZoneInfo(String origin, long staleAfterMs, long confirmedAt, boolean behind) {
+    this(origin, staleAfterMs, confirmedAt, behind, false);
   }
 
+  /** Whether every lookup must miss. */
+  public boolean withheld() {
+    return behind || barred;
+  }
+
+  public ZoneInfo withConfirmedAt(long time) {
+    return new ZoneInfo(origin, staleAfterMs, time, behind, barred);
+  }
+
+  /** Sets {@link #behind}. */
   public ZoneInfo withWithheld(boolean value) {
-    return new ZoneInfo(origin, staleAfterMs, confirmedAt, value);
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, value, barred);
+  }
+
+  public ZoneInfo withBarred(boolean value) {
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, behind, value);
   }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class ZoneTables implements ZoneEditor {
   private NameTrie<Claim> claims = new NameTrie<>();
   private Map<String, Long> confirmations = new HashMap<>();
   private boolean confirmationsShared;
+  private Consumer<Name> listener = _ -> {};
   private @Nullable TableZones snapshot;
 
   public ZoneTables() {}
@@ -111,7 +113,19 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void setInfo(Name apex, ZoneInfo info) {
-    change(apex).info = info;
+    Held zone = change(apex);
+    zone.info = info.withBarred(zone.info.barred());
+  }
+
+  @Override
+  public void bar(Name apex, boolean barred) {
+    Held zone = change(apex);
+    zone.info = zone.info.withBarred(barred);
+  }
+
+  @Override
+  public void onChange(Consumer<Name> newListener) {
+    listener = newListener;
   }
 
   @Override
@@ -160,6 +174,7 @@ public final class ZoneTables implements ZoneEditor {
       // Removing one by one costs nothing for the room that a large batch left in the set.
       for (Iterator<Name> apexes = changed.iterator(); apexes.hasNext(); apexes.remove()) {
         Name apex = apexes.next();
+        listener.accept(apex);
         Held zone = held.get(apex);
         zones =
             zones.with(

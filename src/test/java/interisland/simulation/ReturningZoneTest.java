@@ -152,7 +152,7 @@ class ReturningZoneTest {
 
   private void add() {
     byte[] part = CopyCodec.encode(zone()).next();
-    order("earth", new OwnZoneCommand.Add(EARTH, 1, 0, part, true, World.DAY));
+    order("earth", new OwnZoneCommand.Add(EARTH, 1, 0, part, true, World.DAY, false));
   }
 
   private void update(int count) {

@@ -60,11 +60,42 @@ class CatalogTest {
   }
 
   @Test
-  void aNewEntryStartsItsMemberAfresh() {
+  void aNewEntryIsComparedWholeAndAnOlderSerialIsTakenOnlyOnAnOrder() {
     rig.serve("one.earth.", 1);
     publish(2, VERSION, "new.zones.cat. 0 IN PTR one.earth.");
-    Zone zone = Objects.requireNonNull(rig.held().get(Name.of("one.earth.")));
+    assertThat(one().soa()).isEqualTo(Rig.soa(one().apex(), 5));
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    rig.rewind("*.earth.");
+    Zone zone = one();
+    assertThat(rig.alarms()).isEmpty();
     assertThat(zone.soa()).isEqualTo(Rig.soa(zone.apex(), 1));
     assertThat(zone.head().sequence()).isOne();
+  }
+
+  @Test
+  void aMemberThatReturnsOlderStaysAwayUntilItsSerialIsRaised() {
+    publish(2, VERSION);
+    rig.serve("one.earth.", 4);
+    publish(3, VERSION, ONE);
+    assertThat(zones()).containsExactly("earth.");
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    rig.serve("one.earth.", 6);
+    rig.notifyOf("one.earth.");
+    assertThat(one().soa()).isEqualTo(Rig.soa(one().apex(), 6));
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aCatalogThatWentBackIsTakenOnAnOrder() {
+    publish(0, VERSION, TWO);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    rig.rewind("cat.");
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
+  private Zone one() {
+    return Objects.requireNonNull(rig.held().get(Name.of("one.earth.")));
   }
 }

@@ -3,6 +3,7 @@ package interisland.upstream;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.health.Alarms;
@@ -104,6 +105,10 @@ final class Rig {
   void order(UpstreamCommand command) {
     replica.await(replica.state.propose(command));
     scheduler.runFor(3000);
+  }
+
+  void rewind(String pattern) {
+    order(new UpstreamCommand.Rewind(List.of(ZonePattern.of(pattern))));
   }
 
   void notifyOf(String zone) {
