@@ -19,6 +19,7 @@ import interisland.ledger.StoredLedger;
 import interisland.ownzone.Endings;
 import interisland.plan.Contact;
 import interisland.post.MemoryPost;
+import interisland.shown.SerialGuard;
 import interisland.state.Command;
 import interisland.state.LocalReplica;
 import interisland.time.Scheduler;
@@ -191,6 +192,7 @@ final class Archipelago {
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
       post = network.join(replica);
       feeds = replica.state.add(new Feeds(replica.state, ledger, post, directory));
+      replica.state.add(new SerialGuard(replica.state, feeds::released));
     }
 
     Zones zones() {

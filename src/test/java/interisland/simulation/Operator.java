@@ -10,6 +10,7 @@ import interisland.feed.FeedCommand;
 import interisland.feed.FeedStatus;
 import interisland.gateway.Restoration;
 import interisland.plan.Contact;
+import interisland.shown.Rewind;
 import interisland.state.Command;
 import interisland.store.Folders;
 import interisland.store.MemoryDisk;
@@ -183,7 +184,10 @@ final class Operator {
     trial.requests.namesMayGo = true;
   }
 
-  /** Adopts each new epoch that an island says is on offer. */
+  /**
+   * Adopts each new epoch that an island says is on offer. The workload's jumps of serials outrun a
+   * restore's leap, so it also accepts a serial that has come round to be older.
+   */
   private void adopt() {
     for (Site site : restores == 0 ? List.<Site>of() : world.sites()) {
       site.leader()
@@ -191,6 +195,11 @@ final class Operator {
           .ifPresent(
               leader -> {
                 var island = leader.gateway().island();
+                if (leader.alarms().active().stream()
+                    .anyMatch(alarm -> alarm.kind().equals("older-serial"))) {
+                  trial.referee.note(leader + " rewinds");
+                  order(leader, new Rewind(List.of(ZonePattern.ALL)));
+                }
                 for (FeedStatus.Origin origin : island.feeds().status().origins()) {
                   if (origin.offeredEpoch() != null) {
                     trial.referee.note(
