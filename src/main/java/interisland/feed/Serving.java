@@ -93,6 +93,15 @@ final class Serving {
               subscriber.cursors.put(
                   id, Cursor.stoppedAtFork(requireNonNull(subscriber.cursors.get(id)))));
       Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
+      if (feed.own) {
+        context
+            .replica()
+            .alarms()
+            .raise(
+                "rolled-back",
+                subscriber.island,
+                "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
+      }
       context.post().send(subscriber.island, Post.Channel.CONTROL, control.encode());
     }
   }

@@ -29,7 +29,42 @@ class EpochTest {
 
   @Test
   void soDoesOneRebuiltFromNothing() {
-    adoptInTurn(sea.found("earth"));
+    Island rebuilt = sea.found("earth");
+    rebuilt.edit("earth", 3, 1, 1);
+    adoptInTurn(rebuilt);
+  }
+
+  @Test
+  void aRebuiltOriginsOlderSerialIsNotShownThoughItIsAdopted() {
+    Island rebuilt = sea.found("earth");
+    sea.run(200_000);
+    hub.order(new FeedCommand.Adopt("earth"));
+    sea.run(200_000);
+    hub.restart();
+    assertThat(hub.zone("earth").head()).isEqualTo(rebuilt.zone("earth").head());
+    assertThat(hub.zone("earth").info().withheld()).isTrue();
+    assertThat(hub.alarms()).singleElement().asString().startsWith("older-serial earth");
+    rebuilt.edit("earth", 4, 1, 1);
+    sea.awaitEqual("earth", rebuilt, hub);
+    assertThat(hub.alarms()).isEmpty();
+  }
+
+  @Test
+  void theShorterSideOfAForkIsNotShownThoughItIsAdopted() {
+    Archipelago pair = new Archipelago("earth-luna");
+    Island origin = pair.found("earth");
+    Island luna = pair.found("luna", "earth.");
+    pair.awaitEqual("earth", origin, luna);
+    luna.edit("earth", 5, 1, 1);
+    origin.edit("earth", 2, 1, 1);
+    pair.run(300_000);
+    assertThat(origin.alarms()).singleElement().asString().startsWith("rolled-back luna");
+    luna.order(new FeedCommand.Adopt("earth"));
+    pair.run(200_000);
+    assertThat(luna.zone("earth").head()).isEqualTo(origin.zone("earth").head());
+    assertThat(luna.zone("earth").info().withheld()).isTrue();
+    origin.edit("earth", 4, 1, 1);
+    pair.awaitEqual("earth", origin, luna);
   }
 
   private void adoptInTurn(Island origin) {

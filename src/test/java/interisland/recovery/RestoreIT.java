@@ -17,6 +17,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** New epochs: from a backup, from a lone survivor, and from nothing. */
@@ -221,9 +223,10 @@ class RestoreIT {
   }
 
   /** The one rollback that an origin cannot notice, as its operator vouched for it. */
-  @Test
-  void aReplicaThatMeetsAForkKeepsServingAndRaisesAnAlarm() throws Exception {
-    try (Drill drill = Drill.up("fork", 1, 1)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatMeetsAForkKeepsServingAndRaisesAnAlarm(boolean receipted) throws Exception {
+    try (Drill drill = Drill.up("fork-" + receipted, 1, 1)) {
       drill.kill("earth-1");
       Folders.copy(drill.data("earth-1"), drill.file("old-copy"));
       drill.lab().restart("earth-1");
@@ -231,15 +234,17 @@ class RestoreIT {
       drill.await("tharsis-1", "left.earth.", "ok");
       drill.add("tharsis-1", "forgotten.tharsis.");
       drill.await("earth-1", "forgotten.tharsis.", "ok");
-      // Only a receipt that Earth has sent can show later that it forgot the letter.
-      eventually(
-          () ->
-              assertThat(
-                      drill
-                          .status("tharsis-1")
-                          .at("/post/destinations/0/unacknowledged_pieces")
-                          .asString())
-                  .isEqualTo("0"));
+      // A receipt that Earth has sent shows the rollback. Without one, only the feed does.
+      if (receipted) {
+        eventually(
+            () ->
+                assertThat(
+                        drill
+                            .status("tharsis-1")
+                            .at("/post/destinations/0/unacknowledged_pieces")
+                            .asString())
+                    .isEqualTo("0"));
+      }
       drill.kill("earth-1");
       Folders.delete(drill.data("earth-1"));
       Folders.move(drill.file("old-copy"), drill.data("earth-1"));

@@ -77,10 +77,9 @@ class OlderSerialTest {
   void replicasMissUntilANewOriginHasPassedTheOldOnesSerial() {
     moveTo("vesta");
     assertThat(add("vesta", FARM, 5, false)).isEqualTo(5);
-    ask("earth");
-    ask("tharsis");
     watch();
-    ask("ceres");
+    List.of("earth", "ceres", "tharsis").forEach(this::ask);
+    watch();
     world.machines().forEach(Machine::kill);
     world.start();
     watch();
