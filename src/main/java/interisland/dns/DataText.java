@@ -2,6 +2,7 @@ package interisland.dns;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.xbill.DNS.Address;
 import org.xbill.DNS.SPFRecord;
 import org.xbill.DNS.TXTRecord;
 import org.xbill.DNS.Type;
@@ -15,8 +16,12 @@ final class DataText {
   private DataText() {}
 
   static String of(Rr record) {
-    if (record.type() == Type.AAAA && record.data().length == 2 * GROUPS) {
-      return address(record.data());
+    byte[] data = record.data();
+    if (record.type() == Type.A && data.length == Integer.BYTES) {
+      return Address.toDottedQuad(data);
+    }
+    if (record.type() == Type.AAAA && data.length == 2 * GROUPS) {
+      return address(data);
     }
     return switch (record.toDnsjava()) {
       case TXTRecord text -> quoted(text.getStrings());

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.TextParseException;
@@ -224,6 +225,20 @@ public final class Name implements Comparable<Name> {
 
   @Override
   public String toString() {
-    return toDnsjava().toString();
+    byte[] text = Arrays.copyOfRange(wire, 1, wire.length);
+    for (int at = 0, dot = wire[0]; at < text.length; at++) {
+      if (at == dot) {
+        dot += text[at] + 1;
+        text[at] = '.';
+      } else if (!isPlain(text[at])) {
+        return toDnsjava().toString();
+      }
+    }
+    return isRoot() ? "." : new String(text, StandardCharsets.ISO_8859_1);
+  }
+
+  /** Whether a byte of a label certainly needs no escape. */
+  private static boolean isPlain(byte c) {
+    return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || c == '-' || c == '_' || c == '*';
   }
 }

@@ -222,9 +222,17 @@ public final class Call {
     return await(future, PATIENCE);
   }
 
+  /** The same for a future that gives up by itself. A timer would cost a thread's wake-up. */
+  static <T> T awaitUntimed(CompletableFuture<T> future) {
+    return await(future, Duration.ZERO);
+  }
+
+  /** Zero patience means no limit. */
   public static <T> T await(CompletableFuture<T> future, Duration patience) {
     try {
-      return future.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+      return patience.isZero()
+          ? future.get()
+          : future.get(patience.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof Refusal refusal) {
         throw refusal;

@@ -58,7 +58,7 @@ public final class LookupRoutes implements RouteGroup {
             type(call.parameter("type").orElse("A")),
             call.flag("confirm"));
     Requester requester = requester(call);
-    Answer answer = answer(Call.await(views.read()).zones(), question);
+    Answer answer = answer(Call.awaitUntimed(views.read()).zones(), question);
     ObjectNode body = Json.MAPPER.createObjectNode();
     if (question.isMissedBy(answer, replica.island())) {
       TicketDesk.Pending pending =

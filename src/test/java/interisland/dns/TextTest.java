@@ -1,0 +1,33 @@
+package interisland.dns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+/** The quick ways to write names and addresses agree with dnsjava's. */
+class TextTest {
+  @Test
+  void aNameWithAnyByteInAnyLabel() {
+    for (int any = 0; any < 256; any++) {
+      byte b = (byte) any;
+      for (byte[] wire :
+          new byte[][] {{0}, {1, b, 0}, {2, 'a', b, 1, 'z', 0}, {1, '*', 2, b, '-', 0}}) {
+        Name name = Name.fromWire(wire);
+        assertThat(name.toString()).isEqualTo(name.toDnsjava().toString());
+      }
+    }
+  }
+
+  @Test
+  void anAddress() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 1000; i++) {
+      byte[] data = new byte[4];
+      random.nextBytes(data);
+      Rr record = new Rr(Name.ROOT, Type.A, 0, data);
+      assertThat(DataText.of(record)).isEqualTo(record.toDnsjava().rdataToString());
+    }
+  }
+}
