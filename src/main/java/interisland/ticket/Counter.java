@@ -1,5 +1,6 @@
 package interisland.ticket;
 
+import interisland.consensus.ReplicatedLog;
 import interisland.health.Refusal;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Where tickets are collected. A read first catches up with the log, so a ticket issued on one node
@@ -45,17 +47,36 @@ public final class Counter {
    * of its name would be answered.
    */
   public CompletableFuture<Collected> ticket(String id) {
-    return replica
-        .log()
-        .barrier()
+    return read(
+        () -> {
+          Ticket ticket = tickets.book().find(id);
+          return ticket != null && ticket.answered() ? List.of(ticket) : List.of();
+        },
+        () -> {
+          Ticket ticket = find(id);
+          return tickets.awaitsItsTurn(ticket)
+              ? replica
+                  .propose(new TicketCommand.Hasten(id))
+                  .thenComposeAsync(_ -> collect(List.of(find(id))), replica.loop())
+              : collect(List.of(ticket));
+        });
+  }
+
+  /**
+   * Catching up costs a log entry, so it is left out if this node has all that the log could show.
+   *
+   * @param complete gives the tickets if no later entry can add to them, and otherwise none
+   */
+  private CompletableFuture<Collected> read(
+      Supplier<List<Ticket>> complete, Supplier<CompletableFuture<Collected>> afterCatchingUp) {
+    return CompletableFuture.completedFuture(replica.log())
         .thenComposeAsync(
-            _ -> {
-              Ticket ticket = find(id);
-              return tickets.awaitsItsTurn(ticket)
-                  ? replica
-                      .propose(new TicketCommand.Hasten(id))
-                      .thenComposeAsync(_ -> collect(List.of(find(id))), replica.loop())
-                  : collect(List.of(ticket));
+            log -> {
+              List<Ticket> found =
+                  log.role() == ReplicatedLog.Role.CATCHING_UP ? List.of() : complete.get();
+              return found.isEmpty()
+                  ? log.barrier().thenComposeAsync(_ -> afterCatchingUp.get(), replica.loop())
+                  : collect(found);
             },
             replica.loop());
   }
@@ -73,10 +94,17 @@ public final class Counter {
   /** The requester's answered tickets that follow a seq, waiting this long for the first. */
   public CompletableFuture<Collected> inbox(Requester requester, long after, long waitMs) {
     long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    return replica
-        .log()
-        .barrier()
-        .thenComposeAsync(_ -> poll(requester.inbox(), after, deadline), replica.loop());
+    byte[] inbox = requester.inbox();
+    return read(
+        () -> {
+          TicketBook book = tickets.book();
+          List<Ticket> page =
+              book.inboxSize(inbox) - after < MAX_PAGE
+                  ? List.of()
+                  : book.inbox(inbox, after, MAX_PAGE);
+          return page.size() == MAX_PAGE ? page : List.of();
+        },
+        () -> poll(inbox, after, deadline));
   }
 
   private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {

@@ -53,6 +53,11 @@ final class TicketBook {
     return openByAddress.get(address);
   }
 
+  /** The last seq of an inbox. */
+  long inboxSize(byte[] inbox) {
+    return inboxSizes.get(inbox);
+  }
+
   void saveTotals() {
     store.put(TOTALS, new ByteWriter().varint(issued).varint(open).toBytes());
   }
@@ -129,6 +134,9 @@ final class TicketBook {
 
   /** The answered tickets of an inbox that follow a seq. */
   List<Ticket> inbox(byte[] inbox, long after, int limit) {
+    if (inboxSize(inbox) <= after) {
+      return List.of();
+    }
     byte[] from = inbox(inbox).u64(after + 1).toBytes();
     return Page.read(store, from, Store.after(inbox(inbox).toBytes()), limit).rows().stream()
         .map(row -> requireNonNull(get(new ByteReader(row.value()).varint())))
