@@ -15,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The side that asks: requests to each origin, and their replies. The state loop owns it. */
 final class Asking {
+  /**
+   * The least real time between letters to an origin that are not full. Each costs log entries, a
+   * seal and a receipt, and a steady flow of misses would otherwise make one for every few names.
+   */
+  private static final long QUIET_NANOS = 250_000_000;
+
   private final Replica replica;
   private final Post post;
   private final Holdings holdings;
   private final ReplyReader reader;
   private final NavigableMap<String, Origin> origins = new TreeMap<>();
   private final Map<String, Chore> chores = new HashMap<>();
+  private final Map<String, Long> quietUntil = new HashMap<>();
   private volatile long requestsSent;
 
   Asking(Replica replica, Post post, Holdings holdings, ReplyReader reader) {
@@ -113,10 +120,15 @@ final class Asking {
     if (reader.canRelease(origin)) {
       return new PartialCommand.Release(island);
     }
-    long room = origin.unsent.isEmpty() ? 0 : post.room(island, Post.Channel.REQUEST);
-    return room <= 0
-        ? null
-        : new PartialCommand.Ask(island, (int) Math.min(room, Post.MAX_LETTER_BYTES / 2));
+    long now = replica.loop().nanos();
+    boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
+    boolean due = origin.unsent.size() >= (rested ? 1 : Origin.NAMES_PER_LETTER);
+    long room = due ? post.room(island, Post.Channel.REQUEST) : 0;
+    if (room <= 0) {
+      return null;
+    }
+    quietUntil.put(island, now + QUIET_NANOS);
+    return new PartialCommand.Ask(island, (int) Math.min(room, Post.MAX_LETTER_BYTES / 2));
   }
 
   private final class Replies implements Post.Reader {

@@ -12,7 +12,7 @@ import interisland.store.StoredQueue;
  * reply takes effect, and is requested once in that time (P7). The state loop owns it.
  */
 final class Origin {
-  private static final int NAMES_PER_LETTER = 1000;
+  static final int NAMES_PER_LETTER = 1000;
   private static final byte[] SENT_COUNT = Table.SENT_COUNT.key().toBytes();
 
   final String island;

@@ -32,6 +32,10 @@ public final class StoredQueue {
     return head == tail;
   }
 
+  public long size() {
+    return tail - head;
+  }
+
   public void add(byte[] item) {
     store.put(key(tail++), item);
     saveEnds();

@@ -34,6 +34,14 @@ public final class BatchingDesk implements TicketDesk {
   /** As many as the log sends at once. More would only wait there, out of turn. */
   private static final int MAX_IN_FLIGHT = 2;
 
+  /**
+   * A log entry costs as much as dozens of tickets, so a busy node spaces its commands: by this
+   * much for each miss of the last but the first. A client that asks one at a time never waits.
+   */
+  private static final int PAUSE_MS_PER_MISS = 2;
+
+  private static final int MAX_PAUSE_MS = 6;
+
   /** Full disks may have stopped the log, and then only waiting would tell. */
   private static final int FULL_DISK_PATIENCE_MS = 1000;
 
@@ -50,6 +58,7 @@ public final class BatchingDesk implements TicketDesk {
   // The state loop owns these.
   private final Turns<InetAddress, Waiting> turns = new Turns<>();
   private int inFlight;
+  private boolean pausing;
 
   public BatchingDesk(Tickets tickets) {
     replica = tickets.replica;
@@ -93,8 +102,8 @@ public final class BatchingDesk implements TicketDesk {
 
   @SuppressWarnings("FutureReturnValueIgnored") // finish() passes on every outcome
   private void propose() {
-    // While the log is busy the flag stays set, and the end of a command calls again.
-    while (inFlight < MAX_IN_FLIGHT) {
+    // Meanwhile the flag stays set, and the end of the pause or of a command calls again.
+    while (!pausing && inFlight < MAX_IN_FLIGHT) {
       scheduled.set(false);
       for (Waiting next; (next = arrived.poll()) != null; ) {
         turns.add(next.address, next);
@@ -107,10 +116,26 @@ public final class BatchingDesk implements TicketDesk {
       ByteWriter out = new ByteWriter();
       batch.forEach(waiting -> waiting.application.write(out));
       inFlight++;
+      if (batch.size() > 1 && turns.isEmpty()) {
+        pause(Math.min(MAX_PAUSE_MS, (batch.size() - 1) * PAUSE_MS_PER_MISS));
+      }
       replica
           .propose(new TicketCommand.Issue(out.toBytes(), replica.log().diskNearlyFull()))
           .whenComplete((results, failure) -> finish(batch, results, failure));
     }
+  }
+
+  private void pause(int millis) {
+    pausing = true;
+    scheduled.set(true);
+    replica
+        .loop()
+        .schedule(
+            millis,
+            () -> {
+              pausing = false;
+              propose();
+            });
   }
 
   private void finish(

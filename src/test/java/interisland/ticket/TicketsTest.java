@@ -85,6 +85,29 @@ class TicketsTest {
   }
 
   @Test
+  void aSteadyFlowOfMissesSharesLetters() {
+    IntStream.range(0, 500).forEach(i -> mars.ask("n" + i + ".earth"));
+    world.settle();
+    assertThat(mars.tickets.open()).isZero();
+    assertThat(world.letters(Post.Channel.REQUEST)).isLessThan(10);
+  }
+
+  @Test
+  void aLongInboxIsReadInPagesWithoutGaps() {
+    IntStream.range(0, 2500).forEach(i -> mars.ask("n" + i + ".earth"));
+    world.settle();
+    assertThat(LongStream.of(0, 1000, 1500, 2000, 2500, 9000).boxed())
+        .allSatisfy(
+            after ->
+                assertThat(mars.replica.await(mars.counter.inbox(host(1), after, 0)).slips())
+                    .map(Counter.Slip::seq)
+                    .isEqualTo(
+                        LongStream.rangeClosed(after + 1, Math.min(2500, after + Counter.MAX_PAGE))
+                            .boxed()
+                            .toList()));
+  }
+
+  @Test
   void aMissThatRacedWithItsReplyMakesNoSecondTicket() {
     String id = mars.ask("www.earth");
     world.settle();
