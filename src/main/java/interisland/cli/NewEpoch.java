@@ -81,7 +81,10 @@ final class NewEpoch {
           List.of(
               zone.apex().toString(),
               Integer.toUnsignedString(zone.before()),
-              Integer.toUnsignedString(zone.after())));
+              Integer.toUnsignedString(zone.after())
+                  + (Serials.isAtLeast(zone.after(), zone.before())
+                      ? ""
+                      : " (OLDER, by RFC 1982)")));
     }
     return """
         %s begins the epoch %d.

@@ -75,6 +75,10 @@ class RestoreIT {
       adopt(drill, "tharsis", "earth");
       drill.await("tharsis-1", "after.earth.", "ok");
       assertThat(drill.outcome("tharsis-1", "lost.earth.")).isEqualTo("nxdomain");
+      // By RFC 1982 the operator's 4000000000 comes before 1.
+      drill.awaitAlarm("tharsis-1", "older-serial");
+      assertThat(drill.outcome("tharsis-1", "films.library.earth.")).isEqualTo("pending");
+      drill.lab().command("rewind", "library.earth.", "--island=tharsis").ok();
       eventually(
           () ->
               assertThat(drill.lookUp("tharsis-1", "films.library.earth.").path("serial").asLong(0))
