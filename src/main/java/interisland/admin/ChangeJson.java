@@ -3,6 +3,7 @@ package interisland.admin;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One transaction as an operator sees it.
@@ -13,15 +14,23 @@ record ChangeJson(long serial, int deleted, int added, List<String> delete, List
   static final int MAX_RECORDS = 100;
 
   static ChangeJson of(Delta delta) {
-    return new ChangeJson(
-        Integer.toUnsignedLong(delta.serial()),
-        delta.deletes().size(),
-        delta.adds().size(),
-        texts(delta.deletes()),
-        texts(delta.adds()));
+    return new ChangeJson(Integer.toUnsignedLong(delta.serial()), 0, 0, List.of(), List.of())
+        .with(delta);
   }
 
-  private static List<String> texts(List<Rr> records) {
-    return records.stream().limit(MAX_RECORDS).map(Rr::toString).toList();
+  /** Adds the edits of a piece of the same transaction. */
+  ChangeJson with(Delta piece) {
+    return new ChangeJson(
+        serial,
+        deleted + piece.deletes().size(),
+        added + piece.adds().size(),
+        texts(delete, piece.deletes()),
+        texts(add, piece.adds()));
+  }
+
+  private static List<String> texts(List<String> first, List<Rr> more) {
+    return Stream.concat(first.stream(), more.stream().map(Rr::toString))
+        .limit(MAX_RECORDS)
+        .toList();
   }
 }

@@ -195,7 +195,7 @@ public final class ZoneRoutes implements RouteGroup {
       if (page.isEmpty()) {
         break;
       }
-      page.stream().limit(to - at).forEach(step -> changes.add(ChangeJson.of(step.delta())));
+      page.stream().limit(to - at).forEach(step -> changes.add(change(apex, step)));
     }
     call.json(
         200,
@@ -204,6 +204,20 @@ public final class ZoneRoutes implements RouteGroup {
             Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa()))),
             head - oldest,
             changes));
+  }
+
+  private ChangeJson change(Name apex, Step step) {
+    ChangeJson change = ChangeJson.of(step.delta());
+    for (int index = 0; index < step.pieces(); index++) {
+      int at = index;
+      Step piece =
+          orders
+              .read(() -> Optional.ofNullable(island.ledger().piece(apex, step.sequence(), at)))
+              .orElseThrow(
+                  () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));
+      change = change.with(piece.delta());
+    }
+    return change;
   }
 
   private void requireRoom() {

@@ -61,12 +61,28 @@ public final class ByteWriter {
     return varint(value.length).raw(value);
   }
 
+  public ByteWriter sized(byte[] value, int offset, int length) {
+    return varint(length).raw(value, offset, length);
+  }
+
   public ByteWriter text(String value) {
     return sized(value.getBytes(UTF_8));
   }
 
   public int size() {
     return size;
+  }
+
+  /** Holds what was written, from its start. A later write may go to another array. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** Adds bytes that the caller is to fill in, and returns where they start in {@link #array}. */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
   }
 
   public void clear() {
@@ -79,7 +95,12 @@ public final class ByteWriter {
 
   private void reserve(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
+      grow(more);
     }
+  }
+
+  /** Apart, so that the compiler does not copy it into every write. */
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
   }
 }

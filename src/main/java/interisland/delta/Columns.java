@@ -1,6 +1,7 @@
 package interisland.delta;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
@@ -10,7 +11,7 @@ import java.util.Arrays;
 /** A script's fields as they are written, one stream for each {@link Column}. */
 final class Columns {
   /** The most that packed columns may expand to. */
-  static final int MAX_BYTES = 512 << 20;
+  private static final int MAX_BYTES = Edits.MAX_BYTES;
 
   private static final int FORMAT = 1;
   private static final int LEVEL = 16;
@@ -29,20 +30,14 @@ final class Columns {
     return streams[column.ordinal()];
   }
 
-  int size() {
-    return Arrays.stream(streams).mapToInt(ByteWriter::size).sum();
-  }
-
   /** Moves the fields out in the plain form that history keeps, and {@link #append} reads. */
-  byte[] drain() {
-    ByteWriter out = new ByteWriter();
+  void drain(ByteWriter out) {
     for (int column = 0; column < streams.length; column++) {
       if (streams[column].size() > 0) {
-        writePlain(out, column, streams[column].toBytes(), 0, streams[column].size());
+        writePlain(out, column, streams[column].array(), 0, streams[column].size());
         streams[column].clear();
       }
     }
-    return out.toBytes();
   }
 
   static void writePlain(ByteWriter out, int column, byte[] fields, int from, int length) {
@@ -75,17 +70,8 @@ final class Columns {
     return out.toBytes();
   }
 
-  /** How long each packed column is when unpacked. */
-  static int[] lengths(byte[] packed) {
-    ByteReader in = new ByteReader(packed);
-    in.u8();
-    int[] lengths = new int[Column.COUNT];
-    for (int column = 0; column < lengths.length; column++) {
-      int header = in.count(MAX_BYTES * 2 + 1);
-      lengths[column] = header / 2;
-      in.skip(header % 2 == 0 ? lengths[column] : in.count(in.remaining()));
-    }
-    return lengths;
+  byte[][] fields() {
+    return Arrays.stream(streams).map(ByteWriter::toBytes).toArray(byte[][]::new);
   }
 
   static byte[][] unpack(byte[] packed) {
@@ -96,15 +82,15 @@ final class Columns {
     }
     byte[][] streams = new byte[Column.COUNT][];
     int room = MAX_BYTES;
-    for (int column = 0; column < streams.length; column++) {
-      int header = in.count(room * 2 + 1);
-      int length = header / 2;
-      room -= length;
-      try {
-        streams[column] = header % 2 == 0 ? in.raw(length) : Zstd.decompress(in.sized(), length);
-      } catch (ZstdException e) {
-        throw new MalformedException("a column does not decompress", e);
+    try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
+      for (int column = 0; column < streams.length; column++) {
+        int header = in.count(room * 2 + 1);
+        int length = header / 2;
+        room -= length;
+        streams[column] = header % 2 == 0 ? in.raw(length) : zstd.decompress(in.sized(), length);
       }
+    } catch (ZstdException e) {
+      throw new MalformedException("a column does not decompress", e);
     }
     return streams;
   }

@@ -7,6 +7,8 @@ import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.Namesakes;
+import interisland.zone.Records;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,14 +28,11 @@ public final class CopyCodec {
   private static final int RECORD_OVERHEAD = 16;
 
   private record Empty(Rr soa) implements Held {
-    @Override
-    public List<Rr> at(Name owner) {
-      return List.of();
-    }
+    private static final Namesakes NONE = new Namesakes();
 
     @Override
-    public List<Name> owners(int tag) {
-      return List.of();
+    public Namesakes withTag(int tag) {
+      return NONE;
     }
   }
 
@@ -76,7 +75,8 @@ public final class CopyCodec {
           rest = rest.subList(taken, rest.size());
         }
         ScriptWriter writer = new ScriptWriter();
-        writer.write(before(soa), soa, edits);
+        var _ = writer.load(soa, edits);
+        writer.write(before(soa));
         ByteWriter part = new ByteWriter();
         soa.write(part);
         return part.raw(writer.columns().pack()).toBytes();
@@ -90,10 +90,11 @@ public final class CopyCodec {
     Rr soa = Rr.read(in);
     Held empty = before(soa);
     records.accept(soa);
-    new ScriptReader(in.raw(in.remaining()))
-        .next(empty)
-        .edits()
-        .forEach(edit -> edit.adds().forEach(records));
+    Edits edits = DeltaCodec.open(in.raw(in.remaining())).next(empty);
+    for (int edit = 0; edit < edits.count(); edit++) {
+      Records.unpack(edits.owner(edit), edits.bytes(), edits.adds(edit), edits.end(edit))
+          .forEach(records);
+    }
   }
 
   private static Held before(Rr soa) {

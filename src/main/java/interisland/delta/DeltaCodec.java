@@ -12,24 +12,6 @@ public final class DeltaCodec {
     byte[] script();
   }
 
-  /** Packed transactions, to be read once and in order. */
-  public static final class Reader {
-    private final ScriptReader scripts;
-
-    private Reader(byte[] encoded) {
-      scripts = new ScriptReader(encoded);
-    }
-
-    public ScriptReader.Transaction next(Held held) {
-      return scripts.next(held);
-    }
-
-    /** The script of the transaction just read. Call it after each, or never. */
-    public byte[] script() {
-      return scripts.script();
-    }
-  }
-
   private DeltaCodec() {}
 
   public static byte[] encode(List<? extends Scripted> steps) {
@@ -38,7 +20,14 @@ public final class DeltaCodec {
     return columns.pack();
   }
 
-  public static Reader open(byte[] encoded) {
-    return new Reader(encoded);
+  public static ScriptReader open(byte[] encoded) {
+    return new ScriptReader(Columns.unpack(encoded));
+  }
+
+  /** Reads one script as history keeps it. */
+  public static ScriptReader open(Scripted step) {
+    Columns columns = new Columns();
+    columns.append(step.script());
+    return new ScriptReader(columns.fields());
   }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * What one transaction does to one name. All the lists are sorted.
@@ -15,23 +17,36 @@ import java.util.List;
 public record Edit(Name owner, List<Rr> before, List<Rr> deletes, List<Rr> adds) {
   /** The order of a script: names that existed by hash, then new ones by {@link Name#treeKey}. */
   public static List<Edit> sorted(Collection<Edit> edits) {
-    record Keyed(byte[] key, Edit edit) {}
-    List<Edit> result = new ArrayList<>(edits.size());
-    List<Keyed> born = new ArrayList<>();
-    for (Edit edit : edits) {
-      if (edit.before.isEmpty()) {
-        born.add(new Keyed(edit.owner.treeKey(), edit));
+    return sorted(edits, Edit::owner, edit -> !edit.before.isEmpty());
+  }
+
+  /** The same order for anything that has an owner. One owner's items keep their order. */
+  public static <T> List<T> sorted(
+      Collection<T> items, Function<T, Name> owner, Predicate<T> existed) {
+    record Hashed<T>(long hash, T item) {}
+    record Keyed<T>(byte[] key, T item) {}
+    List<Hashed<T>> held = new ArrayList<>();
+    List<Keyed<T>> born = new ArrayList<>();
+    for (T item : items) {
+      if (existed.test(item)) {
+        held.add(new Hashed<>(owner.apply(item).hash(), item));
       } else {
-        result.add(edit);
+        born.add(new Keyed<>(owner.apply(item).treeKey(), item));
       }
     }
-    result.sort(
+    held.sort(
         (a, b) -> {
-          int order = Long.compareUnsigned(a.owner.hash(), b.owner.hash());
-          return order != 0 ? order : a.owner.compareTo(b.owner);
+          if (a.hash() != b.hash()) {
+            return Long.compareUnsigned(a.hash(), b.hash());
+          }
+          Name first = owner.apply(a.item());
+          Name second = owner.apply(b.item());
+          return first.equals(second) ? 0 : first.compareTo(second);
         });
     born.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
-    born.forEach(keyed -> result.add(keyed.edit()));
+    List<T> result = new ArrayList<>(items.size());
+    held.forEach(each -> result.add(each.item()));
+    born.forEach(each -> result.add(each.item()));
     return result;
   }
 }

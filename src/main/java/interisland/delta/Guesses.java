@@ -1,7 +1,9 @@
 package interisland.delta;
 
-import interisland.dns.Rr;
-import java.util.List;
+import interisland.codec.ByteWriter;
+import interisland.zone.Node;
+import interisland.zone.Records;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -32,50 +34,115 @@ final class Guesses {
   /** Counts of deletions and additions below this share one byte. */
   static final int SMALL_COUNT = 15;
 
-  private @Nullable Rr lastA;
-  private @Nullable Rr lastAaaa;
-  private Rr last;
-  private List<Rr> neighbours = List.of();
-  private List<Rr> deletes = List.of();
-  private int added;
+  private static final int NONE = -1;
 
-  Guesses(Rr soa) {
-    last = soa;
+  private final Edits edits;
+  private final ByteWriter neighbours = new ByteWriter();
+  private final byte[] address = new byte[16];
+
+  // Places of records in the edits.
+  private int lastA;
+  private int lastAaaa;
+  private int last;
+  private int nextDeleted;
+  private int deletedEnd;
+  private boolean added;
+
+  // The expected record.
+  private byte[] bytes = {};
+  private int at;
+
+  Guesses(Edits edits) {
+    this.edits = edits;
   }
 
-  /** Starts a name, given its own records or, for a new one, those of its nearest held ancestor. */
-  void start(List<Rr> near, List<Rr> deleted) {
-    neighbours = near;
-    deletes = deleted;
-    added = 0;
+  /** Starts a script, whose first record is its SOA. */
+  void begin() {
+    lastA = NONE;
+    lastAaaa = NONE;
+    last = 0;
   }
 
-  Rr record() {
-    if (added < deletes.size()) {
-      return deletes.get(added);
+  /** Takes the next name's own entry or, for a new one, that of its held anchor. */
+  void near(@Nullable Node node) {
+    neighbours.clear();
+    if (node != null) {
+      neighbours.raw(node.bytes(), node.recordsFrom(), node.recordsTo() - node.recordsFrom());
     }
-    return added > 0 || neighbours.isEmpty() ? last : neighbours.getFirst();
   }
 
-  /** An address of this type that the next is probably close to. */
+  /** Starts an edit's additions. */
+  void start(int edit) {
+    nextDeleted = edits.deletes(edit);
+    deletedEnd = edits.adds(edit);
+    added = false;
+  }
+
+  /** Settles on the expected record. */
+  void next() {
+    bytes = edits.bytes();
+    if (nextDeleted < deletedEnd) {
+      at = nextDeleted;
+      nextDeleted = Records.next(bytes, at);
+    } else if (added || neighbours.size() == 0) {
+      at = last;
+    } else {
+      bytes = neighbours.array();
+      at = 0;
+    }
+  }
+
+  int type() {
+    return Records.type(bytes, at);
+  }
+
+  int ttl() {
+    return Records.ttl(bytes, at);
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int dataFrom() {
+    return at + Records.HEADER_BYTES;
+  }
+
+  int dataTo() {
+    return Records.next(bytes, at);
+  }
+
+  /** Starts with an address of this type that the next is probably close to. It may be changed. */
   byte[] address(int type) {
+    byte[] source = bytes;
+    int guess = at;
+    if (type() != type) {
+      source = neighbours.array();
+      guess = 0;
+      while (guess < neighbours.size() && Records.type(source, guess) != type) {
+        guess = Records.next(source, guess);
+      }
+      if (guess == neighbours.size()) {
+        source = edits.bytes();
+        guess = type == Type.A ? lastA : lastAaaa;
+      }
+    }
     int length = addressLength(type);
-    Rr guess = record();
-    for (int i = 0; guess.type() != type && i < neighbours.size(); i++) {
-      guess = neighbours.get(i);
+    if (guess != NONE && Records.dataLength(source, guess) == length) {
+      System.arraycopy(source, guess + Records.HEADER_BYTES, address, 0, length);
+    } else {
+      Arrays.fill(address, (byte) 0);
     }
-    if (guess.type() != type) {
-      guess = type == Type.A ? lastA : lastAaaa;
-    }
-    return guess != null && guess.data().length == length ? guess.data() : new byte[length];
+    return address;
   }
 
-  void saw(Rr record) {
-    added++;
+  void saw(int record) {
+    added = true;
     last = record;
-    if (record.type() == Type.A) {
+    int type = Records.type(edits.bytes(), record);
+    if (type == Type.A) {
       lastA = record;
-    } else if (record.type() == Type.AAAA) {
+    } else if (type == Type.AAAA) {
       lastAaaa = record;
     }
   }

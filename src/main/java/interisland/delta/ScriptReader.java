@@ -6,206 +6,221 @@ import interisland.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import java.util.ArrayList;
+import interisland.zone.Namesakes;
+import interisland.zone.Node;
+import interisland.zone.Records;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what {@link ScriptWriter} wrote. Any bytes give either some transaction or a {@link
- * MalformedException}, so the caller checks the result against a signed head.
+ * Reads what {@link ScriptWriter} wrote, once and in order. Any bytes give either some edits or a
+ * {@link MalformedException}, so the caller checks the result against a signed head.
  */
 public final class ScriptReader {
   /** The most edits that one transaction may hold. */
   public static final int MAX_EDITS = 8_000_000;
 
   private static final int MAX_DATA_BYTES = 0xffff;
-  private static final int USUAL_RECORDS = 16;
-
-  /**
-   * One serial. Its edits are as the script has them, which may be out of order or repeat a name.
-   */
-  public record Transaction(Rr soa, List<Edit> edits) {}
 
   private final byte[][] fields;
   private final ByteReader[] columns = new ByteReader[Column.COUNT];
   private final int[] scriptStarts = new int[Column.COUNT];
-  private final ByteWriter scratch = new ByteWriter();
   private final Tags tags;
-  private int editsLeft;
-  private long bytesLeft;
+  private final Edits edits = new Edits();
+  private final Guesses guesses = new Guesses(edits);
+
+  /** The name that was spelled last. */
+  private final byte[] spelled = new byte[Name.MAX_BYTES];
+
+  private int spelledLength;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  ScriptReader(byte[] packed) {
-    fields = Columns.unpack(packed);
+  ScriptReader(byte[][] fields) {
+    this.fields = fields;
     Arrays.setAll(columns, column -> new ByteReader(fields[column]));
     tags = new Tags(column -> new ByteReader(fields[column.ordinal()]));
   }
 
-  public boolean hasNext() {
-    return in(Column.HELD_OWNERS).remaining() > 0;
-  }
-
-  /** The next transaction, read against the version that it starts from. */
-  public Transaction next(Held held) {
-    editsLeft = MAX_EDITS;
-    bytesLeft = Columns.MAX_BYTES;
+  /**
+   * The next script, read against the version that it starts from. Its edits are as it has them,
+   * which may be out of order or repeat a name. They last until the next call.
+   */
+  public Edits next(Held held) {
     int existing = in(Column.HELD_OWNERS).count(MAX_EDITS);
     int header = in(Column.NEW_OWNERS).count(2 * MAX_EDITS + 1);
     Rr old = held.soa();
-    Rr soa =
+    edits.begin(
         header % 2 == 0
             ? Serials.with(old, Serials.of(old) + 1)
-            : new Rr(old.owner(), old.type(), ttl(), in(Column.DATA).sized());
-    List<Edit> edits = new ArrayList<>();
-    Guesses guesses = new Guesses(soa);
+            : new Rr(old.owner(), old.type(), ttl(), in(Column.DATA).sized()));
+    guesses.begin();
     for (int i = 0; i < existing; i++) {
-      in(Column.TAG_HIGH).skip(1);
-      in(Column.TAG_MIDDLE).skip(1);
-      in(Column.TAG_LOW).skip(1);
-      Name owner = reference(held, tags.nextOwner(held));
-      int counts = in(Column.COUNTS).u8();
-      int deletes = counts == 0xff ? in(Column.COUNTS).count(MAX_EDITS) : counts >>> 4;
-      int adds = counts == 0xff ? in(Column.COUNTS).count(MAX_EDITS) : counts & 0xf;
-      List<Rr> before = held.at(owner);
-      List<Rr> deleted = deletions(before, deletes);
-      for (int at = 0; at < deleted.size(); at++) {
-        count(deleted.get(at));
-      }
-      guesses.start(before, deleted);
-      edits.add(edit(owner, before, deleted, additions(held, owner, adds, guesses)));
+      heldOwner(held);
     }
-    Name owner = soa.owner();
     for (int i = 0; i < header / 2; i++) {
-      int code = in(Column.ANCHOR).u8();
-      Name anchor = anchor(held, code, owner);
-      owner = below(anchor);
-      guesses.start(code == Guesses.HELD_NAME ? held.at(anchor) : List.of(), List.of());
-      int adds = in(Column.COUNTS).count(MAX_EDITS);
-      edits.add(edit(owner, List.of(), List.of(), additions(held, owner, adds, guesses)));
+      newOwner(held, i == 0);
     }
-    return new Transaction(soa, edits);
+    return edits;
   }
 
-  /** The fields read since the last call, as {@link ScriptWriter#script} gives them. */
-  public byte[] script() {
-    scratch.clear();
+  /** Writes the fields read since the last call, as {@link ScriptWriter#script} does. */
+  public void script(ByteWriter out) {
     for (int column = 0; column < Column.COUNT; column++) {
       int from = scriptStarts[column];
       int length = columns[column].position() - from;
       if (length > 0) {
-        Columns.writePlain(scratch, column, fields[column], from, length);
+        Columns.writePlain(out, column, fields[column], from, length);
         scriptStarts[column] += length;
       }
     }
-    return scratch.toBytes();
   }
 
-  private static Edit edit(Name owner, List<Rr> before, List<Rr> deletes, List<Rr> adds) {
-    if (deletes.isEmpty() && adds.isEmpty()) {
-      throw new MalformedException("a transaction names " + owner + " and leaves it as it is");
-    }
-    return new Edit(owner, before, deletes, adds);
+  private void heldOwner(Held held) {
+    in(Column.TAG_HIGH).skip(1);
+    in(Column.TAG_MIDDLE).skip(1);
+    in(Column.TAG_LOW).skip(1);
+    Namesakes alike = held.withTag(tags.nextOwner(held));
+    int rank = rank(alike);
+    Node before = alike.node(rank);
+    int counts = in(Column.COUNTS).u8();
+    int deletes = counts == 0xff ? in(Column.COUNTS).count(MAX_EDITS) : counts >>> 4;
+    int adds = counts == 0xff ? in(Column.COUNTS).count(MAX_EDITS) : counts & 0xf;
+    edits.beginEdit(
+        alike.name(rank),
+        alike.length(rank),
+        alike.hash(rank),
+        before.recordsTo() - before.recordsFrom());
+    deletions(before, deletes);
+    guesses.near(before);
+    additions(held, adds);
   }
 
-  private Name reference(Held held, int tag) {
-    List<Name> alike = held.owners(tag);
-    if (alike.isEmpty()) {
+  private void newOwner(Held held, boolean first) {
+    byte[] near = first ? held.soa().owner().wire() : edits.bytes();
+    guesses.near(spell(held, near, first ? 0 : edits.name(edits.count() - 1)));
+    edits.beginEdit(spelled, spelledLength, Name.hash(spelled, 0, spelledLength), 0);
+    additions(held, in(Column.COUNTS).count(MAX_EDITS));
+  }
+
+  private int rank(Namesakes alike) {
+    if (alike.count() == 0) {
       throw new MalformedException("a transaction refers to a name that is not held");
     }
-    return alike.get(alike.size() == 1 ? 0 : in(Column.RANK).count(alike.size() - 1));
+    return alike.count() == 1 ? 0 : in(Column.RANK).count(alike.count() - 1);
   }
 
-  private List<Rr> deletions(List<Rr> before, int count) {
-    if (count == before.size()) {
-      return before;
+  private void deletions(Node before, int count) {
+    byte[] bytes = before.bytes();
+    int at = before.recordsFrom();
+    int left = Records.count(bytes, at, before.recordsTo());
+    if (count == left) {
+      edits.append(bytes, at, before.recordsTo());
+      return;
     }
-    List<Rr> deleted = new ArrayList<>(Math.min(count, USUAL_RECORDS));
-    for (int next = 0; deleted.size() < count; next++) {
-      next += in(Column.INDEX).count(before.size() - 1 - next);
-      deleted.add(before.get(next));
-    }
-    return deleted;
-  }
-
-  private List<Rr> additions(Held held, Name owner, int count, Guesses guesses) {
-    List<Rr> adds = new ArrayList<>(Math.min(count, USUAL_RECORDS));
     for (int i = 0; i < count; i++) {
-      Rr guess = guesses.record();
+      int passed = in(Column.INDEX).count(left - 1);
+      left -= passed + 1;
+      for (; passed > 0; passed--) {
+        at = Records.next(bytes, at);
+      }
+      edits.append(bytes, at, Records.next(bytes, at));
+      at = Records.next(bytes, at);
+    }
+  }
+
+  /** Reads them, and ends the edit. */
+  private void additions(Held held, int count) {
+    int edit = edits.count();
+    edits.beginAdds();
+    guesses.start(edit);
+    for (int i = 0; i < count; i++) {
+      guesses.next();
       int kind = in(Column.KIND).u8();
-      int type = (kind & Guesses.OTHER_TYPE) == 0 ? guess.type() : in(Column.TYPE).count(0xffff);
-      int ttl = (kind & Guesses.OTHER_TTL) == 0 ? guess.ttl() : ttl();
-      byte[] data;
-      if ((kind & Guesses.SAME_DATA) != 0) {
-        data = guess.data();
-      } else if ((kind & Guesses.PLAIN_DATA) != 0) {
-        data = in(Guesses.dataColumn(type)).raw(in(Column.LENGTH).count(MAX_DATA_BYTES));
-      } else if (Guesses.addressLength(type) > 0) {
-        data = address(guesses.address(type));
-      } else {
-        byte[] numbers = in(Column.NUMBERS).raw(Guesses.targetOffset(type));
-        data =
-            new ByteWriter()
-                .raw(numbers)
-                .raw(below(anchor(held, in(Column.ANCHOR).u8(), owner)).wire())
-                .toBytes();
-      }
-      Rr record = new Rr(owner, type, ttl, data);
-      count(record);
-      adds.add(record);
-      guesses.saw(record);
+      int type = (kind & Guesses.OTHER_TYPE) == 0 ? guesses.type() : in(Column.TYPE).count(0xffff);
+      int ttl = (kind & Guesses.OTHER_TTL) == 0 ? guesses.ttl() : ttl();
+      int at = edits.extend(Records.HEADER_BYTES);
+      data(held, edit, kind, type);
+      Records.putHeader(edits.bytes(), at, type, ttl, edits.size() - at - Records.HEADER_BYTES);
+      guesses.saw(at);
     }
-    return adds;
-  }
-
-  private void count(Rr record) {
-    editsLeft--;
-    bytesLeft -= record.owner().length() + record.data().length;
-    if (editsLeft < 0 || bytesLeft < 0) {
-      throw new MalformedException("a transaction is over the size limit");
+    edits.endEdit();
+    if (edits.deletes(edit) == edits.end(edit)) {
+      throw new MalformedException(
+          "a transaction names " + edits.owner(edit) + " and leaves it as it is");
     }
   }
 
-  private byte[] address(byte[] guess) {
-    byte[] address = guess.clone();
-    int mask = in(Column.ADDRESS_MASK).count(0xffff);
-    for (int i = 0; i < address.length; i++) {
-      if ((mask & 1 << i) != 0) {
-        address[i] = (byte) (address[i] + in(Column.ofAddressByte(address.length, i)).u8());
-      }
+  private void data(Held held, int edit, int kind, int type) {
+    if ((kind & Guesses.SAME_DATA) != 0) {
+      edits.append(guesses.bytes(), guesses.dataFrom(), guesses.dataTo());
+    } else if ((kind & Guesses.PLAIN_DATA) != 0) {
+      copy(Guesses.dataColumn(type), in(Column.LENGTH).count(MAX_DATA_BYTES));
+    } else if (Guesses.addressLength(type) > 0) {
+      address(guesses.address(type), Guesses.addressLength(type));
+    } else {
+      copy(Column.NUMBERS, Guesses.targetOffset(type));
+      var _ = spell(held, edits.bytes(), edits.name(edit));
+      edits.append(spelled, 0, spelledLength);
     }
-    return address;
   }
 
-  private Name anchor(Held held, int code, Name near) {
-    return switch (code) {
-      case Guesses.HELD_NAME -> {
-        in(Column.ANCHOR_TAG).skip(Tags.BYTES);
-        yield reference(held, tags.nextAnchor(held));
-      }
-      case Guesses.APEX -> held.soa().owner();
-      case Guesses.ROOT -> Name.ROOT;
-      default -> {
-        Name anchor = near;
-        for (int dropped = Guesses.NEAR_NAME; dropped < code; dropped++) {
-          anchor = anchor.parent();
-        }
-        yield anchor;
-      }
-    };
+  private void copy(Column column, int length) {
+    int from = in(column).skip(length);
+    edits.append(fields(column), from, from + length);
   }
 
-  private Name below(Name anchor) {
+  private void address(byte[] guess, int length) {
+    for (int mask = in(Column.ADDRESS_MASK).count(0xffff) & ~(-1 << length);
+        mask != 0;
+        mask &= mask - 1) {
+      int i = Integer.numberOfTrailingZeros(mask);
+      guess[i] = (byte) (guess[i] + in(Column.ofAddressByte(length, i)).u8());
+    }
+    edits.append(guess, 0, length);
+  }
+
+  /** Reads a name into {@link #spelled}, and gives the entry of its anchor if that is held. */
+  private @Nullable Node spell(Held held, byte[] near, int nearAt) {
+    spellLabels();
+    int code = in(Column.ANCHOR).u8();
+    if (code == Guesses.HELD_NAME) {
+      in(Column.ANCHOR_TAG).skip(Tags.BYTES);
+      Namesakes alike = held.withTag(tags.nextAnchor(held));
+      int rank = rank(alike);
+      spellOn(alike.name(rank), 0, alike.length(rank));
+      return alike.node(rank);
+    }
+    if (code >= Guesses.NEAR_NAME) {
+      int at = nearAt;
+      for (int dropped = Guesses.NEAR_NAME; dropped < code && near[at] != 0; dropped++) {
+        at += near[at] + 1;
+      }
+      spellOn(near, at, Name.lengthAt(near, at));
+    } else {
+      Name anchor = code == Guesses.APEX ? held.soa().owner() : Name.ROOT;
+      spellOn(anchor.wire(), 0, anchor.length());
+    }
+    return null;
+  }
+
+  private void spellLabels() {
     ByteReader labels = in(Column.LABELS);
-    int length = labels.u8();
-    if (length == 0) {
-      return anchor;
+    spelledLength = 0;
+    for (int length = labels.u8(); length != 0; length = labels.u8()) {
+      if (length > Name.MAX_LABEL_BYTES) {
+        throw new MalformedException("a label is too long");
+      }
+      spellOn(fields(Column.LABELS), labels.skip(length) - 1, length + 1);
     }
-    ByteWriter wire = scratch;
-    wire.clear();
-    for (; length != 0 && wire.size() < Name.MAX_BYTES; length = labels.u8()) {
-      wire.u8(length).raw(labels.raw(length));
+    Name.foldCase(spelled, spelledLength);
+  }
+
+  private void spellOn(byte[] bytes, int from, int length) {
+    if (spelledLength + length > Name.MAX_BYTES) {
+      throw new MalformedException("a name is too long");
     }
-    return Name.fromWire(wire.raw(anchor.wire()).toBytes());
+    System.arraycopy(bytes, from, spelled, spelledLength, length);
+    spelledLength += length;
   }
 
   private int ttl() {
@@ -215,5 +230,10 @@ public final class ScriptReader {
   @SuppressWarnings("EnumOrdinal") // the order is the format
   private ByteReader in(Column column) {
     return columns[column.ordinal()];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  private byte[] fields(Column column) {
+    return fields[column.ordinal()];
   }
 }

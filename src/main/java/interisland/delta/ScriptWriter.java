@@ -1,12 +1,16 @@
 package interisland.delta;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.Namesakes;
+import interisland.zone.Node;
+import interisland.zone.Records;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,121 +21,147 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScriptWriter {
   private final Columns out = new Columns();
+  private final Edits edits = new Edits();
+  private final Guesses guesses = new Guesses(edits);
 
-  /** The script of one transaction, whose edits are in the order of {@link Edit#sorted}. */
-  public byte[] script(Held held, Rr soa, List<Edit> edits) {
-    write(held, soa, edits);
-    return out.drain();
+  /**
+   * Takes the edits of the next script, which are in the order of {@link Edit#sorted}. The result
+   * lasts until the next call.
+   */
+  public Edits load(Rr soa, List<Edit> list) {
+    return edits.set(soa, list);
+  }
+
+  /** Writes the script of the edits that were loaded, which must be exact. */
+  public void script(Held held, ByteWriter script) {
+    write(held);
+    out.drain(script);
   }
 
   Columns columns() {
     return out;
   }
 
-  void write(Held held, Rr soa, List<Edit> edits) {
+  void write(Held held) {
     int existing = 0;
-    while (existing < edits.size() && !edits.get(existing).before().isEmpty()) {
+    while (existing < edits.count() && edits.bytesBefore(existing) > 0) {
       existing++;
     }
+    Rr soa = edits.soa();
     boolean plainStep = soa.equals(Serials.with(held.soa(), Serials.of(held.soa()) + 1));
     out.get(Column.HELD_OWNERS).varint(existing);
-    out.get(Column.NEW_OWNERS).varint((edits.size() - existing) * 2L + (plainStep ? 0 : 1));
+    out.get(Column.NEW_OWNERS).varint((edits.count() - existing) * 2L + (plainStep ? 0 : 1));
     if (!plainStep) {
       out.get(Column.TTL).varint(soa.ttl());
       out.get(Column.DATA).sized(soa.data());
     }
-    Guesses guesses = new Guesses(soa);
+    guesses.begin();
     int tag = 0;
-    for (Edit edit : edits.subList(0, existing)) {
-      int step = edit.owner().tag() - tag;
+    for (int edit = 0; edit < existing; edit++) {
+      Name owner = edits.owner(edit);
+      int step = owner.tag() - tag;
       out.get(Column.TAG_HIGH).u8(step >>> 16);
       out.get(Column.TAG_MIDDLE).u8(step >>> 8);
       out.get(Column.TAG_LOW).u8(step);
-      rank(held, edit.owner());
-      tag = edit.owner().tag();
-      deletions(edit);
-      guesses.start(edit.before(), edit.deletes());
-      additions(held, edit, guesses);
+      tag = owner.tag();
+      Node before = requireNonNull(reference(held, owner));
+      deletions(edit, before);
+      guesses.near(before);
+      additions(held, edit, owner);
     }
     Name previous = soa.owner();
-    for (Edit edit : edits.subList(existing, edits.size())) {
-      guesses.start(name(held, edit.owner(), previous), List.of());
-      previous = edit.owner();
-      out.get(Column.COUNTS).varint(edit.adds().size());
-      additions(held, edit, guesses);
+    for (int edit = existing; edit < edits.count(); edit++) {
+      Name owner = edits.owner(edit);
+      guesses.near(name(held, owner, previous));
+      previous = owner;
+      out.get(Column.COUNTS)
+          .varint(Records.count(edits.bytes(), edits.adds(edit), edits.end(edit)));
+      additions(held, edit, owner);
     }
   }
 
-  /** Which of the held names with its tag this is. */
-  private void rank(Held held, Name name) {
-    List<Name> alike = held.owners(name.tag());
-    if (alike.size() > 1) {
-      out.get(Column.RANK).varint(alike.indexOf(name));
+  /** If the name is held, writes which of those with its tag it is, and gives its entry. */
+  private @Nullable Node reference(Held held, Name name) {
+    Namesakes alike = held.withTag(name.tag());
+    int rank = alike.rankOf(name);
+    if (rank < 0) {
+      return null;
     }
+    if (alike.count() > 1) {
+      out.get(Column.RANK).varint(rank);
+    }
+    return alike.node(rank);
   }
 
-  private void deletions(Edit edit) {
-    int deletes = edit.deletes().size();
-    int adds = edit.adds().size();
+  private void deletions(int edit, Node before) {
+    byte[] bytes = edits.bytes();
+    int deletes = Records.count(bytes, edits.deletes(edit), edits.adds(edit));
+    int adds = Records.count(bytes, edits.adds(edit), edits.end(edit));
     ByteWriter counts = out.get(Column.COUNTS);
     if (deletes < Guesses.SMALL_COUNT && adds < Guesses.SMALL_COUNT) {
       counts.u8(deletes << 4 | adds);
     } else {
       counts.u8(0xff).varint(deletes).varint(adds);
     }
-    if (deletes < edit.before().size()) {
-      int next = 0;
-      for (Rr record : edit.deletes()) {
-        int index = Collections.binarySearch(edit.before(), record);
-        out.get(Column.INDEX).varint(index - next);
-        next = index + 1;
+    if (edits.adds(edit) - edits.deletes(edit) == edits.bytesBefore(edit)) {
+      return;
+    }
+    int old = before.recordsFrom();
+    for (int at = edits.deletes(edit); at < edits.adds(edit); at = Records.next(bytes, at)) {
+      int passed = 0;
+      for (; Records.compare(before.bytes(), old, bytes, at) != 0; passed++) {
+        old = Records.next(before.bytes(), old);
       }
+      old = Records.next(before.bytes(), old);
+      out.get(Column.INDEX).varint(passed);
     }
   }
 
-  private void additions(Held held, Edit edit, Guesses guesses) {
-    for (Rr record : edit.adds()) {
-      Rr guess = guesses.record();
+  private void additions(Held held, int edit, Name owner) {
+    byte[] bytes = edits.bytes();
+    guesses.start(edit);
+    for (int at = edits.adds(edit); at < edits.end(edit); at = Records.next(bytes, at)) {
+      guesses.next();
+      int type = Records.type(bytes, at);
       int kind = 0;
-      if (record.type() != guess.type()) {
+      if (type != guesses.type()) {
         kind |= Guesses.OTHER_TYPE;
-        out.get(Column.TYPE).varint(record.type());
+        out.get(Column.TYPE).varint(type);
       }
-      if (record.ttl() != guess.ttl()) {
+      if (Records.ttl(bytes, at) != guesses.ttl()) {
         kind |= Guesses.OTHER_TTL;
-        out.get(Column.TTL).varint(record.ttl());
+        out.get(Column.TTL).varint(Records.ttl(bytes, at));
       }
+      byte[] data = Arrays.copyOfRange(bytes, at + Records.HEADER_BYTES, Records.next(bytes, at));
       kind |=
-          Arrays.equals(record.data(), guess.data())
+          Arrays.equals(data, 0, data.length, guesses.bytes(), guesses.dataFrom(), guesses.dataTo())
               ? Guesses.SAME_DATA
-              : data(held, record, guesses);
+              : data(held, owner, type, data);
       out.get(Column.KIND).u8(kind);
-      guesses.saw(record);
+      guesses.saw(at);
     }
   }
 
   /** Writes a record's data, and returns what that adds to its kind. */
-  private int data(Held held, Rr record, Guesses guesses) {
-    byte[] data = record.data();
-    if (data.length > 0 && data.length == Guesses.addressLength(record.type())) {
-      address(data, guesses.address(record.type()));
+  private int data(Held held, Name owner, int type, byte[] data) {
+    if (data.length > 0 && data.length == Guesses.addressLength(type)) {
+      address(data, guesses.address(type));
       return 0;
     }
-    Name target = target(record);
+    Name target = target(type, data);
     if (target != null) {
       out.get(Column.NUMBERS).raw(data, 0, data.length - target.length());
-      name(held, target, record.owner());
+      var _ = name(held, target, owner);
       return 0;
     }
     out.get(Column.LENGTH).varint(data.length);
-    out.get(Guesses.dataColumn(record.type())).raw(data);
+    out.get(Guesses.dataColumn(type)).raw(data);
     return Guesses.PLAIN_DATA;
   }
 
   /** The name that ends a record's data, if writing it as a name gives back exactly those bytes. */
-  private static @Nullable Name target(Rr record) {
-    byte[] data = record.data();
-    int offset = Guesses.targetOffset(record.type());
+  private static @Nullable Name target(int type, byte[] data) {
+    int offset = Guesses.targetOffset(type);
     if (offset < 0) {
       return null;
     }
@@ -154,11 +184,11 @@ public final class ScriptWriter {
     out.get(Column.ADDRESS_MASK).varint(mask);
   }
 
-  /** Spells a name from its longest known suffix, and returns the records there, if it is held. */
-  private List<Rr> name(Held held, Name name, Name near) {
+  /** Spells a name from its longest known suffix, and gives the entry there, if it is held. */
+  private @Nullable Node name(Held held, Name name, Name near) {
     Name apex = held.soa().owner();
     Name anchor = name;
-    List<Rr> records = List.of();
+    Node node = null;
     for (; ; anchor = anchor.parent()) {
       if (anchor.equals(apex) || anchor.isRoot()) {
         out.get(Column.ANCHOR).u8(anchor.equals(apex) ? Guesses.APEX : Guesses.ROOT);
@@ -168,15 +198,14 @@ public final class ScriptWriter {
         out.get(Column.ANCHOR).u8(Guesses.NEAR_NAME + near.labels() - anchor.labels());
         break;
       }
-      records = anchor.isWithin(apex) ? held.at(anchor) : List.of();
-      if (!records.isEmpty()) {
+      node = anchor.isWithin(apex) ? reference(held, anchor) : null;
+      if (node != null) {
         out.get(Column.ANCHOR).u8(Guesses.HELD_NAME);
         out.get(Column.ANCHOR_TAG).u8(anchor.tag() >>> 16).u16(anchor.tag());
-        rank(held, anchor);
         break;
       }
     }
     out.get(Column.LABELS).raw(name.wire(), 0, name.length() - anchor.length()).u8(0);
-    return records;
+    return node;
   }
 }

@@ -54,12 +54,17 @@ public final class Name implements Comparable<Name> {
   /** Copies the uncompressed name that starts at the offset, folding its case. */
   public static Name fromWire(byte[] bytes, int offset) {
     byte[] wire = Arrays.copyOfRange(bytes, offset, offset + lengthAt(bytes, offset));
-    for (int i = 0; i < wire.length; i++) {
+    foldCase(wire, wire.length);
+    return new Name(wire);
+  }
+
+  /** Puts the first bytes of a wire name in lower case. */
+  public static void foldCase(byte[] wire, int length) {
+    for (int i = 0; i < length; i++) {
       if (wire[i] >= 'A' && wire[i] <= 'Z') {
         wire[i] |= 0x20;
       }
     }
-    return new Name(wire);
   }
 
   /** Reads what {@link Writer} wrote. */
@@ -168,11 +173,16 @@ public final class Name implements Comparable<Name> {
 
   /** Whether this is the other name or lies below it. */
   public boolean isWithin(Name other) {
-    int at = 0;
-    while (wire.length - at > other.wire.length) {
-      at += wire[at] + 1;
+    return other.encloses(wire, 0, wire.length);
+  }
+
+  /** Whether a lower-case wire name is this one or lies below it. */
+  public boolean encloses(byte[] name, int from, int to) {
+    int at = from;
+    while (to - at > wire.length) {
+      at += name[at] + 1;
     }
-    return Arrays.equals(wire, at, wire.length, other.wire, 0, other.wire.length);
+    return Arrays.equals(name, at, to, wire, 0, wire.length);
   }
 
   /** The labels from the root down, each with its length: a name's key starts its descendants'. */

@@ -1,6 +1,8 @@
 package interisland.feed;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -27,15 +29,21 @@ record Cursor(
    * @param copyFrom the least sequence of the full copy that is owed, or NONE
    * @param folder the kept copy that is being sent
    * @param part the next of its parts
+   * @param piece the next piece of the transaction after {@code sent}
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Spot(long sent, long copyFrom, long folder, int part) {
+  record Spot(
+      long sent,
+      long copyFrom,
+      long folder,
+      int part,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int piece) {
     static Spot at(long sequence) {
-      return new Spot(sequence, NONE, 0, 0);
+      return new Spot(sequence, NONE, 0, 0, 0);
     }
 
     static Spot awaitingCopy(long leastSequence) {
-      return new Spot(NONE, leastSequence, 0, 0);
+      return new Spot(NONE, leastSequence, 0, 0, 0);
     }
 
     boolean owesCopy() {
@@ -43,7 +51,19 @@ record Cursor(
     }
 
     Spot withSent(long sequence) {
-      return new Spot(sequence, copyFrom, folder, part);
+      return new Spot(sequence, copyFrom, folder, part, 0);
+    }
+
+    Spot withCopyFrom(long sequence) {
+      return new Spot(sent, sequence, folder, part, piece);
+    }
+
+    Spot withPart(long copy, int next) {
+      return new Spot(sent, copyFrom, copy, next, piece);
+    }
+
+    Spot afterPiece() {
+      return new Spot(sent, copyFrom, folder, part, piece + 1);
     }
   }
 

@@ -16,7 +16,6 @@ import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,7 @@ public final class Feeds implements Subject<FeedCommand> {
     ledger.listen(
         new Ledger.Listener() {
           @Override
-          public void committed(Name apex, Head before, Set<Name> owners) {
+          public void committed(Name apex, Head before, Ledger.Owners owners) {
             infoChanged(apex);
           }
 

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
-import interisland.delta.HeapNeed;
 import interisland.health.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   static final long MAX_PARKED_BYTES = 1L << 30;
-  private static final String HEAP_ALARM = "heap-too-small";
 
   private record Place(Feed feed, long session, long letter) {}
 
@@ -30,9 +26,6 @@ final class Inbox {
 
   /** By origin, the heavy message that this node has begun on. */
   private final Map<String, Place> anticipated = new HashMap<>();
-
-  /** The origins whose next heavy message would exhaust this node's heap, and so stays parked. */
-  private final Set<String> tooHeavy = new HashSet<>();
 
   Inbox(Context context, Receiver receiver) {
     this.context = context;
@@ -80,7 +73,7 @@ final class Inbox {
     if (ready(feed, Lane.QUICK) != null) {
       return Lane.QUICK;
     }
-    boolean ripe = !tooHeavy.contains(feed.origin) && receiver.lookahead().isRipe(feed.origin);
+    boolean ripe = receiver.lookahead().isRipe(feed.origin);
     return ripe && ready(feed, Lane.BULK) != null ? Lane.BULK : null;
   }
 
@@ -118,40 +111,17 @@ final class Inbox {
     }
     anticipated.remove(feed.origin);
     receiver.lookahead().forget(feed.origin);
-    if (tooHeavy.remove(feed.origin)) {
-      context.replica().alarms().clear(HEAP_ALARM, feed.origin);
-    }
     Envelope next = ready(feed, Lane.BULK);
     if (next != null && isHeavy(Lane.BULK, next)) {
       anticipated.put(feed.origin, place);
       ByteWriter message = new ByteWriter();
       gather(feed, Lane.BULK, message);
       try {
-        anticipate(feed, Message.decode(message.toBytes()));
+        receiver.anticipate(feed, Message.decode(message.toBytes()));
       } catch (MalformedException | Refusal _) {
         // The command that applies it meets the same fault, and rejects it.
       }
     }
-  }
-
-  private void anticipate(Feed feed, Message message) {
-    HeapNeed need =
-        message instanceof Message.Segment segment
-            ? HeapNeed.ofEncoded(segment.encoded())
-            : new HeapNeed(0);
-    if (need.fits()) {
-      receiver.anticipate(feed, message);
-      return;
-    }
-    tooHeavy.add(feed.origin);
-    context
-        .replica()
-        .alarms()
-        .raise(
-            HEAP_ALARM,
-            feed.origin,
-            "a transaction from %s needs a heap of %d MiB, and this node has %d; restart each gateway with more, or `interisland refill` the zone"
-                .formatted(feed.origin, need.bytes() >> 20, HeapNeed.AVAILABLE >> 20));
   }
 
   /** The first letter of a lane's first parked message, if that can be applied now. */
@@ -180,12 +150,10 @@ final class Inbox {
     }
   }
 
-  /** A transaction too large for a segment, or the end of a large copy. */
+  /** The end of a large copy. */
   private static boolean isHeavy(Lane lane, Envelope first) {
     byte[] body = first.body();
-    return lane == Lane.BULK
-        && body.length > 0
-        && (body[0] == Message.SEGMENT || body[0] == Message.COPIES);
+    return lane == Lane.BULK && body.length > 0 && body[0] == Message.COPIES;
   }
 
   private void apply(Feed feed, Lane lane, byte[] message) {

@@ -18,6 +18,8 @@ sealed interface Message {
   int SEGMENT = 1;
   int PART = 2;
   int COPIES = 3;
+  int PIECE = 4;
+  int LAST_STEP = 5;
 
   byte[] encode();
 
@@ -27,6 +29,8 @@ sealed interface Message {
       case BULLETIN -> Bulletin.read(in);
       case SEGMENT -> Segment.read(in);
       case PART -> new Part(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
+      case PIECE -> new Piece(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
+      case LAST_STEP -> new LastStep(Segment.read(in));
       case COPIES -> CopyEnds.read(in);
       default -> throw new MalformedException("a feed message of an unknown kind");
     };
@@ -128,7 +132,11 @@ sealed interface Message {
   record Segment(List<Sealed<Run>> groups, byte[] encoded) implements Message {
     @Override
     public byte[] encode() {
-      ByteWriter out = new ByteWriter().u8(SEGMENT);
+      return encode(SEGMENT);
+    }
+
+    private byte[] encode(int kind) {
+      ByteWriter out = new ByteWriter().u8(kind);
       Packing.Gaps ids = new Packing.Gaps();
       Sealed.write(
           out,
@@ -145,6 +153,22 @@ sealed interface Message {
       List<Sealed<Run>> groups =
           Sealed.read(in, table -> new Run(ids.read(table), table.count(Integer.MAX_VALUE)));
       return new Segment(groups, in.raw(in.remaining()));
+    }
+  }
+
+  /** A piece of a zone's next transaction, which is a large one. */
+  record Piece(long id, int index, byte[] encoded) implements Message {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(PIECE).varint(id).varint(index).raw(encoded).toBytes();
+    }
+  }
+
+  /** Ends a transaction whose pieces have gone before. */
+  record LastStep(Segment segment) implements Message {
+    @Override
+    public byte[] encode() {
+      return segment.encode(LAST_STEP);
     }
   }
 

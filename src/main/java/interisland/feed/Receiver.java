@@ -4,17 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.MalformedException;
 import interisland.delta.DeltaCodec;
+import interisland.delta.ScriptReader;
+import interisland.dns.Name;
 import interisland.ledger.Draft;
-import interisland.zone.Head;
+import interisland.ledger.Ledger;
 import interisland.zone.Zone;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -22,10 +23,6 @@ import java.util.stream.Stream;
  * been checked against what was recomputed here. It runs only while a command is applied.
  */
 final class Receiver {
-
-  /** What a segment makes of each zone, by its number. */
-  private record Drafts(Map<Long, Draft> byZone) {}
-
   private final Context context;
   private final Lookahead lookahead;
   private final Replicas replicas;
@@ -46,9 +43,7 @@ final class Receiver {
 
   /** Begins the slow part of a message that will be applied next on its lane. */
   void anticipate(Feed feed, Message message) {
-    if (message instanceof Message.Segment segment) {
-      lookahead.begin(feed.origin, drafting(feed, segment, true));
-    } else if (message instanceof Message.CopyEnds ends) {
+    if (message instanceof Message.CopyEnds ends) {
       copies.anticipate(feed, ends);
     }
   }
@@ -64,7 +59,9 @@ final class Receiver {
     }
     switch (message) {
       case Message.Bulletin bulletin -> bulletins.apply(feed, bulletin);
-      case Message.Segment segment -> segment(feed, segment);
+      case Message.Segment segment -> segment(feed, segment, context.ledger()::draft);
+      case Message.Piece piece -> piece(feed, piece);
+      case Message.LastStep last -> segment(feed, last.segment(), context.ledger()::resume);
       case Message.Part part -> copies.apply(feed, part);
       case Message.CopyEnds ends -> copies.apply(feed, ends);
     }
@@ -80,7 +77,8 @@ final class Receiver {
               Message.items(ends.groups())
                   .filter(Message.CopyEnd::install)
                   .map(end -> end.last().id());
-          case Message.Bulletin _, Message.Segment _ -> Stream.empty();
+          case Message.Bulletin _, Message.Segment _, Message.Piece _, Message.LastStep _ ->
+              Stream.empty();
         };
     return copied.anyMatch(id -> feed.held(id) != null && !feed.state.refills.contains(id));
   }
@@ -91,47 +89,41 @@ final class Receiver {
         switch (message) {
           case Message.Bulletin _ -> Stream.empty();
           case Message.Part part -> Stream.of(part.id());
+          case Message.Piece piece -> Stream.of(piece.id());
+          case Message.LastStep last -> Message.items(last.segment().groups()).map(Message.Run::id);
           case Message.Segment segment -> Message.items(segment.groups()).map(Message.Run::id);
           case Message.CopyEnds ends -> Message.items(ends.groups()).map(end -> end.last().id());
         };
     return ids.anyMatch(id -> feed.catalog.get(id) == null);
   }
 
-  private Lookahead.Job<Drafts> drafting(Feed feed, Message.Segment segment, boolean detached) {
-    List<Message.Run> runs = Message.items(segment.groups()).toList();
+  /** A piece is unsigned. Nothing shows it until the last step's seal has been checked. */
+  private void piece(Feed feed, Message.Piece piece) {
+    Zone zone = feed.held(piece.id());
+    if (zone == null) {
+      throw new MalformedException("a piece of a transaction names a zone that is not held");
+    }
+    Ledger ledger = context.ledger();
+    Draft draft = piece.index() == 0 ? ledger.draft(zone.apex()) : ledger.resume(zone.apex());
+    if (draft.pieces() != piece.index()) {
+      throw new MalformedException("a piece of a transaction does not follow the last");
+    }
+    draft.applyEncodedPiece(DeltaCodec.open(piece.encoded()));
+    ledger.stage(draft);
+  }
+
+  private void segment(Feed feed, Message.Segment segment, Function<Name, Draft> drafting) {
     Map<Long, Draft> drafts = new HashMap<>();
-    List<Head> heads = new ArrayList<>();
-    for (Message.Run run : runs) {
+    ScriptReader encoded = DeltaCodec.open(segment.encoded());
+    for (Message.Run run : Message.items(segment.groups()).toList()) {
       Zone zone = feed.held(run.id());
       if (zone == null || run.transactions() == 0 || drafts.containsKey(run.id())) {
         throw new MalformedException("a segment names a zone that is not held, or one twice");
       }
-      drafts.put(
-          run.id(),
-          detached
-              ? context.ledger().detachedDraft(zone.apex())
-              : context.ledger().draft(zone.apex()));
-      heads.add(zone.head());
+      Draft draft = drafting.apply(zone.apex());
+      draft.applyEncoded(encoded, run.transactions());
+      drafts.put(run.id(), draft);
     }
-    Supplier<Drafts> work =
-        () -> {
-          DeltaCodec.Reader encoded = DeltaCodec.open(segment.encoded());
-          for (Message.Run run : runs) {
-            Draft draft = requireNonNull(drafts.get(run.id()));
-            draft.applyEncoded(encoded, run.transactions());
-            if (detached) {
-              draft.prepare();
-            }
-          }
-          return new Drafts(drafts);
-        };
-    return new Lookahead.Job<>(
-        List.of(runs, heads, ByteBuffer.wrap(segment.encoded())), Drafts.class, () -> work);
-  }
-
-  private void segment(Feed feed, Message.Segment segment) {
-    Map<Long, Draft> drafts =
-        lookahead.result(feed.origin, drafting(feed, segment, false)).byZone();
     List<Seal.Opened> seals = new ArrayList<>();
     for (Message.Sealed<Message.Run> group : segment.groups()) {
       SortedMap<Integer, byte[]> leaves = new TreeMap<>();

@@ -162,11 +162,15 @@ final class Sender {
       }
       Stretch stretch = stretch(feed, zone, id, spot, (int) room);
       long bytes = bytes(stretch);
-      if (bytes > room && !stretches.isEmpty()) {
+      boolean large = stretch.steps().getFirst().pieces() > 0;
+      if ((large || bytes > room) && !stretches.isEmpty()) {
         pipeline.nextZone = id;
         break;
       }
-      if (bytes > 2 * SEGMENT_BYTES) {
+      if (spot.piece() < stretch.steps().getFirst().pieces()) {
+        return piece(feed, zone, id, spot);
+      }
+      if (large || bytes > 2 * SEGMENT_BYTES) {
         return write(feed, Lane.BULK, List.of(stretch));
       }
       stretches.add(stretch);
@@ -194,6 +198,16 @@ final class Sender {
         steps.subList(0, (int) (mark.sequence() - spot.sent())),
         mark.place(),
         new byte[0]);
+  }
+
+  private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot) {
+    Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
+    return new Pipeline.Plan(
+        Lane.BULK,
+        feed.state.version,
+        List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
+        piece.stored().length / USUAL_COMPRESSION,
+        () -> new Message.Piece(id, spot.piece(), DeltaCodec.encode(List.of(piece))));
   }
 
   private static long bytes(Stretch stretch) {
@@ -237,7 +251,8 @@ final class Sender {
                     });
             groups.add(new Message.Sealed<>(group.seal(), runs));
           }
-          return new Message.Segment(groups, DeltaCodec.encode(steps));
+          Message.Segment segment = new Message.Segment(groups, DeltaCodec.encode(steps));
+          return steps.getFirst().pieces() > 0 ? new Message.LastStep(segment) : segment;
         });
   }
 
@@ -287,11 +302,7 @@ final class Sender {
           Lane.BULK, feed.state.version, moves, bytes, () -> new Message.CopyEnds(proofs.narrow()));
     }
     Message.Part part = new Message.Part(large, index, feed.copies.part(kept.parts(), index));
-    moves.add(
-        new FeedCommand.Move(
-            large,
-            spot,
-            new Cursor.Spot(spot.sent(), spot.copyFrom(), kept.parts().folder(), index + 1)));
+    moves.add(new FeedCommand.Move(large, spot, spot.withPart(kept.parts().folder(), index + 1)));
     return new Pipeline.Plan(Lane.BULK, feed.state.version, moves, bytes, () -> part);
   }
 

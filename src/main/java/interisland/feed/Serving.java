@@ -149,7 +149,7 @@ final class Serving {
       if (cursor != null && !cursor.forked()) {
         Cursor.Spot spot = cursor.spot();
         if (progress.copyFrom() > spot.copyFrom()) {
-          spot = new Cursor.Spot(spot.sent(), progress.copyFrom(), spot.folder(), spot.part());
+          spot = spot.withCopyFrom(progress.copyFrom());
         }
         long least =
             progress.confirmed().values().stream().min(Long::compare).orElse(cursor.needsAfter());

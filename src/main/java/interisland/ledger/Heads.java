@@ -41,20 +41,23 @@ final class Heads {
     }
 
     void add(Step step) {
-      byte[] stored = step.stored();
-      ByteReader in = new ByteReader(stored);
-      int from = step.deltaOffset();
-      sha.update(chain);
-      sha.update(stored, from, stored.length - from);
-      finishInto(chain);
-      in.skip(from);
-      Rr.skip(in);
-      addList(stored, in, -1);
-      addList(stored, in, 1);
-      sequence++;
+      var _ =
+          add(step.stored(), Step.atDelta(step.stored()).position(), step.stored().length, true);
     }
 
-    /** The head after the last step, whose SOA this is. */
+    /** Takes the bytes of a delta, and returns how many records it deletes and adds. */
+    int add(byte[] stored, int from, int to, boolean endsTransaction) {
+      sha.update(chain);
+      sha.update(stored, from, to - from);
+      finishInto(chain);
+      ByteReader in = new ByteReader(stored);
+      in.skip(from);
+      Rr.skip(in);
+      sequence += endsTransaction ? 1 : 0;
+      return addList(stored, in, -1) + addList(stored, in, 1);
+    }
+
+    /** The head after the last transaction, whose SOA this is. */
     Head head(Rr soa) {
       if (known.sequence() != sequence) {
         addRecord(sum, knownSoa, -1);
@@ -65,13 +68,15 @@ final class Heads {
       return known;
     }
 
-    private void addList(byte[] stored, ByteReader in, int sign) {
-      for (int left = in.count(in.remaining()); left > 0; left--) {
+    private int addList(byte[] stored, ByteReader in, int sign) {
+      int records = in.count(in.remaining());
+      for (int i = 0; i < records; i++) {
         int start = in.position();
         Rr.skip(in);
         sha.update(stored, start, in.position() - start);
         addHash(sum, sign);
       }
+      return records;
     }
   }
 
@@ -107,7 +112,7 @@ final class Heads {
   private void addRecord(ByteBuffer sum, Rr record, int sign) {
     scratch.clear();
     record.write(scratch);
-    sha.update(scratch.toBytes());
+    sha.update(scratch.array(), 0, scratch.size());
     addHash(sum, sign);
   }
 

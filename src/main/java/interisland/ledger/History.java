@@ -14,11 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Each zone's transactions, in the replicated store. They are kept in blocks, keyed by their last
- * sequence, and each block has a small header apart, so that a search reads no transactions.
+ * sequence, and each block has a small header apart, so that a search reads no transactions. A
+ * large transaction has a block to itself, and its pieces are kept one by one.
  */
 final class History {
   /** A block is closed before it passes this size, so finding a head replays little. */
@@ -30,33 +33,59 @@ final class History {
   private static final long RECENT_BYTES_A_NAME = 64;
   private static final int MAX_BLOCKS_A_RELEASE = 2048;
 
-  private static final int MAX_SIZE_BYTES = 5;
-
   private static final int EXTENTS = 0;
   private static final int HEADERS = 1;
   private static final int BLOCKS = 2;
+  private static final int PIECES = 3;
 
   /** Transactions that follow a head. */
-  record Block(Head before, List<Step> steps) {}
+  record Stretch(Head before, List<Step> steps) {}
+
+  /**
+   * A block to be stored.
+   *
+   * @param regular whether each serial is one more than the last
+   * @param bytes the size of its steps and their pieces
+   * @param steps each {@link Step#stored}, after its length
+   */
+  record Block(
+      Head before,
+      Rr soaBefore,
+      long last,
+      int serialAfter,
+      boolean regular,
+      int pieces,
+      long bytes,
+      byte[] steps) {}
+
+  record Piece(long sequence, int index, byte[] stored) {}
 
   /**
    * What is kept of one zone. Bytes count from the start of its history.
    *
    * @param regular whether every serial has been one more than the last
+   * @param staged how many pieces of the next transaction there are
    */
-  private record Extent(long oldest, long oldestBytes, long bytes, boolean regular) {
+  private record Extent(long oldest, long oldestBytes, long bytes, boolean regular, int staged) {
     byte[] encode() {
       return new ByteWriter()
           .varint(oldest)
           .varint(oldestBytes)
           .varint(bytes)
           .u8(regular ? 1 : 0)
+          .varint(staged)
           .toBytes();
     }
   }
 
   private record Header(
-      Head before, long last, long bytesBefore, long bytesAfter, int serialAfter, Rr soaBefore) {
+      Head before,
+      long last,
+      long bytesBefore,
+      long bytesAfter,
+      int serialAfter,
+      Rr soaBefore,
+      int pieces) {
     byte[] encode() {
       ByteWriter out =
           new ByteWriter()
@@ -65,7 +94,7 @@ final class History {
               .sized(before.chain())
               .sized(before.digest());
       soaBefore.write(out.varint(last).varint(bytesBefore).varint(bytesAfter).u32(serialAfter));
-      return out.toBytes();
+      return out.varint(pieces).toBytes();
     }
 
     static Header decode(byte[] bytes) {
@@ -76,7 +105,8 @@ final class History {
           in.varint(),
           in.varint(),
           in.u32(),
-          Rr.read(in));
+          Rr.read(in),
+          lastCount(in));
     }
   }
 
@@ -88,13 +118,15 @@ final class History {
 
   void start(Name apex, long sequence) {
     remove(apex);
-    store.put(key(EXTENTS, apex).toBytes(), new Extent(sequence, 0, 0, true).encode());
+    store.put(key(EXTENTS, apex).toBytes(), new Extent(sequence, 0, 0, true, 0).encode());
   }
 
   void remove(Name apex) {
     byte[] key = key(EXTENTS, apex).toBytes();
     if (store.get(key) != null) {
-      if (extent(apex).bytes() > 0) {
+      Extent extent = extent(apex);
+      if (extent.bytes() > 0 || extent.staged() > 0) {
+        store.deletePrefix(key(PIECES, apex).toBytes());
         store.deletePrefix(key(HEADERS, apex).toBytes());
         store.deletePrefix(key(BLOCKS, apex).toBytes());
       }
@@ -102,34 +134,55 @@ final class History {
     }
   }
 
-  void append(Name apex, List<Block> blocks) {
+  /**
+   * Adds a draft's work to the history that ends at this sequence. Staged pieces that are not the
+   * draft's own are dropped.
+   */
+  void append(Name apex, long sequence, Steps steps) {
     Extent extent = extent(apex);
+    deletePieces(apex, sequence + 1, steps.storedPieces(), extent.staged());
+    for (Piece piece : steps.takePieces()) {
+      store.put(pieceKey(apex, piece.sequence(), piece.index()), piece.stored());
+    }
     long bytes = extent.bytes();
     boolean regular = extent.regular();
-    for (Block block : blocks) {
-      int room =
-          block.steps().stream().mapToInt(step -> step.stored().length + MAX_SIZE_BYTES).sum();
-      ByteWriter out = new ByteWriter(room);
-      long before = bytes;
-      int serial = Serials.of(block.steps().getFirst().soaBefore());
-      for (Step step : block.steps()) {
-        out.sized(step.stored());
-        bytes += step.stored().length;
-        int next = Serials.of(step.soa());
-        regular &= next == serial + 1;
-        serial = next;
-      }
-      long last = block.steps().getLast().sequence();
-      store.put(key(BLOCKS, apex, last), out.toBytes());
-      store.put(
-          key(HEADERS, apex, last),
+    for (Block block : steps.blocks()) {
+      Header header =
           new Header(
-                  block.before(), last, before, bytes, serial, block.steps().getFirst().soaBefore())
-              .encode());
+              block.before(),
+              block.last(),
+              bytes,
+              bytes + block.bytes(),
+              block.serialAfter(),
+              block.soaBefore(),
+              block.pieces());
+      store.put(key(BLOCKS, apex, block.last()), block.steps());
+      store.put(key(HEADERS, apex, block.last()), header.encode());
+      bytes = header.bytesAfter();
+      regular &= block.regular();
     }
     store.put(
         key(EXTENTS, apex).toBytes(),
-        new Extent(extent.oldest(), extent.oldestBytes(), bytes, regular).encode());
+        new Extent(extent.oldest(), extent.oldestBytes(), bytes, regular, steps.openPieces())
+            .encode());
+  }
+
+  int staged(Name apex) {
+    return extent(apex).staged();
+  }
+
+  @Nullable Step piece(Name apex, long sequence, int index) {
+    byte[] stored = store.get(pieceKey(apex, sequence, index));
+    return stored == null ? null : new Step(sequence, Rr.read(Step.atDelta(stored)), stored, 0);
+  }
+
+  /** The steps with the edits of the block that ends at a sequence. Pieces are read one by one. */
+  Stream<Step> steps(Name apex, long last) {
+    Header header = Header.decode(requireNonNull(store.get(key(HEADERS, apex, last))));
+    return header.pieces() == 0
+        ? steps(apex, header).stream()
+        : IntStream.range(0, header.pieces())
+            .mapToObj(index -> requireNonNull(piece(apex, last, index)));
   }
 
   long oldest(Name apex) {
@@ -147,7 +200,8 @@ final class History {
         sequence,
         header -> {
           if (!result.isEmpty()
-              && header.bytesAfter() - header.bytesBefore() > Math.max(room[0], BLOCK_BYTES)) {
+              && (header.pieces() > 0
+                  || header.bytesAfter() - header.bytesBefore() > Math.max(room[0], BLOCK_BYTES))) {
             return false;
           }
           for (Step step : steps(apex, header)) {
@@ -159,7 +213,7 @@ final class History {
               result.add(step);
             }
           }
-          return room[0] > 0;
+          return room[0] > 0 && header.pieces() == 0;
         });
     return result;
   }
@@ -168,13 +222,13 @@ final class History {
    * The part of a block that leads from its first head up to a sequence, which must be followed by
    * more.
    */
-  Block upTo(Name apex, long sequence) {
+  Stretch upTo(Name apex, long sequence) {
     Header header = following(apex, sequence);
     if (header == null || header.before().sequence() > sequence) {
       throw new IllegalArgumentException(
           "sequence " + sequence + " of " + apex + " is not in its history");
     }
-    return new Block(header.before(), prefix(apex, header, sequence));
+    return new Stretch(header.before(), prefix(apex, header, sequence));
   }
 
   long bytesAfter(Name apex, long sequence) {
@@ -229,6 +283,7 @@ final class History {
     for (Header header : gone) {
       store.delete(key(HEADERS, apex, header.last()));
       store.delete(key(BLOCKS, apex, header.last()));
+      deletePieces(apex, header.last(), 0, header.pieces());
     }
     if (!gone.isEmpty()) {
       store.put(
@@ -237,7 +292,8 @@ final class History {
                   gone.getLast().last(),
                   gone.getLast().bytesAfter(),
                   extent.bytes(),
-                  extent.regular())
+                  extent.regular(),
+                  extent.staged())
               .encode());
     }
   }
@@ -266,7 +322,7 @@ final class History {
     List<Step> steps = new ArrayList<>();
     Rr soa = header.soaBefore();
     for (long sequence = header.before().sequence() + 1; in.remaining() > 0; sequence++) {
-      steps.add(new Step(sequence, soa, in.sized()));
+      steps.add(new Step(sequence, soa, in.sized(), header.pieces()));
       soa = steps.getLast().soa();
     }
     return steps;
@@ -278,7 +334,22 @@ final class History {
       throw new IllegalArgumentException(apex + " has no history");
     }
     ByteReader in = new ByteReader(bytes);
-    return new Extent(in.varint(), in.varint(), in.varint(), in.u8() == 1);
+    return new Extent(in.varint(), in.varint(), in.varint(), in.u8() == 1, lastCount(in));
+  }
+
+  /** A count that ends a value, and is 0 if the value ends before it. */
+  private static int lastCount(ByteReader in) {
+    return in.remaining() == 0 ? 0 : in.count(Integer.MAX_VALUE);
+  }
+
+  private void deletePieces(Name apex, long sequence, int from, int to) {
+    for (int index = from; index < to; index++) {
+      store.delete(pieceKey(apex, sequence, index));
+    }
+  }
+
+  private static byte[] pieceKey(Name apex, long sequence, int index) {
+    return key(PIECES, apex).u64(sequence).u32(index).toBytes();
   }
 
   private static ByteWriter key(int table, Name apex) {

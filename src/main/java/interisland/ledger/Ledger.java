@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one commit path of whole zones, whatever the source of a change. It keeps each zone's head
@@ -17,11 +18,17 @@ import java.util.Set;
 public interface Ledger {
   /** Hears of each change once it is made. */
   interface Listener {
-    /** The zone moved on from that head, and these names' records may differ. */
-    void committed(Name apex, Head before, Set<Name> owners);
+    /** The zone moved on from that head. */
+    void committed(Name apex, Head before, Owners owners);
 
     /** The zone was added, replaced by a full copy, or removed. */
     void replaced(Name apex);
+  }
+
+  /** The names that a commit changed. They are read from its history, and only during the call. */
+  interface Owners {
+    /** All of them, or any this many if there are more. */
+    Set<Name> upTo(int limit);
   }
 
   /** A zone that a builder finished, with its digest. */
@@ -78,15 +85,25 @@ public interface Ledger {
   /** Drops a zone and its history. */
   void remove(Name apex);
 
-  /** Starts changes to a whole zone. A draft that is not committed leaves no trace. */
+  /**
+   * Starts changes to a whole zone, and ends any other draft of it. A draft that is not committed
+   * or staged leaves no trace.
+   */
   Draft draft(Name apex);
 
-  /** A draft that may be handed to another thread, and committed if the zone has not moved. */
-  Draft detachedDraft(Name apex);
+  /** As {@link #draft}, with the pieces that are staged. After a restart it applies them anew. */
+  Draft resume(Name apex);
 
   /**
-   * Makes a draft's transactions part of the zone and its history. Use one draft a zone at a time.
+   * Keeps a draft that has only pieces, in place of any that were staged. Nothing shows them, and
+   * they go when any other draft is committed.
    */
+  void stage(Draft draft);
+
+  /** Drops the staged pieces, if the zone is here and has any. */
+  void unstage(Name apex);
+
+  /** Makes a draft's transactions part of the zone and its history. */
   void commit(Draft draft);
 
   /** The sequence from which history is unbroken up to the head. */
@@ -94,9 +111,14 @@ public interface Ledger {
 
   /**
    * The transactions that follow a sequence, in order, up to about this many bytes but at least
-   * one. None if that sequence is the head, or is no longer kept.
+   * one. None if that sequence is the head, or is no longer kept. One that has pieces comes alone.
    */
   List<Step> history(Name apex, long afterSequence, int maxBytes);
+
+  /**
+   * One of the {@link Step#pieces} of the transaction with this sequence, or null if it is gone.
+   */
+  @Nullable Step piece(Name apex, long sequence, int index);
 
   /** The head that the zone had at a sequence from {@link #oldestSequence} on. */
   Head headAt(Name apex, long sequence);

@@ -1,37 +1,24 @@
 package interisland.ledger;
 
 import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
 import interisland.delta.DeltaCodec;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
 
 /**
- * One transaction of a zone's history.
+ * One transaction of a zone's history, or one {@link Ledger#piece} of a large one.
  *
- * @param sequence the zone's sequence after it
+ * @param sequence the zone's sequence after the transaction
  * @param stored its script, with the script's length before it, and then its delta
+ * @param pieces how many pieces hold its edits. If there are any, the step itself has only the SOA.
  */
-public record Step(long sequence, Rr soaBefore, byte[] stored) implements DeltaCodec.Scripted {
-  private static final int USUAL_RECORD_BYTES = 64;
-
-  static Step of(long sequence, Rr soaBefore, byte[] script, Delta delta) {
-    int records = 2 + delta.deletes().size() + delta.adds().size();
-    ByteWriter stored = new ByteWriter(script.length + records * USUAL_RECORD_BYTES).sized(script);
-    delta.write(stored);
-    return new Step(sequence, soaBefore, stored.toBytes());
-  }
-
-  /** Where the delta's bytes start. */
-  int deltaOffset() {
-    return atDelta(stored).position();
-  }
-
+public record Step(long sequence, Rr soaBefore, byte[] stored, int pieces)
+    implements DeltaCodec.Scripted {
   public Delta delta() {
     return Delta.read(atDelta(stored));
   }
 
-  /** The SOA after it. */
+  /** The SOA after it. A piece leaves the SOA as it was. */
   public Rr soa() {
     return Rr.read(atDelta(stored));
   }
@@ -41,7 +28,7 @@ public record Step(long sequence, Rr soaBefore, byte[] stored) implements DeltaC
     return new ByteReader(stored).sized();
   }
 
-  private static ByteReader atDelta(byte[] stored) {
+  static ByteReader atDelta(byte[] stored) {
     ByteReader in = new ByteReader(stored);
     in.skip(in.count(in.remaining()));
     return in;

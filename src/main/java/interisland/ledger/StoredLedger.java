@@ -2,25 +2,35 @@ package interisland.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.delta.ScriptWriter;
+import interisland.delta.DeltaCodec;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.store.Store;
 import interisland.zone.Head;
+import interisland.zone.Revision;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The ledger of an island: records go to its zone tables, and history to its replicated store. */
 public final class StoredLedger implements Ledger {
   private final ZoneEditor zones;
   private final History history;
-  private final Heads heads = new Heads();
-  private final ScriptWriter scripts = new ScriptWriter();
+  private final Workbench bench = new Workbench();
+
+  /** The drafts that were staged last. Each can be made again from its pieces. */
+  private final Map<Name, TableDraft> staged = new HashMap<>();
+
   private final List<Listener> listeners = new ArrayList<>();
 
   public StoredLedger(Store store, ZoneEditor zones) {
@@ -35,7 +45,7 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public void create(Zone built, ZoneInfo info, long epoch) {
-    replace(built, info, heads.first(built, epoch));
+    replace(built, info, bench.heads.first(built, epoch));
   }
 
   @Override
@@ -53,39 +63,80 @@ public final class StoredLedger implements Ledger {
   public void remove(Name apex) {
     zones.remove(apex);
     history.remove(apex);
+    staged.remove(apex);
     listeners.forEach(listener -> listener.replaced(apex));
   }
 
   @Override
   public Draft draft(Name apex) {
-    return new Overlay(whole(apex), zones, heads, scripts);
+    return open(apex);
   }
 
   @Override
-  public Draft detachedDraft(Name apex) {
-    return new Overlay(whole(apex), zones, new Heads(), new ScriptWriter());
+  public Draft resume(Name apex) {
+    TableDraft known = staged.remove(apex);
+    if (known != null && known.revision().isOpen()) {
+      return known;
+    }
+    TableDraft draft = open(apex);
+    long sequence = draft.head().sequence() + 1;
+    for (int index = 0, count = history.staged(apex); index < count; index++) {
+      draft.applyEncodedPiece(DeltaCodec.open(requireNonNull(piece(apex, sequence, index))));
+      var _ = draft.steps().takePieces();
+    }
+    return draft;
+  }
+
+  @Override
+  public void stage(Draft draft) {
+    TableDraft pieces = (TableDraft) draft;
+    Revision revision = pieces.revision();
+    if (!revision.isOpen() || !pieces.steps().blocks().isEmpty()) {
+      throw new IllegalStateException("only an open draft of pieces can be staged");
+    }
+    history.append(revision.apex(), revision.head().sequence(), pieces.steps());
+    staged.put(revision.apex(), pieces);
+  }
+
+  @Override
+  public void unstage(Name apex) {
+    Revision revision = zones.revise(apex);
+    if (revision != null) {
+      stage(new TableDraft(revision, bench));
+    }
+    staged.remove(apex);
   }
 
   @Override
   public void commit(Draft draft) {
-    Overlay overlay = (Overlay) draft;
-    Name apex = overlay.base().apex();
-    Head before = overlay.base().head();
-    if (!whole(apex).head().equals(before)) {
-      throw new IllegalStateException(apex + " changed under a draft");
+    Steps steps = ((TableDraft) draft).steps();
+    Revision revision = ((TableDraft) draft).revision();
+    if (steps.openPieces() > 0) {
+      throw new IllegalStateException("a transaction of " + revision.apex() + " has not ended");
     }
-    if (overlay.blocks().isEmpty()) {
+    if (steps.blocks().isEmpty()) {
       return;
     }
-    history.append(apex, overlay.blocks());
-    Zone revised = overlay.revised();
-    if (revised == null) {
-      overlay.touched().forEachChanged((owner, records) -> zones.put(apex, owner, records));
-      zones.advance(apex, overlay.soa(), overlay.head());
-    } else {
-      zones.install(revised, whole(apex).info(), overlay.head());
-    }
-    listeners.forEach(listener -> listener.committed(apex, before, overlay.touched().changed()));
+    Name apex = revision.apex();
+    zones.commit(revision, steps.soa(), steps.head());
+    staged.remove(apex);
+    history.append(apex, revision.head().sequence(), steps);
+    Owners owners =
+        limit ->
+            steps.blocks().stream()
+                .flatMap(block -> history.steps(apex, block.last()))
+                .map(Step::delta)
+                .flatMap(delta -> Stream.concat(delta.deletes().stream(), delta.adds().stream()))
+                .map(Rr::owner)
+                .distinct()
+                .limit(limit)
+                .collect(Collectors.toSet());
+    listeners.forEach(listener -> listener.committed(apex, revision.head(), owners));
+  }
+
+  @Override
+  public @Nullable Step piece(Name apex, long sequence, int index) {
+    return history.piece(apex, sequence, index);
   }
 
   @Override
@@ -104,11 +155,11 @@ public final class StoredLedger implements Ledger {
     if (sequence == head.sequence()) {
       return head;
     }
-    History.Block block = history.upTo(apex, sequence);
+    History.Stretch block = history.upTo(apex, sequence);
     if (block.steps().isEmpty()) {
       return block.before();
     }
-    Heads.Run run = heads.from(block.before(), block.steps().getFirst().soaBefore());
+    Heads.Run run = bench.heads.from(block.before(), block.steps().getFirst().soaBefore());
     block.steps().forEach(run::add);
     return run.head(block.steps().getLast().soa());
   }
@@ -130,11 +181,23 @@ public final class StoredLedger implements Ledger {
     history.release(apex, throughSequence, whole(apex).size());
   }
 
+  private TableDraft open(Name apex) {
+    Revision revision = zones.revise(apex);
+    if (revision == null) {
+      throw notWhole(apex);
+    }
+    return new TableDraft(revision, bench);
+  }
+
   private Zone whole(Name apex) {
     Zone zone = zones.snapshot().get(apex);
     if (zone == null || !zone.whole()) {
-      throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
+      throw notWhole(apex);
     }
     return zone;
+  }
+
+  private static Refusal notWhole(Name apex) {
+    return new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
   }
 }

@@ -123,19 +123,20 @@ final class Subscriptions implements Ledger.Listener {
   }
 
   @Override
-  public void committed(Name apex, Head head, Set<Name> owners) {
+  public void committed(Name apex, Head head, Ledger.Owners owners) {
     Watched entry = watched.get(apex);
     if (entry == null) {
       return;
     }
     Zone before = requireNonNull(entry.zone);
     Zone after = requireNonNull(moved(apex, entry));
-    if (owners.size() > MANY_OWNERS) {
+    Set<Name> changed = owners.upTo(MANY_OWNERS + 1);
+    if (changed.size() > MANY_OWNERS) {
       mark(Watches.within(apex, apex));
       return;
     }
     // Sorted, since the order of marking reaches the link, and a set's order may differ by node.
-    for (Name owner : new TreeSet<>(owners)) {
+    for (Name owner : new TreeSet<>(changed)) {
       if (!before.at(owner).equals(after.at(owner))) {
         mark(reach(before, after, owner));
       }

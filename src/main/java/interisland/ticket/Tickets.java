@@ -22,7 +22,6 @@ import interisland.zone.Head;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -295,7 +294,7 @@ public final class Tickets implements Subject<TicketCommand> {
     }
 
     @Override
-    public void committed(Name apex, Head before, Set<Name> owners) {}
+    public void committed(Name apex, Head before, Ledger.Owners owners) {}
 
     @Override
     public void replaced(Name apex) {

@@ -1,5 +1,7 @@
 package interisland.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -20,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
@@ -172,6 +175,11 @@ public final class Transfers {
     private final Zone zone;
     private long reached;
 
+    /** The next step if it has pieces. They are read twice: for deletions, then for additions. */
+    private @Nullable Step large;
+
+    private int piecesRead;
+
     History(Zone zone, long from) {
       this.zone = zone;
       this.reached = from;
@@ -182,6 +190,11 @@ public final class Transfers {
       if (reached == zone.head().sequence()) {
         return CompletableFuture.supplyAsync(this::end, stateLoop);
       }
+      Step step = large;
+      if (step != null) {
+        return CompletableFuture.supplyAsync(() -> readPiece(step), stateLoop)
+            .thenApplyAsync(piece -> records(step, piece.delta()), background);
+      }
       return CompletableFuture.supplyAsync(this::read, stateLoop)
           .thenApplyAsync(this::records, background);
     }
@@ -190,6 +203,12 @@ public final class Transfers {
       List<Step> steps = ledger.history(zone.apex(), reached, PIECE_BYTES);
       require(!steps.isEmpty() && steps.getFirst().sequence() == reached + 1);
       return steps;
+    }
+
+    private Step readPiece(Step step) {
+      Step piece = ledger.piece(zone.apex(), step.sequence(), piecesRead % step.pieces());
+      require(piece != null);
+      return requireNonNull(piece);
     }
 
     /** The closing SOA makes the client commit, so it goes only if the history stayed the same. */
@@ -205,7 +224,25 @@ public final class Transfers {
       }
     }
 
+    private Optional<Iterator<Rr>> records(Step step, Delta piece) {
+      piecesRead++;
+      List<Rr> records =
+          new ArrayList<>(piecesRead <= step.pieces() ? piece.deletes() : piece.adds());
+      if (piecesRead == step.pieces()) {
+        records.add(step.soa());
+      } else if (piecesRead == 2 * step.pieces()) {
+        large = null;
+        reached = step.sequence();
+      }
+      return Optional.of(records.iterator());
+    }
+
     private Optional<Iterator<Rr>> records(List<Step> steps) {
+      if (steps.getFirst().pieces() > 0) {
+        large = steps.getFirst();
+        piecesRead = 0;
+        return Optional.of(List.of(large.soaBefore()).iterator());
+      }
       List<Rr> records = new ArrayList<>();
       for (Step step : steps) {
         if (step.sequence() <= zone.head().sequence()) {

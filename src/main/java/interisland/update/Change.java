@@ -24,12 +24,14 @@ final class Change {
 
   /** One name's records as they now stand, sorted. */
   private static final class Owned {
+    final List<Rr> before;
     final List<Rr> records;
 
     /** The last TTL given to each type, kept once a set's records disagree. */
     @Nullable Map<Integer, Integer> ttls;
 
     Owned(List<Rr> before) {
+      this.before = before;
       records = new ArrayList<>(before);
     }
   }
@@ -90,16 +92,28 @@ final class Change {
 
   /** Adds the transaction to the draft, unless it changes nothing. */
   void apply() {
+    Delta delta = exact();
+    int serial = Serials.of(draft.soa());
+    if (!delta.deletes().isEmpty()
+        || !delta.adds().isEmpty()
+        || !soa.equals(draft.soa())
+        || draft.pieces() > 0) {
+      Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
+      draft.apply(new Delta(next, delta.deletes(), delta.adds()));
+    }
+  }
+
+  /** Adds the edits to the draft as a piece of a larger transaction. */
+  void applyAsPiece() {
+    Delta delta = exact();
+    draft.applyPiece(delta.deletes(), delta.adds());
+  }
+
+  private Delta exact() {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
-    owners.forEach((owner, owned) -> Delta.compare(draft.at(owner), settled(owned), deletes, adds));
-    owners.clear();
-    if (deletes.isEmpty() && adds.isEmpty() && soa.equals(draft.soa())) {
-      return;
-    }
-    int serial = Serials.of(draft.soa());
-    draft.apply(
-        new Delta(Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa, deletes, adds));
+    owners.forEach((_, owned) -> Delta.compare(owned.before, settled(owned), deletes, adds));
+    return new Delta(soa, deletes, adds);
   }
 
   private Owned owned(Name owner) {

@@ -1,31 +1,72 @@
 package interisland.update;
 
+import interisland.codec.ByteWriter;
+import interisland.delta.Edit;
 import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.ledger.Pieces;
 import interisland.state.Replica;
-import java.util.Arrays;
+import interisland.zone.Zone;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Takes one large transaction through {@link Staging}, a command at a time, on the state loop. */
 final class LargeUpload {
-  /** A transaction of more bytes, about 5,000 edits, would hold the state loop too long. */
-  static final int FROM_BYTES = 256 << 10;
-
-  static final int MAX_BYTES = 512 << 20;
-  private static final int PART_BYTES = 192 << 10;
   private static final long POLL_MS = 50;
 
-  private final Replica replica;
-  private final Name zone;
-  private final CompletableFuture<Object> result = new CompletableFuture<>();
-  private byte[] bytes;
-  private int sent;
+  private record Item(Rr record, boolean add) {}
 
-  LargeUpload(Replica replica, Name zone, byte[] transaction) {
+  private final Replica replica;
+  private final CompletableFuture<Object> result = new CompletableFuture<>();
+
+  /** Transactions that share no name. The last has only the SOAs. */
+  private final List<Transaction> parts = new ArrayList<>();
+
+  /**
+   * Cuts the transaction up, on the caller's thread, or refuses it as too large.
+   *
+   * @param recent some version of the zone, which serves only to make the parts compress well
+   */
+  LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent) {
     this.replica = replica;
-    this.zone = zone;
-    bytes = transaction;
+    List<Item> items =
+        Edit.sorted(
+            Stream.concat(
+                    whole.deletes().stream().map(record -> new Item(record, false)),
+                    whole.adds().stream().map(record -> new Item(record, true)))
+                .toList(),
+            item -> item.record().owner(),
+            item -> recent != null && recent.exists(item.record().owner()));
+    Transaction last = emptyPart(whole);
+    long partBytes = Pieces.BYTES;
+    long ownerBytes = 0;
+    Name owner = null;
+    for (Item item : items) {
+      Rr record = item.record();
+      if (!record.owner().equals(owner)) {
+        owner = record.owner();
+        ownerBytes = 0;
+        if (partBytes >= Pieces.BYTES) {
+          parts.add(emptyPart(whole));
+          partBytes = 0;
+        }
+      }
+      ownerBytes += Pieces.bytes(record);
+      partBytes += Pieces.bytes(record);
+      Pieces.checkOwner(owner, ownerBytes);
+      Transaction part = record.type() == Type.SOA ? last : parts.getLast();
+      (item.add() ? part.adds() : part.deletes()).add(record);
+    }
+    parts.add(last);
+  }
+
+  private static Transaction emptyPart(Transaction whole) {
+    return new Transaction(whole.zone(), new ArrayList<>(), new ArrayList<>(), whole.base());
   }
 
   /** Gives an {@link Applied}. */
@@ -36,32 +77,26 @@ final class LargeUpload {
 
   private void begin() {
     propose(
-        new UpdateCommand.Begin(zone, bytes.length),
+        new UpdateCommand.Begin(parts.getFirst().zone()),
         id -> {
           if (id.isEmpty()) {
             replica.loop().schedule(POLL_MS, this::begin);
           } else {
-            send((Long) id.getFirst());
+            send((Long) id.getFirst(), 0);
           }
         });
   }
 
-  private void send(long id) {
-    byte[] part = Arrays.copyOfRange(bytes, sent, Math.min(bytes.length, sent + PART_BYTES));
-    sent += part.length;
-    if (sent == bytes.length) {
-      bytes = new byte[0];
-      sent = 0;
-    }
+  private void send(long id, int index) {
+    ByteWriter part = new ByteWriter(Pieces.BYTES);
+    parts.get(index).write(part);
     propose(
-        new UpdateCommand.Part(id, part),
-        ready -> {
-          if ((Boolean) ready.getFirst()) {
-            propose(new UpdateCommand.Finish(id), applied -> result.complete(applied.getFirst()));
-          } else if (bytes.length > 0) {
-            send(id);
+        new UpdateCommand.Part(id, index, index == parts.size() - 1, part.toBytes()),
+        outcome -> {
+          if (outcome.getFirst() instanceof Integer next) {
+            send(id, next);
           } else {
-            replica.loop().schedule(POLL_MS, () -> send(id));
+            result.complete(outcome.getFirst());
           }
         });
   }

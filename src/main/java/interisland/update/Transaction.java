@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
+import interisland.ledger.Pieces;
 import java.util.Arrays;
 import java.util.List;
 import org.xbill.DNS.Type;
@@ -26,6 +27,17 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
 
   static Transaction read(ByteReader in) {
     return new Transaction(Name.fromWire(in.sized()), Rr.readList(in), Rr.readList(in), in.sized());
+  }
+
+  /** Its size, as {@link Pieces#bytes} counts. */
+  long bytes() {
+    long bytes = 0;
+    for (List<Rr> records : List.of(deletes, adds)) {
+      for (Rr record : records) {
+        bytes += Pieces.bytes(record);
+      }
+    }
+    return bytes;
   }
 
   /** Gathers its edits, which are yet to be applied. */

@@ -21,13 +21,13 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
   /**
    * Opens the way for one large transaction. Gives its ID, or nothing while another has the way.
    */
-  record Begin(Name zone, int bytes) implements UpdateCommand {}
+  record Begin(Name zone) implements UpdateCommand {}
 
-  /** The next of its bytes, or none. Gives whether the node that asks is ready to finish. */
-  record Part(long id, byte[] bytes) implements UpdateCommand {}
-
-  /** Commits it, and gives {@link Applied}. */
-  record Finish(long id) implements UpdateCommand {}
+  /**
+   * A {@link Transaction} with some of its names, or the last part, which commits it. Gives the
+   * index of the part that is wanted next, or {@link Applied} once it is committed or refused.
+   */
+  record Part(long id, int index, boolean last, byte[] bytes) implements UpdateCommand {}
 
   /** The leader's: drops it, unless it has been heard of since. */
   record Abandon(long id, long steps) implements UpdateCommand {}

@@ -66,9 +66,8 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
   public Object apply(UpdateCommand command) {
     return switch (command) {
       case Requests requests -> apply(requests.requests());
-      case UpdateCommand.Begin begin -> staging.begin(begin.zone(), begin.bytes());
-      case UpdateCommand.Part part -> List.of(staging.add(part.id(), part.bytes()));
-      case UpdateCommand.Finish finish -> List.of(staging.finish(finish.id()));
+      case UpdateCommand.Begin begin -> staging.begin(begin.zone());
+      case UpdateCommand.Part part -> List.of(staging.add(part));
       case UpdateCommand.Abandon abandon -> {
         staging.abandon(abandon.id(), abandon.steps());
         yield List.of();

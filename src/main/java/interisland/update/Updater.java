@@ -1,10 +1,10 @@
 package interisland.update;
 
 import interisland.codec.ByteWriter;
-import interisland.delta.HeapNeed;
 import interisland.dns.Name;
 import interisland.health.Failures;
 import interisland.health.Refusal;
+import interisland.ledger.Pieces;
 import interisland.state.Replica;
 import interisland.state.View;
 import interisland.state.Views;
@@ -24,6 +24,13 @@ import org.xbill.DNS.Rcode;
  * ends only once its changes are durable on a majority and every later lookup shows them.
  */
 public final class Updater {
+  /** The heap that an edit takes, parsed and sorted, on the one node that a client hands it to. */
+  private static final long HEAP_BYTES_AN_EDIT = 300;
+
+  /** Leaves room for other calls' data, and for the node's own. */
+  private static final long HEAP_BYTES_A_BYTE = 5;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
@@ -43,18 +50,15 @@ public final class Updater {
     Deque<Request> requests = new ArrayDeque<>();
     ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
     Set<Name> zones = new HashSet<>();
-    ByteWriter one = new ByteWriter();
     for (Transaction transaction : transactions) {
-      one.clear();
-      transaction.write(one);
-      boolean large = one.size() >= LargeUpload.FROM_BYTES;
+      boolean large = transaction.bytes() > Pieces.BYTES;
       if (large || batch.size() >= RequestQueue.COMMAND_BYTES) {
         close(batch, zones, requests);
       }
       if (large) {
-        requests.add(large(transaction, one.toBytes()));
+        requests.add(large(transaction));
       } else {
-        batch.raw(one.toBytes());
+        transaction.write(batch);
         zones.add(transaction.zone());
       }
     }
@@ -76,30 +80,28 @@ public final class Updater {
   }
 
   /**
-   * Refuses a transaction that no node like this could apply, as it would stop them all at every
-   * start. A reader calls this as one grows.
+   * Refuses a transaction that this node could not hold while it cuts it up. Other nodes hold only
+   * a piece at a time. A reader calls this as one grows.
    */
-  public static void requireRoom(long edits, long wireBytes) {
-    if (wireBytes > LargeUpload.MAX_BYTES) {
-      throw new Refusal(
-          Refusal.Reason.TOO_LARGE,
-          "a transaction may take at most " + (LargeUpload.MAX_BYTES >> 20) + " MiB");
-    }
-    if (!HeapNeed.of(edits, wireBytes).fits()) {
+  public static void requireRoom(long edits, long bytes) {
+    Pieces.checkTransaction(edits, bytes);
+    if (edits * HEAP_BYTES_AN_EDIT + bytes * HEAP_BYTES_A_BYTE > HEAP_BYTES) {
       throw new Refusal(
           Refusal.Reason.TOO_LARGE,
           "a transaction of %d edits is too large for this node's heap of %d MiB; split it"
-              .formatted(edits, HeapNeed.AVAILABLE >> 20));
+              .formatted(edits, HEAP_BYTES >> 20));
     }
   }
 
-  private Request large(Transaction transaction, byte[] bytes) {
+  private Request large(Transaction transaction) {
     try {
-      requireRoom((long) transaction.deletes().size() + transaction.adds().size(), bytes.length);
+      requireRoom(
+          (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
+      return new LargeUpload(replica, transaction, views.latest().zones().get(transaction.zone()))
+          ::start;
     } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
-    return new LargeUpload(replica, transaction.zone(), bytes)::start;
   }
 
   /**

@@ -67,7 +67,7 @@ public final class Notifier {
     ledger.listen(
         new Ledger.Listener() {
           @Override
-          public void committed(Name apex, Head before, Set<Name> owners) {
+          public void committed(Name apex, Head before, Ledger.Owners owners) {
             changed(apex);
           }
 

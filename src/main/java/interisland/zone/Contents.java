@@ -1,8 +1,6 @@
 package interisland.zone;
 
 import interisland.dns.Name;
-import interisland.dns.Rr;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -12,8 +10,6 @@ import org.xbill.DNS.Type;
  * exactly when it has an entry.
  */
 final class Contents {
-  private static final byte[] NOTHING = {};
-
   /**
    * What a lookup needs to know of a table without searching it. In the masks, bit {@code n % 64}
    * is set if such a name of n bytes has ever been there.
@@ -52,34 +48,49 @@ final class Contents {
     return new Summary(whole, size, cutLengths, wildcardLengths);
   }
 
-  /** Uses the node as scratch. */
-  void put(Name owner, List<Rr> records, Node node) {
+  /** Takes back all that was written after a version was frozen. */
+  void revert(Table version, Summary itsSummary) {
+    writer.revert(version);
+    size = itsSummary.size();
+    cutLengths = itsSummary.cutLengths();
+    wildcardLengths = itsSummary.wildcardLengths();
+  }
+
+  /** Replaces a name's {@link Records}, using the node as scratch. */
+  void put(Name owner, byte[] records, Node node) {
     require(owner, true);
-    boolean existed = writer.latest().read(owner, node);
-    if (!existed && records.isEmpty()) {
+    writer.latest().seek(owner.wire(), 0, owner.length(), owner.hash(), node);
+    put(owner.wire(), 0, owner.length(), owner.hash(), records, records.length, node);
+  }
+
+  /** The node must be what {@link Table#seek} has just given for the name. */
+  void put(byte[] name, int from, int to, long hash, byte[] records, int length, Node node) {
+    boolean existed = node.exists();
+    if (!existed && length == 0) {
       return;
     }
-    size += (records.isEmpty() ? 0 : 1) - (existed && node.hasRecords() ? 1 : 0);
+    size += (length == 0 ? 0 : 1) - (node.hasRecords() ? 1 : 0);
+    int apexAt = to - apex.length();
     int flags = 0;
-    for (Rr record : records) {
-      flags |= record.type() == Type.NS && !owner.equals(apex) ? Node.CUT : 0;
-      flags |= record.type() == Type.DNAME ? Node.REDIRECTS : 0;
+    for (int at = 0; at < length; at = Records.next(records, at)) {
+      flags |= Records.type(records, at) == Type.NS && from < apexAt ? Node.CUT : 0;
+      flags |= Records.type(records, at) == Type.DNAME ? Node.REDIRECTS : 0;
     }
-    cutLengths |= flags == 0 ? 0 : 1L << owner.length();
-    int change =
-        write(owner, existed, flags, existed ? node.children() : 0, Records.pack(records), node);
+    cutLengths |= flags == 0 ? 0 : 1L << (to - from);
+    node.set(name, from, apexAt, flags, node.children(), records, 0, length);
+    int change = write(hash, existed, node);
     // The apex always exists, so its children are not counted.
-    for (Name child = owner; change != 0 && !child.equals(apex); ) {
-      Name parent = child.parent();
-      wildcardLengths |= child.isWildcard() ? 1L << parent.length() : 0;
-      if (parent.length() == apex.length()) {
+    for (int child = from; change != 0 && child < apexAt; ) {
+      int parent = child + name[child] + 1;
+      wildcardLengths |= name[child] == 1 && name[child + 1] == '*' ? 1L << (to - parent) : 0;
+      if (parent == apexAt) {
         break;
       }
-      change =
-          writer.latest().read(parent, node)
-              ? write(
-                  parent, true, node.flags(), node.children() + change, node.packedRecords(), node)
-              : write(parent, false, 0, 1, NOTHING, node);
+      long parentHash = Name.hash(name, parent, to - parent);
+      writer.latest().seek(name, parent, to, parentHash, node);
+      boolean parentExisted = node.exists();
+      node.setChildren(name, parent, apexAt, node.children() + change);
+      change = write(parentHash, parentExisted, node);
       child = parent;
     }
   }
@@ -87,27 +98,18 @@ final class Contents {
   void hold(Name name, @Nullable Verdict verdict) {
     require(name, false);
     Node node = new Node();
-    boolean held = writer.latest().read(name, node);
-    if (verdict != null) {
-      writer.write(name, Node.encode(name, keyLength(name), verdict), node);
-      size += held ? 0 : 1;
-    } else if (held) {
-      size += write(name, true, 0, 0, NOTHING, node);
+    writer.latest().seek(name.wire(), 0, name.length(), name.hash(), node);
+    boolean held = node.exists();
+    if (held || verdict != null) {
+      node.set(name, name.length() - apex.length(), verdict);
+      size += write(name.hash(), held, node);
     }
   }
 
   /** Returns 1 if the name came into being, and -1 if it ceased to exist. */
-  private int write(
-      Name name, boolean existed, int flags, int children, byte[] records, Node scratch) {
-    boolean exists = children > 0 || records.length > 0;
-    byte[] entry =
-        Node.encode(name, keyLength(name), exists ? flags : Node.DELETED, children, records);
-    writer.write(name, entry, scratch);
-    return Boolean.compare(exists, existed);
-  }
-
-  private int keyLength(Name name) {
-    return name.length() - apex.length();
+  private int write(long hash, boolean existed, Node node) {
+    writer.write(hash, node);
+    return Boolean.compare(node.exists(), existed);
   }
 
   private void require(Name name, boolean wholeZone) {

@@ -9,9 +9,11 @@ import interisland.dns.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One name's entry, copied out of a table. One thread uses it, again and again.
+ * One name's entry, copied out of a table or on its way into one. One thread uses it, again and
+ * again.
  *
  * <p>An entry is its key (the name less the apex, after its length), flags, the count of its child
  * entries if it has any, a foreign part if it has one, and its {@link Records}. A foreign part is
@@ -33,6 +35,9 @@ public final class Node {
   private static final int PARENT = 16;
   private static final int FOREIGN = 32;
   private static final int FOREIGN_HEADER_BYTES = 5;
+
+  /** Where {@link Table#seek} found the entry, or the complement of where it would go. */
+  int slot;
 
   private byte[] bytes = new byte[128];
   private int size;
@@ -58,35 +63,54 @@ public final class Node {
     return ownerOffset;
   }
 
-  static byte[] encode(Name name, int keyLength, int flags, int children, byte[] rest) {
-    int start = keyLength + 2 + (children > 0 ? Integer.BYTES : 0);
-    byte[] entry = new byte[start + rest.length];
+  /** Becomes an entry of a whole zone: a deleted one, if it has no children and no records. */
+  void set(
+      byte[] name, int from, int to, int newFlags, int children, byte[] rest, int start, int end) {
+    boolean exists = children > 0 || end > start;
+    fill(name, from, to, exists ? newFlags : DELETED, children, rest, start, end);
+  }
+
+  void setChildren(byte[] name, int from, int to, int children) {
+    set(name, from, to, flags, children, bytes, recordsFrom, size);
+  }
+
+  /** Becomes an entry of a partial replica: a deleted one, if there is no verdict. */
+  void set(Name name, int keyLength, @Nullable Verdict verdict) {
+    if (verdict == null) {
+      fill(name.wire(), 0, keyLength, DELETED, 0, bytes, 0, 0);
+      return;
+    }
+    List<Rr> sorted = verdict.records().stream().sorted().toList();
+    byte[] rest = Records.pack(sorted);
+    Verdict.Kind kind = verdict.kind();
+    int newFlags = kind == Verdict.Kind.ABSENT ? ABSENT : 0;
+    if (kind == Verdict.Kind.DELEGATED || kind == Verdict.Kind.REDIRECTED) {
+      if (sorted.isEmpty() || !name.isWithin(sorted.getFirst().owner())) {
+        throw new MalformedException("the verdict on " + name + " has no records from above it");
+      }
+      ByteWriter glue = new ByteWriter();
+      verdict.glue().forEach(record -> record.write(glue));
+      ByteWriter out = new ByteWriter().u8(sorted.getFirst().owner().length());
+      rest = out.u32(glue.size()).raw(glue.toBytes()).raw(rest).toBytes();
+      newFlags = FOREIGN | (kind == Verdict.Kind.DELEGATED ? CUT : REDIRECTS);
+    }
+    fill(name.wire(), 0, keyLength, newFlags, 0, rest, 0, rest.length);
+  }
+
+  /** The rest is copied first, as it may lie in this node. */
+  private void fill(
+      byte[] name, int from, int to, int newFlags, int children, byte[] rest, int start, int end) {
+    int keyLength = to - from;
+    int restAt = keyLength + 2 + (children > 0 ? Integer.BYTES : 0);
+    byte[] entry = reserve(restAt + end - start);
+    System.arraycopy(rest, start, entry, restAt, end - start);
     entry[0] = (byte) keyLength;
-    System.arraycopy(name.wire(), 0, entry, 1, keyLength);
-    entry[keyLength + 1] = (byte) ((flags & ~PARENT) | (children > 0 ? PARENT : 0));
+    System.arraycopy(name, from, entry, 1, keyLength);
+    entry[keyLength + 1] = (byte) ((newFlags & ~PARENT) | (children > 0 ? PARENT : 0));
     if (children > 0) {
       Wire.putU32(entry, keyLength + 2, children);
     }
-    System.arraycopy(rest, 0, entry, start, rest.length);
-    return entry;
-  }
-
-  static byte[] encode(Name name, int keyLength, Verdict verdict) {
-    List<Rr> sorted = verdict.records().stream().sorted().toList();
-    byte[] records = Records.pack(sorted);
-    Verdict.Kind kind = verdict.kind();
-    if (kind == Verdict.Kind.EXISTS || kind == Verdict.Kind.ABSENT) {
-      return encode(name, keyLength, kind == Verdict.Kind.ABSENT ? ABSENT : 0, 0, records);
-    }
-    if (sorted.isEmpty() || !name.isWithin(sorted.getFirst().owner())) {
-      throw new MalformedException("the verdict on " + name + " has no records from above it");
-    }
-    ByteWriter glue = new ByteWriter();
-    verdict.glue().forEach(record -> record.write(glue));
-    ByteWriter rest = new ByteWriter().u8(sorted.getFirst().owner().length());
-    rest.u32(glue.size()).raw(glue.toBytes()).raw(records);
-    int flags = FOREIGN | (kind == Verdict.Kind.DELEGATED ? CUT : REDIRECTS);
-    return encode(name, keyLength, flags, 0, rest.toBytes());
+    parse();
   }
 
   /** Gives room for an entry of this size. Call {@link #parse} once it is there. */
@@ -131,12 +155,8 @@ public final class Node {
     return recordsFrom < size;
   }
 
-  int flags() {
-    return flags;
-  }
-
-  static boolean isDeleted(byte[] entry) {
-    return (entry[(entry[0] & 0xff) + 1] & DELETED) != 0;
+  boolean exists() {
+    return size > 0 && !has(DELETED);
   }
 
   int keyLength() {
@@ -159,10 +179,6 @@ public final class Node {
       glue.add(Rr.read(in));
     }
     return glue;
-  }
-
-  byte[] packedRecords() {
-    return Arrays.copyOfRange(bytes, recordsFrom, size);
   }
 
   List<Rr> records(Name owner) {

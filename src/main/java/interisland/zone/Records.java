@@ -57,7 +57,34 @@ public final class Records {
     return records;
   }
 
-  static byte[] pack(List<Rr> records) {
+  /** The order of one owner's records, as {@link Rr#compareTo}. */
+  public static int compare(byte[] first, int at, byte[] second, int other) {
+    int order = Integer.compare(type(first, at), type(second, other));
+    if (order == 0) {
+      order = compareData(first, at, second, other);
+    }
+    return order == 0 ? Integer.compare(ttl(first, at), ttl(second, other)) : order;
+  }
+
+  static int compareData(byte[] first, int at, byte[] second, int other) {
+    return Arrays.compareUnsigned(
+        first,
+        at + HEADER_BYTES,
+        next(first, at),
+        second,
+        other + HEADER_BYTES,
+        next(second, other));
+  }
+
+  public static int count(byte[] bytes, int from, int to) {
+    int count = 0;
+    for (int at = from; at < to; at = next(bytes, at)) {
+      count++;
+    }
+    return count;
+  }
+
+  public static byte[] pack(List<Rr> records) {
     byte[] bytes = new byte[Math.toIntExact(packedBytes(records))];
     int at = 0;
     for (Rr record : records) {
@@ -66,7 +93,7 @@ public final class Records {
     return bytes;
   }
 
-  static long packedBytes(List<Rr> records) {
+  private static long packedBytes(List<Rr> records) {
     long bytes = 0;
     for (Rr record : records) {
       bytes += HEADER_BYTES + record.data().length;

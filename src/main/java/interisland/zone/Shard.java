@@ -58,6 +58,7 @@ final class Shard {
   private int end;
   private int deadBytes;
   private int deletedEntries;
+  private long lastVersion = -1;
 
   /** Copies a block that {@link ShardImage#pack} made. */
   Shard(byte[] block, int length) {
@@ -177,7 +178,7 @@ final class Shard {
     return touchEntry(word);
   }
 
-  /** Reads the entries that {@link #forEachNear} will. */
+  /** Reads the entries that {@link #findNear} will. */
   int touchNear(long lowestHash) {
     int tagBits = fingerprint(lowestHash, offsetMask) & tagMask();
     int sum = 0;
@@ -189,13 +190,13 @@ final class Shard {
     return sum;
   }
 
-  /** Visits the live entries that may have the tag whose lowest hash this is. */
-  void forEachNear(long lowest, long version, Node node, Consumer<Node> visitor) {
+  /** Offers the live entries that may have the tag whose lowest hash this is. */
+  void findNear(long lowest, long version, Namesakes into) {
     int tagMask = tagMask();
     int tagBits = fingerprint(lowest, offsetMask) & tagMask;
     for (int slot = home(lowest, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
-      if ((word & tagMask) == tagBits && isLive(word, version, node)) {
-        visitor.accept(node);
+      if ((word & tagMask) == tagBits && isLive(word, version, into.candidate())) {
+        into.consider();
       }
     }
   }
@@ -222,9 +223,10 @@ final class Shard {
   }
 
   /** Adds an entry at the slot that {@link #find} gave, unless the shard is too full. */
-  boolean append(int found, long hash, byte[] entry, long version) {
+  boolean append(int found, long hash, Node entry, long version) {
+    int size = entry.recordsTo();
     boolean fresh = found < 0;
-    if (entry.length > capacity - end - MAX_APPEND_OVERHEAD
+    if (size > capacity - end - MAX_APPEND_OVERHEAD
         || (fresh && usedSlots >= slots - slots / 5 - 1)) {
       return false;
     }
@@ -234,19 +236,44 @@ final class Shard {
     ALL.set(JAVA_LONG_UNALIGNED, at - VERSION_BACK, version);
     int replaced = word(slot) & offsetMask;
     ALL.set(INT, at - REPLACED_BACK, replaced);
-    ALL.set(JAVA_BYTE, at++, (byte) Math.min(entry.length, LONG_SIZE));
-    if (entry.length >= LONG_SIZE) {
-      ALL.set(INT, at, entry.length);
+    ALL.set(JAVA_BYTE, at++, (byte) Math.min(size, LONG_SIZE));
+    if (size >= LONG_SIZE) {
+      ALL.set(INT, at, size);
       at += Integer.BYTES;
     }
-    MemorySegment.copy(entry, 0, ALL, JAVA_BYTE, at, entry.length);
-    end = (int) (at - address) + entry.length;
+    MemorySegment.copy(entry.bytes(), 0, ALL, JAVA_BYTE, at, size);
+    end = (int) (at - address) + size;
     usedSlots += fresh ? 1 : 0;
     deadBytes += VERSION_BACK + (fresh ? 0 : storedBytes(replaced));
-    deletedEntries += (Node.isDeleted(entry) ? 1 : 0) - (fresh ? 0 : deletedAt(replaced));
+    deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - (fresh ? 0 : deletedAt(replaced));
+    lastVersion = version;
     VarHandle.releaseFence();
     ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
     return true;
+  }
+
+  /**
+   * Unlinks the entries that are newer than a version, and takes the shard back into use. Their
+   * bytes stay, as a reader may be walking past them. A slot that they filled can be emptied, since
+   * no older entry had to probe past it.
+   */
+  void revert(long version) {
+    for (int slot = 0; slot < slots && lastVersion > version; slot++) {
+      int word = word(slot);
+      int newest = word & offsetMask;
+      int kept = visible(newest, version);
+      if (kept != newest) {
+        usedSlots -= kept == 0 ? 1 : 0;
+        deadBytes += storedBytes(newest) - (kept == 0 ? 0 : storedBytes(kept));
+        deletedEntries += (kept == 0 ? 0 : deletedAt(kept)) - deletedAt(newest);
+        ALL.set(INT, slotAddress(slot), kept == 0 ? 0 : (word & ~offsetMask) | kept);
+      }
+    }
+    lastVersion = Math.min(lastVersion, version);
+    if (retired) {
+      retired = false;
+      OffHeap.retire(-capacity);
+    }
   }
 
   void retain() {
@@ -314,12 +341,18 @@ final class Shard {
     return read(word, version, into) && !into.has(Node.DELETED);
   }
 
-  private boolean read(int word, long version, Node into) {
-    int offset = word & offsetMask;
+  /** The offset of the entry that a version sees in place of this one, or 0. */
+  private int visible(int newest, long version) {
+    int offset = newest;
     while (offset >= packedEnd
         && ALL.get(JAVA_LONG_UNALIGNED, address + offset - VERSION_BACK) > version) {
       offset = ALL.get(INT, address + offset - REPLACED_BACK);
     }
+    return offset;
+  }
+
+  private boolean read(int word, long version, Node into) {
+    int offset = visible(word & offsetMask, version);
     if (offset == 0) {
       return false;
     }

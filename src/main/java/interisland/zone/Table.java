@@ -1,11 +1,9 @@
 package interisland.zone;
 
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -20,6 +18,19 @@ record Table(Name apex, Layout layout, long version) {
       int slot =
           layout.shard(hash).find(hash, name, from, to - from - apex.length(), version, into);
       return slot >= 0 && !into.has(Node.DELETED);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** Readies the node for {@link TableWriter#write}. It is empty if the name has no entry. */
+  void seek(byte[] name, int from, int to, long hash, Node into) {
+    try {
+      into.slot =
+          layout.shard(hash).find(hash, name, from, to - from - apex.length(), version, into);
+      if (into.slot < 0 || into.has(Node.DELETED)) {
+        into.clear();
+      }
     } finally {
       Reference.reachabilityFence(layout);
     }
@@ -57,20 +68,10 @@ record Table(Name apex, Layout layout, long version) {
     }
   }
 
-  void forEachOwner(int tag, Node scratch, BiConsumer<Name, List<Rr>> visitor) {
+  void withTag(int tag, Namesakes into) {
     try {
-      layout
-          .shard(lowestHash(tag))
-          .forEachNear(
-              lowestHash(tag),
-              version,
-              scratch,
-              node -> {
-                Name name = node.name(apex);
-                if (node.hasRecords() && name.tag() == tag) {
-                  visitor.accept(name, node.records(name));
-                }
-              });
+      into.begin(apex, tag);
+      layout.shard(lowestHash(tag)).findNear(lowestHash(tag), version, into);
     } finally {
       Reference.reachabilityFence(layout);
     }

@@ -45,25 +45,31 @@ final class TableWriter {
     return frozen;
   }
 
-  /** Replaces the name's entry, using the node as scratch. */
-  void write(Name name, byte[] entry, Node scratch) {
+  /** Writes an entry to the slot that {@link Table#seek} has just noted in its node. */
+  void write(long hash, Node entry) {
     frozen = null;
-    long hash = name.hash();
-    int keyLength = name.length() - next.apex().length();
-    while (true) {
+    for (int slot = entry.slot; ; ) {
       Layout layout = next.layout();
       Shard shard = layout.shard(hash);
       try {
-        int slot = shard.find(hash, name.wire(), 0, keyLength, next.version(), scratch);
         if (shard.append(slot, hash, entry, next.version())) {
           return;
         }
       } finally {
         Reference.reachabilityFence(layout);
       }
-      int needed = entry.length + Shard.MAX_APPEND_OVERHEAD;
-      Shard compacted = shard.compacted(room, needed);
-      replace(shard, compacted != null ? List.of(compacted) : repacked(shard, needed));
+      slot = makeRoom(shard, hash, entry);
+    }
+  }
+
+  /** Takes back all that was written after a version, which must be the last that was frozen. */
+  @SuppressWarnings("ReferenceEquality") // the same object until something is written
+  void revert(Table version) {
+    if (frozen != version) {
+      version.layout().shards().forEach(shard -> shard.revert(version.version()));
+      next = new Table(version.apex(), version.layout(), version.version() + 1);
+      frozen = version;
+      layoutShared = true;
     }
   }
 
@@ -84,6 +90,17 @@ final class TableWriter {
     } finally {
       Reference.reachabilityFence(layout);
     }
+  }
+
+  /** Gives the entry's slot in the shard that replaces this one. */
+  private int makeRoom(Shard full, long hash, Node entry) {
+    int needed = entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD;
+    Shard compacted = full.compacted(room, needed);
+    replace(full, compacted != null ? List.of(compacted) : repacked(full, needed));
+    byte[] name = entry.name(next.apex()).wire();
+    Node found = new Node();
+    next.seek(name, 0, name.length, hash, found);
+    return found.slot;
   }
 
   private List<Shard> repacked(Shard shard, int nextEntryBytes) {

@@ -6,7 +6,6 @@ import interisland.zone.Verdict.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -24,9 +23,9 @@ final class TableZone implements Zone {
   /** The name of the file that this version's shards were last saved in, if they had their own. */
   volatile @Nullable String savedAs;
 
-  TableZone(Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {
-    this.table = contents.writer().freeze();
-    this.summary = contents.summary();
+  TableZone(Table table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {
+    this.table = table;
+    this.summary = summary;
     this.info = info;
     this.head = head;
     this.soa = soa;
@@ -134,16 +133,6 @@ final class TableZone implements Zone {
   @Override
   public boolean exists(Name name) {
     return whole() && (name.equals(apex()) || table.read(name, new Node()));
-  }
-
-  @Override
-  public void forEachOwner(int tag, Node scratch, BiConsumer<Name, List<Rr>> visitor) {
-    table.forEachOwner(tag, scratch, visitor);
-  }
-
-  @Override
-  public int touch(int[] tags, int count) {
-    return table.touch(tags, count);
   }
 
   @Override

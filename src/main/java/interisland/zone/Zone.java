@@ -3,7 +3,6 @@ package interisland.zone;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +47,6 @@ public interface Zone {
 
   /** Whether a name of a whole zone owns records or has descendants. Wildcards do not count. */
   boolean exists(Name name);
-
-  /**
-   * Visits, in any order, the names with this {@link Name#tag} that own records, as {@link #at}.
-   */
-  void forEachOwner(int tag, Node scratch, BiConsumer<Name, List<Rr>> visitor);
-
-  /** Reads the memory of the names with the first tags, all at once. The result means nothing. */
-  int touch(int[] tags, int count);
 
   /** Every name that owns records other than the SOA, or that has a verdict, in hash order. */
   Iterable<Name> names();

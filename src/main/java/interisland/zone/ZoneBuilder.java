@@ -72,7 +72,8 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
       throw fault;
     }
     contents.writer().tighten();
-    TableZone zone = new TableZone(contents, NO_INFO, NO_HEAD, soa);
+    TableZone zone =
+        new TableZone(contents.writer().freeze(), contents.summary(), NO_INFO, NO_HEAD, soa);
     zone.offer(contents);
     return zone;
   }
@@ -106,8 +107,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
     }
     try {
       List<Rr> tidy = records.size() > 1 ? tidy(records) : records;
-      ZoneRules.check(apex, owner, tidy);
-      contents.put(owner, tidy, scratch);
+      contents.put(owner, ZoneRules.check(apex, owner, tidy), scratch);
     } catch (Refusal refusal) {
       fault = refusal;
       faultyOwner = owner;

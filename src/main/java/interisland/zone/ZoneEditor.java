@@ -5,7 +5,6 @@ import interisland.dns.Rr;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +31,11 @@ public interface ZoneEditor {
   /** Adds a zone that a builder finished, replacing any with its apex. */
   void install(Zone built, ZoneInfo info, Head head);
 
-  /**
-   * A copy of a version of a whole zone, with other records at these names, for {@link #install}.
-   * It costs in proportion to the zone, and any thread may call.
-   */
-  Zone revised(Zone version, Rr soa, Iterable<Name> owners, Function<Name, List<Rr>> records);
+  /** Opens the next version of a zone, and closes any other. Null unless the zone is held whole. */
+  @Nullable Revision revise(Name apex);
+
+  /** Closes an open revision, and keeps its changes. */
+  void commit(Revision revision, Rr soa, Head head);
 
   /** Adds a partial replica that holds no names, replacing any zone with its apex. */
   void installPartial(Name apex, ZoneInfo info, Head head);

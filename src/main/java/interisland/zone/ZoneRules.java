@@ -4,8 +4,8 @@ import interisland.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /** What a zone must be like, whether it is loaded, updated or received. */
@@ -22,43 +22,70 @@ public final class ZoneRules {
   private ZoneRules() {}
 
   /**
-   * Refuses records that one name may not own together.
+   * Refuses records that one name may not own together, or else gives them as {@link Records}.
    *
    * @param records all that it owns, sorted, the SOA aside; none for a name that is deleted
    */
-  public static void check(Name apex, Name owner, List<Rr> records) {
-    if (!owner.isWithin(apex)) {
-      throw refusal(owner, "is outside the zone " + apex);
+  public static byte[] check(Name apex, Name owner, List<Rr> records) {
+    records.forEach(ZoneRules::checkRecord);
+    byte[] packed = Records.pack(records);
+    checkWithin(apex, owner.wire(), 0, owner.length());
+    check(apex, owner.wire(), 0, owner.length(), packed, packed.length);
+    return packed;
+  }
+
+  public static void checkWithin(Name apex, byte[] name, int from, int to) {
+    if (!apex.encloses(name, from, to)) {
+      throw refusal(Name.fromWire(name, from), "is outside the zone " + apex);
     }
+  }
+
+  /** The same for a name within the zone, and the first bytes of these {@link Records}. */
+  public static void check(Name apex, byte[] name, int from, int to, byte[] records, int length) {
+    String fault = fault(apex, to - from == apex.length(), records, length);
+    if (fault != null) {
+      throw refusal(Name.fromWire(name, from), fault);
+    }
+    if (length > MAX_OWNER_BYTES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE,
+          Name.fromWire(name, from)
+              + " has more than "
+              + (MAX_OWNER_BYTES >> 20)
+              + " MiB of records");
+    }
+  }
+
+  private static @Nullable String fault(Name apex, boolean atApex, byte[] records, int length) {
     boolean alias = false;
     boolean servers = false;
-    Rr other = null;
-    Rr previous = null;
-    for (Rr record : records) {
-      checkRecord(record);
-      int type = record.type();
-      if (type == Type.SOA) {
-        throw refusal(owner, "has an SOA record besides the one of the zone " + apex);
+    int otherType = 0;
+    for (int previous = -1, at = 0; at < length; previous = at, at = Records.next(records, at)) {
+      int type = Records.type(records, at);
+      String fault =
+          recordFault(
+              type,
+              Records.ttl(records, at),
+              records,
+              at + Records.HEADER_BYTES,
+              Records.dataLength(records, at));
+      if (fault == null && type == Type.SOA) {
+        fault = "has an SOA record besides the one of the zone " + apex;
       }
-      if (previous != null && previous.type() == type) {
-        checkPair(previous, record);
+      if (fault == null && previous >= 0 && Records.type(records, previous) == type) {
+        fault = pairFault(records, previous, at);
+      }
+      if (fault != null) {
+        return fault;
       }
       alias |= type == Type.CNAME;
       servers |= type == Type.NS;
-      other = type == Type.CNAME || maySitBesideCname(type) ? other : record;
-      previous = record;
+      otherType = type == Type.CNAME || maySitBesideCname(type) ? otherType : type;
     }
-    if (alias && other != null) {
-      throw refusal(owner, "has a CNAME beside other data (" + Type.string(other.type()) + ")");
+    if (alias && otherType != 0) {
+      return "has a CNAME beside other data (" + Type.string(otherType) + ")";
     }
-    if (!servers && owner.equals(apex)) {
-      throw refusal(owner, "is the zone's apex, and needs an NS record");
-    }
-    if (Records.packedBytes(records) > MAX_OWNER_BYTES) {
-      throw new Refusal(
-          Refusal.Reason.TOO_LARGE,
-          owner + " has more than " + (MAX_OWNER_BYTES >> 20) + " MiB of records");
-    }
+    return atApex && !servers ? "is the zone's apex, and needs an NS record" : null;
   }
 
   public static void checkSoa(Name apex, Rr soa) {
@@ -88,56 +115,61 @@ public final class ZoneRules {
     return type == Type.CNAME || type == Type.DNAME;
   }
 
-  private static void checkPair(Rr first, Rr second) {
-    int type = first.type();
+  private static @Nullable String pairFault(byte[] records, int first, int second) {
+    int type = Records.type(records, first);
     if (isSingleton(type)) {
-      throw refusal(first.owner(), "has more than one " + Type.string(type) + " record");
+      return "has more than one " + Type.string(type) + " record";
     }
-    if (Arrays.equals(first.data(), second.data())) {
-      throw refusal(first.owner(), "has the same " + Type.string(type) + " record twice");
+    if (Records.compareData(records, first, records, second) == 0) {
+      return "has the same " + Type.string(type) + " record twice";
     }
-    if (first.ttl() != second.ttl() && !isSignature(type)) {
-      throw refusal(
-          first.owner(),
-          "has %s records with different TTLs (%d and %d)"
-              .formatted(Type.string(type), first.ttl(), second.ttl()));
+    if (Records.ttl(records, first) != Records.ttl(records, second) && !isSignature(type)) {
+      return "has %s records with different TTLs (%d and %d)"
+          .formatted(Type.string(type), Records.ttl(records, first), Records.ttl(records, second));
     }
+    return null;
   }
 
   /** Refuses a record that no zone may hold. */
   public static void checkRecord(Rr record) {
-    int type = record.type();
-    if (type < 0 || type > 0xffff || isMeta(type)) {
-      throw refusal(record.owner(), "has a record of type " + type + ", which a zone cannot hold");
-    }
-    if (record.ttl() < 0) {
-      throw refusal(record.owner(), "has a TTL over " + Integer.MAX_VALUE);
-    }
-    if (record.data().length > MAX_DATA_BYTES) {
-      throw refusal(record.owner(), "has a record with over " + MAX_DATA_BYTES + " bytes of data");
-    }
-    if (!isWellFormed(type, record.data())) {
-      throw refusal(record.owner(), "has bad data in its " + Type.string(type) + " record");
+    String fault = recordFault(record.type(), record.ttl(), record.data(), 0, record.data().length);
+    if (fault != null) {
+      throw refusal(record.owner(), fault);
     }
   }
 
+  private static @Nullable String recordFault(int type, int ttl, byte[] data, int at, int length) {
+    if (type < 0 || type > 0xffff || isMeta(type)) {
+      return "has a record of type " + type + ", which a zone cannot hold";
+    }
+    if (ttl < 0) {
+      return "has a TTL over " + Integer.MAX_VALUE;
+    }
+    if (length > MAX_DATA_BYTES) {
+      return "has a record with over " + MAX_DATA_BYTES + " bytes of data";
+    }
+    return isWellFormed(type, data, at, length)
+        ? null
+        : "has bad data in its " + Type.string(type) + " record";
+  }
+
   /** Checks the types whose data a lookup reads. */
-  private static boolean isWellFormed(int type, byte[] data) {
-    if (data.length == 0) {
+  private static boolean isWellFormed(int type, byte[] data, int at, int length) {
+    if (length == 0) {
       return type == Type.NULL || type == Type.APL || Type.string(type).startsWith("TYPE");
     }
     try {
-      return data.length
+      return length
           == switch (type) {
             case Type.A -> 4;
             case Type.AAAA -> 16;
-            case Type.NS, Type.CNAME, Type.DNAME, Type.PTR -> Name.lengthAt(data, 0);
-            case Type.MX -> 2 + Name.lengthAt(data, 2);
+            case Type.NS, Type.CNAME, Type.DNAME, Type.PTR -> Name.lengthAt(data, at);
+            case Type.MX -> 2 + Name.lengthAt(data, at + 2);
             case Type.SOA -> {
-              int first = Name.lengthAt(data, 0);
-              yield first + Name.lengthAt(data, first) + SOA_NUMBER_BYTES;
+              int first = Name.lengthAt(data, at);
+              yield first + Name.lengthAt(data, at + first) + SOA_NUMBER_BYTES;
             }
-            default -> data.length;
+            default -> length;
           };
     } catch (MalformedException e) {
       return false;

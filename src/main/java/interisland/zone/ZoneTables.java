@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +25,29 @@ public final class ZoneTables implements ZoneEditor {
     ZoneInfo info;
     Head head;
     @Nullable Rr soa;
+    @Nullable Revision revision;
 
     Held(Contents contents, ZoneInfo info, Head head, @Nullable Rr soa) {
       this.contents = contents;
       this.info = info;
       this.head = head;
       this.soa = soa;
+    }
+
+    /** The contents, once any open revision has been taken back. */
+    Contents unrevised() {
+      if (revision != null) {
+        revision.close();
+        contents.revert(revision.base(), revision.baseSummary());
+        revision = null;
+      }
+      return contents;
+    }
+
+    TableZone freeze() {
+      return revision == null
+          ? new TableZone(contents.writer().freeze(), contents.summary(), info, head, soa)
+          : new TableZone(revision.base(), revision.baseSummary(), info, head, soa);
     }
   }
 
@@ -68,15 +84,23 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
-  public Zone revised(
-      Zone version, Rr soa, Iterable<Name> owners, Function<Name, List<Rr>> records) {
-    Contents contents = ((TableZone) version).claimContents();
-    Node node = new Node();
-    owners.forEach(owner -> contents.put(owner, records.apply(owner), node));
-    contents.writer().tighten();
-    TableZone zone = new TableZone(contents, version.info(), version.head(), soa);
-    zone.offer(contents);
-    return zone;
+  public @Nullable Revision revise(Name apex) {
+    Held zone = held.get(apex);
+    if (zone == null || !zone.contents.summary().whole()) {
+      return null;
+    }
+    zone.revision = new Revision(zone.unrevised(), zone.head, requireNonNull(zone.soa), scratch);
+    return zone.revision;
+  }
+
+  @Override
+  public void commit(Revision revision, Rr soa, Head head) {
+    if (!revision.isOpen()) {
+      throw new IllegalStateException(revision.apex() + " changed under a draft");
+    }
+    revision.close();
+    change(revision.apex()).revision = null;
+    advance(revision.apex(), soa, head);
   }
 
   @Override
@@ -88,7 +112,7 @@ public final class ZoneTables implements ZoneEditor {
   public void remove(Name apex) {
     Held old = held.remove(apex);
     if (old != null) {
-      old.contents.writer().retire();
+      old.unrevised().writer().retire();
       changed.add(apex);
       snapshot = null;
     }
@@ -96,7 +120,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void put(Name apex, Name owner, List<Rr> records) {
-    change(apex).contents.put(owner, records, scratch);
+    change(apex).unrevised().put(owner, Records.pack(records), scratch);
   }
 
   @Override
@@ -176,10 +200,7 @@ public final class ZoneTables implements ZoneEditor {
         Name apex = apexes.next();
         listener.accept(apex);
         Held zone = held.get(apex);
-        zones =
-            zones.with(
-                apex,
-                zone == null ? null : new TableZone(zone.contents, zone.info, zone.head, zone.soa));
+        zones = zones.with(apex, zone == null ? null : zone.freeze());
       }
       confirmationsShared = true;
       snapshot = new TableZones(zones, claims, confirmations);

@@ -213,7 +213,7 @@ final class Archipelago {
       ledger.listen(
           new Ledger.Listener() {
             @Override
-            public void committed(Name apex, Head before, Set<Name> owners) {
+            public void committed(Name apex, Head before, Ledger.Owners owners) {
               watcher.accept(replica.state.zones().snapshot());
             }
 

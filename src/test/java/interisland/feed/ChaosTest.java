@@ -132,7 +132,7 @@ class ChaosTest {
     island.ledger.listen(
         new Ledger.Listener() {
           @Override
-          public void committed(Name apex, Head before, Set<Name> owners) {}
+          public void committed(Name apex, Head before, Ledger.Owners owners) {}
 
           @Override
           public void replaced(Name apex) {

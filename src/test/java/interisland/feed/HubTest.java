@@ -38,6 +38,28 @@ class HubTest {
   }
 
   @Test
+  void aHubPassesOnLargeTransactionsWhileEveryoneRestarts() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    earth.edit("earth", 3, 1, 4);
+    earth.edit("earth", 2, 12_000, 250);
+    earth.edit("earth", 3, 1, 4);
+    for (Island island : List.of(hub, ceres)) {
+      assertThat(
+              sea.scheduler.runUntil(
+                  () -> island.ledger.piece(Name.of("earth"), 4, 1) != null, 60_000))
+          .isTrue();
+      assertThat(island.zone("earth").head().sequence()).isEqualTo(3);
+      List.of(earth, hub, ceres).forEach(Island::restart);
+    }
+    sea.awaitEqual("earth", earth, hub, ceres);
+    assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @Test
   void aLateSubscriberGetsTheOriginsCopyAndASubsetThroughTheHub() {
     Island earth = sea.found("earth");
     Island hub = sea.found("hub", "*.earth.");

@@ -24,7 +24,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Section;
 
@@ -118,13 +117,19 @@ final class EncodingSizes {
       for (long at = 0; at < zone.head().sequence(); ) {
         for (Step step : origin.history(zone.apex(), at, SEGMENT_BYTES)) {
           at = step.sequence();
-          Delta delta = step.delta();
-          Stream.of(List.of(step.soaBefore()), delta.deletes(), List.of(delta.soa()), delta.adds())
-              .flatMap(List::stream)
-              .forEach(ixfr::add);
+          List<Delta> deltas = new ArrayList<>(List.of(step.delta()));
+          for (int index = 0; index < step.pieces(); index++) {
+            Step piece = origin.piece(zone.apex(), at, index);
+            deltas.add(piece.delta());
+            shipPiece(zone.apex(), piece);
+          }
+          ixfr.add(step.soaBefore());
+          deltas.forEach(delta -> delta.deletes().forEach(ixfr::add));
+          ixfr.add(step.soa());
+          deltas.forEach(delta -> delta.adds().forEach(ixfr::add));
           segment.add(step);
           bytes += step.stored().length;
-          if (bytes >= SEGMENT_BYTES) {
+          if (bytes >= SEGMENT_BYTES || step.pieces() > 0) {
             ship();
             bytes = 0;
           }
@@ -153,22 +158,39 @@ final class EncodingSizes {
         axfr.size() / 1e6);
   }
 
+  private void shipPiece(Name apex, Step piece) {
+    if (!segment.isEmpty()) {
+      ship();
+    }
+    long start = System.nanoTime();
+    byte[] encoded = DeltaCodec.encode(List.of(piece));
+    long middle = System.nanoTime();
+    Draft draft = replica.resume(apex);
+    draft.applyEncodedPiece(DeltaCodec.open(encoded));
+    replica.stage(draft);
+    count(encoded, start, middle);
+  }
+
   private void ship() {
     Map<Name, Integer> counts = new LinkedHashMap<>();
     segment.forEach(step -> counts.merge(step.soaBefore().owner(), 1, Integer::sum));
     long start = System.nanoTime();
     byte[] encoded = DeltaCodec.encode(segment);
     long middle = System.nanoTime();
-    DeltaCodec.Reader reader = DeltaCodec.open(encoded);
+    var reader = DeltaCodec.open(encoded);
     counts.forEach(
         (apex, count) -> {
-          Draft draft = replica.draft(apex);
+          Draft draft = replica.resume(apex);
           draft.applyEncoded(reader, count);
           replica.commit(draft);
         });
+    count(encoded, start, middle);
+    segment.clear();
+  }
+
+  private void count(byte[] encoded, long start, long middle) {
     encodeNanos += middle - start;
     applyNanos += System.nanoTime() - middle;
     encodedBytes += encoded.length;
-    segment.clear();
   }
 }

@@ -4,6 +4,7 @@ import static interisland.ledger.RandomEdits.APEX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.delta.CopyCodec;
 import interisland.delta.DeltaCodec;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -40,7 +42,8 @@ class StoredLedgerTest {
 
   private static final class Island {
     final ZoneEditor zones = new ZoneTables();
-    final Ledger ledger = new StoredLedger(new MemoryStore(), zones);
+    final MemoryStore store = new MemoryStore();
+    Ledger ledger = new StoredLedger(store, zones);
 
     Island(RandomEdits model) {
       ledger.create(model.build(zones), INFO, 1);
@@ -62,10 +65,26 @@ class StoredLedgerTest {
       ledger.commit(draft);
     }
 
+    void stageFrom(Island source, int from, int to) {
+      for (int index = from; index < to; index++) {
+        Step piece = source.ledger.piece(APEX, zone().head().sequence() + 1, index);
+        Draft draft = index == 0 ? ledger.draft(APEX) : ledger.resume(APEX);
+        draft.applyEncodedPiece(DeltaCodec.open(DeltaCodec.encode(List.of(piece))));
+        ledger.stage(draft);
+      }
+    }
+
+    int keys() {
+      List<byte[]> keys = new ArrayList<>();
+      store.scan(new byte[1], new byte[] {-1}, (key, _) -> keys.add(key));
+      return keys.size();
+    }
+
     void pullFrom(Island source, int maxBytes) {
       while (zone().head().sequence() < source.zone().head().sequence()) {
         List<Step> steps = source.ledger.history(APEX, zone().head().sequence(), maxBytes);
-        Draft draft = ledger.draft(APEX);
+        stageFrom(source, 0, steps.getFirst().pieces());
+        Draft draft = ledger.resume(APEX);
         draft.applyEncoded(DeltaCodec.open(DeltaCodec.encode(steps)), steps.size());
         assertThat(draft.head()).isEqualTo(source.ledger.headAt(APEX, steps.getLast().sequence()));
         ledger.commit(draft);
@@ -89,6 +108,66 @@ class StoredLedgerTest {
     assertThat(outpost.records()).isEqualTo(List.copyOf(model.records));
     assertThat(outpost.zone().soa()).isEqualTo(model.soa);
     assertThat(outpost.zone().head().digest()).isEqualTo(new Island(model).zone().head().digest());
+  }
+
+  /** Renumbers some of the names, and adds as many. */
+  private static Delta large(Rr soa, int serial, int names) {
+    IntFunction<List<Rr>> version =
+        number ->
+            IntStream.range(0, names * (number - 1))
+                .mapToObj(i -> new Rr(Name.of("h" + i + ".earth."), 731, number, new byte[50]))
+                .toList();
+    return new Delta(Serials.with(soa, serial), version.apply(serial - 1), version.apply(serial));
+  }
+
+  @Test
+  void aLargeTransactionGoesInPiecesThatSurviveARestartAndShowOnlyAtItsEnd() {
+    RandomEdits model = new RandomEdits(1, 1);
+    Island origin = new Island(model);
+    Island replica = new Island(model);
+    origin.commit(large(model.soa, 2, 8000));
+    replica.pullFrom(origin, 1);
+    List<Rr> before = replica.records();
+    origin.commit(
+        large(model.soa, 3, 8000), new Delta(Serials.with(model.soa, 4), List.of(), List.of()));
+    List<Step> steps = origin.ledger.history(APEX, 1, Integer.MAX_VALUE);
+    assertThat(steps).hasSize(1);
+    int pieces = steps.getFirst().pieces();
+    assertThat(pieces).isGreaterThan(5);
+
+    replica.stageFrom(origin, 0, 3);
+    replica.ledger = new StoredLedger(replica.store, replica.zones);
+    replica.stageFrom(origin, 3, pieces);
+    assertThat(replica.ledger.draft(APEX).at(Name.of("h9000.earth."))).isEmpty();
+    assertThat(replica.records()).isEqualTo(before);
+    Draft draft = replica.ledger.resume(APEX);
+    draft.applyEncoded(DeltaCodec.open(DeltaCodec.encode(steps)), 1);
+    replica.ledger.commit(draft);
+    assertThat(replica.zone().head()).isEqualTo(origin.ledger.headAt(APEX, 2));
+
+    Island outpost = new Island(model);
+    replica.pullFrom(origin, 1);
+    outpost.pullFrom(replica, 1);
+    assertThat(outpost.records()).hasSize(16_001).isEqualTo(origin.records());
+    assertThat(Ledger.Copy.of(outpost.zone()).digest()).isEqualTo(origin.zone().head().digest());
+    assertThat(outpost.ledger.historyBytes(APEX, 0)).isEqualTo(origin.ledger.historyBytes(APEX, 0));
+  }
+
+  @Test
+  void stagedPiecesGoWhenAnotherTransactionIsCommitted() {
+    RandomEdits model = new RandomEdits(1, 1);
+    Island origin = new Island(model);
+    Island replica = new Island(model);
+    Island untouched = new Island(model);
+    origin.commit(large(model.soa, 2, 8000));
+    replica.stageFrom(origin, 0, 2);
+    Delta other = model.next(5, 1);
+    replica.commit(other);
+    untouched.commit(other);
+    assertThat(replica.ledger.resume(APEX).pieces()).isZero();
+    assertThat(replica.records()).isEqualTo(untouched.records());
+    assertThat(replica.zone().head()).isEqualTo(untouched.zone().head());
+    assertThat(replica.keys()).isEqualTo(untouched.keys());
   }
 
   @Test
@@ -220,8 +299,11 @@ class StoredLedgerTest {
             .map(record -> new Edit(owner, List.of(), List.of(), List.of(record)))
             .toList();
     Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
-    byte[] script = new ScriptWriter().script((Held) draft, soa, halves);
-    byte[] segment = DeltaCodec.encode(List.<DeltaCodec.Scripted>of(() -> script));
+    ScriptWriter writer = new ScriptWriter();
+    writer.load(soa, halves);
+    ByteWriter script = new ByteWriter();
+    writer.script((Held) draft, script);
+    byte[] segment = DeltaCodec.encode(List.<DeltaCodec.Scripted>of(script::toBytes));
     assertThatThrownBy(() -> draft.applyEncoded(DeltaCodec.open(segment), 1))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("twice, or as new");

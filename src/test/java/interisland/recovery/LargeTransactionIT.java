@@ -47,38 +47,31 @@ class LargeTransactionIT {
   }
 
   @Test
-  void aReplicaWithASmallHeapKeepsAnsweringUntilItIsRefilledOrGivenMore() throws Exception {
-    try (Drill drill = Drill.up("small-heap", 1, 1)) {
-      drill.kill("tharsis-1");
-      Shell.run(
-              "env",
-              "INTERISLAND_JAVA_OPTIONS=-Xmx96m",
-              Shell.LAUNCHER,
-              "lab",
-              "start",
-              "tharsis-1",
-              "--dir",
-              drill.lab().lab().folder())
-          .ok();
-
-      drill.client("earth-1").post("/v1/updates", additions("a", 2 * NAMES));
-      awaitHeapAlarm(drill);
-      assertThat(drill.outcome("tharsis-1", "a0.earth.")).isEqualTo("nxdomain");
-      drill.add("tharsis-1", "local.tharsis.");
-      drill.lab().command("refill", "earth.", "--island=tharsis").ok();
-      drill.await("tharsis-1", "a0.earth.", "ok");
-      eventually(() -> assertThat(drill.alarms("tharsis-1")).isEqualTo("[]"));
-
-      drill.client("earth-1").post("/v1/updates", additions("b", 2 * NAMES));
-      awaitHeapAlarm(drill);
-      drill.kill("tharsis-1");
-      drill.lab().restart("tharsis-1");
-      drill.await("tharsis-1", "b0.earth.", "ok");
+  void aFollowerAndAReplicaWithSmallHeapsTakeIt() throws Exception {
+    List<String> small = List.of("earth-3", "tharsis-1");
+    try (Drill drill = Drill.up("small-heap", 3, 1)) {
+      for (String node : small) {
+        drill.kill(node);
+        Shell.run(
+                "env",
+                "INTERISLAND_JAVA_OPTIONS=-Xmx96m",
+                Shell.LAUNCHER,
+                "lab",
+                "start",
+                node,
+                "--dir",
+                drill.lab().lab().folder())
+            .ok();
+      }
+      JsonNode saved =
+          drill.client("earth-1").post("/v1/updates", additions("h", 4 * NAMES)).body();
+      assertThat(saved.path("serials").path("earth.").asInt()).isEqualTo(2);
+      for (String node : small) {
+        drill.await(node, "h0.earth.", "ok");
+        assertThat(drill.alarms(node)).isEqualTo("[]");
+      }
+      checkWholeOrAbsent(drill);
     }
-  }
-
-  private static void awaitHeapAlarm(Drill drill) {
-    drill.awaitAlarm("tharsis-1", "heap-too-small");
   }
 
   private static byte[] additions(String prefix, int count) {

@@ -53,7 +53,7 @@ final class Continuity implements Ledger.Listener {
   }
 
   @Override
-  public void committed(Name apex, Head before, Set<Name> owners) {
+  public void committed(Name apex, Head before, Ledger.Owners owners) {
     if (isFirstToApply()) {
       Zone zone = requireNonNull(island.state().zones().snapshot().get(apex));
       notes.reached.put(new Replica(log(), apex), zone.head().sequence());

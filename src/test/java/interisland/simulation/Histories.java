@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -97,11 +96,11 @@ final class Histories {
         .listen(
             new Ledger.Listener() {
               @Override
-              public void committed(Name apex, Head before, Set<Name> owners) {
+              public void committed(Name apex, Head before, Ledger.Owners owners) {
                 referee.guard(
                     () -> {
                       long sequence = before.sequence();
-                      for (Step step : island.ledger().history(apex, sequence, Integer.MAX_VALUE)) {
+                      for (Step step : stepsAfter(island.ledger(), apex, sequence)) {
                         check(machine, model.zone(apex), before.epoch(), ++sequence, step);
                       }
                       world.outside.execute(() -> applied.accept(machine.site, model.zone(apex)));
@@ -113,11 +112,29 @@ final class Histories {
             });
   }
 
+  private static List<Step> stepsAfter(Ledger ledger, Name apex, long sequence) {
+    List<Step> steps = new ArrayList<>(ledger.history(apex, sequence, Integer.MAX_VALUE));
+    if (!steps.isEmpty()) {
+      steps.addAll(stepsAfter(ledger, apex, steps.getLast().sequence()));
+    }
+    return steps;
+  }
+
+  private static Delta whole(Ledger ledger, Step step) {
+    Delta whole = step.delta();
+    for (int index = 0; index < step.pieces(); index++) {
+      Delta piece = ledger.piece(whole.apex(), step.sequence(), index).delta();
+      whole.deletes().addAll(piece.deletes());
+      whole.adds().addAll(piece.adds());
+    }
+    return whole;
+  }
+
   private void check(Machine machine, ZoneModel zone, long epoch, long sequence, Step step) {
     boolean atOrigin = zone.origin.equals(machine.site.name());
     Invariant invariant =
         atOrigin ? Invariant.P3_SAVED_STAYS_SAVED : Invariant.P4_EVERY_SERIAL_IN_ORDER;
-    Delta delta = step.delta();
+    Delta delta = whole(machine.gateway().island().ledger(), step);
     int number = Workload.number(delta.adds());
     if (atOrigin
         && sequence == zone.head().sequence + 1

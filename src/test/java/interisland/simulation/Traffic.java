@@ -155,7 +155,7 @@ final class Traffic {
     Ledger.Listener listener =
         new Ledger.Listener() {
           @Override
-          public void committed(Name apex, Head before, Set<Name> owners) {
+          public void committed(Name apex, Head before, Ledger.Owners owners) {
             String origin = apex.toString().replace(".", "");
             if (!origin.equals(site.name())) {
               long reached =

@@ -90,6 +90,24 @@ class TransfersTest {
   }
 
   @Test
+  void ixfrGivesATransactionOfManyPiecesAsOne() throws IOException {
+    List<Rr> old = texts("old", 2000);
+    List<Rr> fresh = texts("new", 2000);
+    rig.create(1, old);
+    rig.change(2, List.of(), List.of(A));
+    rig.change(3, old, fresh);
+    rig.change(4, List.of(A), List.of());
+    List<Rr> records = rig.transfer(ixfr(1));
+    assertThat(records)
+        .hasSize(4010)
+        .startsWith(soa(4), soa(1), soa(2), A, soa(2))
+        .endsWith(soa(3), A, soa(4), soa(4));
+    assertThat(new HashSet<>(records.subList(5, 2005))).isEqualTo(new HashSet<>(old));
+    assertThat(records.get(2005)).isEqualTo(soa(3));
+    assertThat(new HashSet<>(records.subList(2006, 4006))).isEqualTo(new HashSet<>(fresh));
+  }
+
+  @Test
   void ixfrStopsAtTheVersionThatItOpenedWith() throws IOException {
     rig.create(0, List.of());
     for (int serial = 1; serial <= 20; serial++) {

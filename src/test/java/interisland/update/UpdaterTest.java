@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -244,7 +245,10 @@ class UpdaterTest {
     assertThat(List.of("a1.earth.", "a19999.earth.", "b0.earth.", "after.earth."))
         .allMatch(name -> at(name).size() == 1);
     assertThat(zone().head().sequence()).isEqualTo(5);
-    assertThat(ledger.history(EARTH, 1, 1).getFirst().delta().adds()).hasSize(LARGE);
+    assertThat(IntStream.range(0, ledger.history(EARTH, 1, 1).getFirst().pieces()).boxed())
+        .hasSizeGreaterThan(2)
+        .flatMap(index -> ledger.piece(EARTH, 2, index).delta().adds())
+        .hasSize(LARGE);
     assertThat(Ledger.Copy.of(zone()).digest()).isEqualTo(zone().head().digest());
   }
 
@@ -253,6 +257,7 @@ class UpdaterTest {
     var large = updater.apply(List.of(large("a")));
     awaitBusy();
     replica.restart(folder);
+    assertThat(scheduler.runUntil(() -> ledger.piece(EARTH, 1, 1) != null, 10_000)).isTrue();
     replica.entry(
         () -> {
           Draft draft = ledger.draft(EARTH);
@@ -262,6 +267,22 @@ class UpdaterTest {
     assertThat(replica.await(large).serials()).containsEntry(EARTH, 3);
     assertThat(at("www.earth.")).containsExactly(WWW, SECOND);
     assertThat(at("a7.earth.")).hasSize(1);
+    assertThat(zone().size()).isEqualTo(LARGE + 2);
+  }
+
+  @Test
+  void aLargeTransactionIsAsLooseAsASmallOne() {
+    Transaction large = large("a");
+    large.adds().addFirst(RecordText.parse("a5.earth. 10 A 10.0.0.2"));
+    large.adds().add(RecordText.parse("earth. 60 SOA ns.earth. a.earth. 70 1 1 1 1"));
+    List<Rr> deletes = List.of(RecordText.parse("a6.earth. 1 A 10.0.0.1"), RecordText.parse(WWW));
+    assertThat(apply(new Transaction(EARTH, deletes, large.adds())).serials())
+        .containsEntry(EARTH, 70);
+    assertThat(at("a5.earth."))
+        .containsExactly("a5.earth. 60 IN A 10.0.0.1", "a5.earth. 60 IN A 10.0.0.2");
+    assertThat(at("a6.earth.")).hasSize(1);
+    assertThat(at("www.earth.")).isEmpty();
+    assertThat(apply(large("a")).serials()).as("it changes nothing").containsEntry(EARTH, 70);
   }
 
   @Test
@@ -270,9 +291,9 @@ class UpdaterTest {
     bad.adds().add(RecordText.parse("a5.earth. 60 CNAME earth."));
     assertThat(apply(bad, add(SECOND)).refusal()).hasMessageContaining("a5.earth.");
     assertThat(zone().head().sequence()).isZero();
+    assertThat(ledger.piece(EARTH, 1, 0)).isNull();
 
-    assertThat(replica.await(replica.state.propose(new UpdateCommand.Begin(EARTH, 1000))))
-        .hasSize(1);
+    assertThat(replica.await(replica.state.propose(new UpdateCommand.Begin(EARTH)))).hasSize(1);
     assertThat(apply(large("b")).serials()).containsEntry(EARTH, 2);
   }
 

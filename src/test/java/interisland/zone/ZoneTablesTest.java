@@ -77,6 +77,40 @@ class ZoneTablesTest {
   }
 
   @Test
+  void aRevisionShowsOnlyOnceCommittedAndAnAbandonedOneLeavesNoTrace() throws IOException {
+    Random random = new Random(3);
+    Map<Name, List<Rr>> model = new HashMap<>(Map.of(APEX, List.of(NS)));
+    for (int round = 0; round < 30; round++) {
+      Revision revision = tables.revise(APEX);
+      Map<Name, List<Rr>> next = new HashMap<>(model);
+      for (int edits = 1 << random.nextInt(13); edits > 0; edits--) {
+        Name name = randomName(random);
+        next.compute(
+            name,
+            (_, _) ->
+                random.nextInt(3) == 0 ? null : List.of(opaque(name, random.nextInt(300), 1)));
+        byte[] records = Records.pack(next.getOrDefault(name, List.of()));
+        revision.seek(name.wire(), 0, name.length(), name.hash());
+        revision.put(name.wire(), 0, name.length(), name.hash(), records, records.length);
+      }
+      tables.setInfo(APEX, INFO);
+      assertHolds(zone(tables), model);
+      if (round == 20) {
+        try (FileSystem files = Jimfs.newFileSystem()) {
+          tables.save(files.getPath("zones")).run();
+          tables.load(files.getPath("zones"));
+        }
+        assertThat(revision.isOpen()).isFalse();
+      } else if (round % 2 == 1) {
+        tables.commit(revision, SOA, HEAD);
+        model = next;
+      }
+      System.gc();
+    }
+    assertHolds(zone(tables), model);
+  }
+
+  @Test
   void readersSeeOneVersionWhileTheWriterGoesOn() {
     List<Name> names = IntStream.range(0, 300).mapToObj(i -> Name.of(i + ".earth.")).toList();
     AtomicReference<Zone> shown = new AtomicReference<>(zone(tables));
@@ -230,9 +264,13 @@ class ZoneTablesTest {
     Set<Name> existing = new HashSet<>();
     model.forEach(
         (name, records) -> {
-          List<Name> alike = new ArrayList<>();
-          zone.forEachOwner(name.tag(), new Node(), (owner, _) -> alike.add(owner));
-          assertThat(alike).containsOnlyOnce(name);
+          Namesakes alike = new Namesakes();
+          ((TableZone) zone).table().withTag(name.tag(), alike);
+          assertThat(
+                  IntStream.range(0, alike.count())
+                      .mapToObj(rank -> Name.fromWire(alike.name(rank))))
+              .isSorted()
+              .containsOnlyOnce(name);
           existing.addAll(List.of(name, name.parent(), name.parent().parent()));
         });
     Random random = new Random(2);

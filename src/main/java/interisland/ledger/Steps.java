@@ -1,0 +1,128 @@
+package interisland.ledger;
+
+import interisland.codec.ByteWriter;
+import interisland.delta.Edits;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Head;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A draft's steps, gathered into the blocks and pieces of its history, and the head after them. */
+final class Steps {
+  private final Heads.Run run;
+  private final List<History.Block> blocks = new ArrayList<>();
+  private final List<History.Piece> pieces = new ArrayList<>();
+  private Rr soa;
+
+  // The open block.
+  private final ByteWriter block = new ByteWriter(0);
+  private @Nullable Head blockHead;
+  private Rr blockSoa;
+  private long blockBytes;
+  private boolean regular = true;
+
+  // The pieces of the transaction that has not ended.
+  private int openPieces;
+  private long openEdits;
+  private long openBytes;
+  private int storedPieces;
+
+  Steps(Heads.Run run, Rr soa) {
+    this.run = run;
+    this.soa = soa;
+    blockSoa = soa;
+  }
+
+  Rr soa() {
+    return soa;
+  }
+
+  Head head() {
+    return run.head(soa);
+  }
+
+  int openPieces() {
+    return openPieces;
+  }
+
+  /** How many of the draft's first pieces history has already. */
+  int storedPieces() {
+    return storedPieces;
+  }
+
+  /** Refuses a transaction that this much more would make too large. */
+  void checkSize(long edits, long bytes) {
+    Pieces.checkTransaction(openEdits + edits, openBytes + bytes);
+  }
+
+  /**
+   * Adds the step of these edits, whose script is on the bench. It is a piece if its SOA is old.
+   */
+  void add(Workbench bench, Edits edits) {
+    ByteWriter step = bench.newStep();
+    int deltaAt = step.size();
+    edits.writeDelta(step);
+    int advance = Serials.of(edits.soa()) - Serials.of(soa);
+    if (openPieces == 0 && (advance == 0 || blockBytes + step.size() > History.BLOCK_BYTES)) {
+      closeBlock();
+    }
+    if (blockHead == null) {
+      blockHead = head();
+      blockSoa = soa;
+    }
+    blockBytes += step.size();
+    int records = run.add(step.array(), deltaAt, step.size(), advance != 0);
+    if (advance == 0) {
+      pieces.add(new History.Piece(run.sequence() + 1, openPieces++, step.toBytes()));
+      openEdits += records;
+      openBytes += edits.recordBytes();
+      return;
+    }
+    block.sized(step.array(), 0, step.size());
+    regular &= advance == 1;
+    soa = edits.soa();
+    if (openPieces > 0) {
+      closeBlock();
+    }
+  }
+
+  /** Gives up the pieces that history does not have yet. */
+  List<History.Piece> takePieces() {
+    List<History.Piece> taken = List.copyOf(pieces);
+    pieces.clear();
+    storedPieces = openPieces;
+    return taken;
+  }
+
+  /** The blocks of the transactions that have ended. */
+  List<History.Block> blocks() {
+    if (openPieces == 0) {
+      closeBlock();
+    }
+    return blocks;
+  }
+
+  private void closeBlock() {
+    if (blockHead != null) {
+      blocks.add(
+          new History.Block(
+              blockHead,
+              blockSoa,
+              run.sequence(),
+              Serials.of(soa),
+              regular,
+              openPieces,
+              blockBytes,
+              block.toBytes()));
+      block.clear();
+      blockHead = null;
+      blockBytes = 0;
+      regular = true;
+      openPieces = 0;
+      openEdits = 0;
+      openBytes = 0;
+    }
+  }
+}

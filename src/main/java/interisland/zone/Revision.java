@@ -1,0 +1,95 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.util.List;
+
+/**
+ * The next version of a whole zone. Its changes go straight into the zone's table, but no snapshot
+ * or checkpoint has them until it is committed. Any other change to the zone's records closes it,
+ * and takes its changes back. The state loop owns it.
+ */
+public final class Revision {
+  private final Contents contents;
+  private final Table base;
+  private final Contents.Summary baseSummary;
+  private final Head head;
+  private final Rr soa;
+  private final Node scratch;
+  private boolean open = true;
+
+  /** Keeps the compiler from dropping the reads that fetch memory. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
+  Revision(Contents contents, Head head, Rr soa, Node scratch) {
+    this.contents = contents;
+    this.head = head;
+    this.soa = soa;
+    this.scratch = scratch;
+    base = contents.writer().freeze();
+    baseSummary = contents.summary();
+  }
+
+  public Name apex() {
+    return base.apex();
+  }
+
+  /** The head that it started from. */
+  public Head head() {
+    return head;
+  }
+
+  /** The SOA that it started from. */
+  public Rr soa() {
+    return soa;
+  }
+
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** As {@link Zone#at}. */
+  public List<Rr> at(Name owner) {
+    return latest().read(owner, scratch) ? scratch.records(owner) : List.of();
+  }
+
+  public void withTag(int tag, Namesakes into) {
+    latest().withTag(tag, into);
+  }
+
+  /** Reads the memory of the names with the first tags, so that their cache misses overlap. */
+  public void expect(int[] tags, int count) {
+    fetched += latest().touch(tags, count);
+  }
+
+  /** The entry of a name within the zone, or an empty one. It lasts until the next call. */
+  public Node seek(byte[] name, int from, int to, long hash) {
+    latest().seek(name, from, to, hash, scratch);
+    return scratch;
+  }
+
+  /** Replaces the {@link Records} of the name that was just sought with the first of these. */
+  public void put(byte[] name, int from, int to, long hash, byte[] records, int length) {
+    contents.put(name, from, to, hash, records, length, scratch);
+  }
+
+  Table base() {
+    return base;
+  }
+
+  Contents.Summary baseSummary() {
+    return baseSummary;
+  }
+
+  void close() {
+    open = false;
+  }
+
+  private Table latest() {
+    if (!open) {
+      throw new IllegalStateException(apex() + " changed under a draft");
+    }
+    return contents.writer().latest();
+  }
+}
