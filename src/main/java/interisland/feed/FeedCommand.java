@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.state.Command;
 import java.util.List;
+import java.util.SortedMap;
 
 /**
  * The commands of {@link Feeds}. The public ones are an operator's. Each gives true if it changed
@@ -54,6 +55,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
       List<Move> moves,
       byte[] message)
       implements FeedCommand {}
+
+  /** The leader's: posts a message to other subscribers too, by generation, if it fits them all. */
+  record SendAlike(Send send, SortedMap<String, Long> others) implements FeedCommand {}
 
   /** What a message does to one cursor. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

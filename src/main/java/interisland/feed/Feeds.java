@@ -226,7 +226,9 @@ public final class Feeds implements Subject<FeedCommand> {
           inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();
       case FeedCommand.Spool spool -> spool(spool.message());
-      case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send);
+      case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
+      case FeedCommand.SendAlike(var send, var others) ->
+          serving.send(registry().follow(send.origin()), send, others);
     }
     return true;
   }

@@ -41,9 +41,9 @@ final class Leader {
     for (Feed feed : registry.get().feeds.values()) {
       if (feed.own && isBeatDue(feed)) {
         // The heartbeat goes first, so that a subscriber sees how far it has to go.
-        propose(new FeedCommand.Heartbeat(), () -> pump(feed));
+        propose(new FeedCommand.Heartbeat(), () -> sender.pump(feed));
       } else {
-        pump(feed);
+        sender.pump(feed);
       }
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
@@ -53,10 +53,6 @@ final class Leader {
       }
     }
     copyMaker.lead();
-  }
-
-  private void pump(Feed feed) {
-    feed.subscribers.values().forEach(subscriber -> sender.pump(feed, subscriber));
   }
 
   private void resume(String origin) {

@@ -24,23 +24,14 @@ final class Pipeline {
    * @param message runs in the background
    */
   record Plan(
-      Lane lane,
-      long listTo,
-      List<FeedCommand.Move> moves,
-      long bytes,
-      Supplier<Message> message) {}
-
-  private static final class Job {
-    final Plan plan;
-    FeedCommand.@Nullable Send encoded;
-    boolean proposed;
-
-    Job(Plan plan) {
-      this.plan = plan;
+      Lane lane, long listTo, List<FeedCommand.Move> moves, long bytes, Supplier<Message> message) {
+    /** Plans made at one moment for which this is equal have the same message. */
+    List<Object> likeness(long listFrom) {
+      return List.of(lane, listFrom, listTo, moves);
     }
   }
 
-  private final Deque<Job> jobs = new ArrayDeque<>();
+  final Deque<Draft> drafts = new ArrayDeque<>();
 
   /** The zone at which the next segment starts, so that all get their turns. */
   long nextZone;
@@ -49,78 +40,37 @@ final class Pipeline {
   long bulletinAt;
 
   boolean isFull() {
-    return jobs.size() >= MAX_LETTERS;
+    return drafts.size() >= MAX_LETTERS;
+  }
+
+  /** Not even to keep up with other subscribers. */
+  boolean isOverfull() {
+    return drafts.size() >= 2 * MAX_LETTERS;
   }
 
   long bytes() {
-    return jobs.stream()
-        .mapToLong(job -> job.encoded == null ? job.plan.bytes() : job.encoded.message().length)
-        .sum();
+    return drafts.stream().mapToLong(Draft::bytes).sum();
   }
 
   long listSent(Subscriber subscriber) {
-    return jobs.isEmpty() ? subscriber.state.listSent : jobs.getLast().plan.listTo();
+    return drafts.isEmpty() ? subscriber.state.listSent : drafts.getLast().plan.listTo();
   }
 
   /** The spots that the planned letters lead to, for the zones that they move. */
   Map<Long, Cursor.Spot> spots() {
     Map<Long, Cursor.Spot> spots = new HashMap<>();
-    jobs.forEach(job -> job.plan.moves().forEach(move -> spots.put(move.id(), move.to())));
+    drafts.forEach(draft -> draft.plan.moves().forEach(move -> spots.put(move.id(), move.to())));
     return spots;
   }
 
   /** Whether a bulk letter about the zone is planned. */
   boolean hasBulk(long id) {
-    return jobs.stream()
-        .anyMatch(job -> job.plan.lane() == Lane.BULK && job.plan.moves().getFirst().id() == id);
+    return drafts.stream()
+        .anyMatch(
+            draft -> draft.plan.lane() == Lane.BULK && draft.plan.moves().getFirst().id() == id);
   }
 
-  /** Starts on a letter. The callback runs when it has been committed. */
-  void add(Context context, Feed feed, Subscriber subscriber, Plan plan, Runnable committed) {
-    long generation = subscriber.state.generation;
-    long listFrom = listSent(subscriber);
-    if (plan.listTo() != listFrom) {
-      bulletinAt = context.replica().clock().now();
-    }
-    Job job = new Job(plan);
-    jobs.add(job);
-    context.inBackground(
-        () -> plan.message().get().encode(),
-        message -> {
-          job.encoded =
-              new FeedCommand.Send(
-                  feed.origin,
-                  subscriber.island,
-                  generation,
-                  listFrom,
-                  plan.listTo(),
-                  plan.lane(),
-                  plan.moves(),
-                  message);
-          proposeReady(context, subscriber, committed);
-        });
-  }
-
-  private void proposeReady(Context context, Subscriber subscriber, Runnable committed) {
-    for (Job job : jobs) {
-      if (job.encoded == null) {
-        return;
-      }
-      if (!job.proposed) {
-        job.proposed = true;
-        context.propose(
-            job.encoded,
-            applied -> {
-              if (applied) {
-                jobs.remove(job);
-                committed.run();
-              } else if (jobs.contains(job)) {
-                jobs.forEach(
-                    each -> each.plan.moves().forEach(move -> subscriber.due.add(move.id())));
-                jobs.clear();
-              }
-            });
-      }
-    }
+  @Nullable Draft nextToPropose() {
+    return drafts.stream().filter(draft -> !draft.isProposed()).findFirst().orElse(null);
   }
 }

@@ -8,10 +8,12 @@ import interisland.ledger.Ledger;
 import interisland.ledger.Step;
 import interisland.zone.Zone;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,11 @@ final class Sender {
   private static final int SMALL_COPIES_BYTES = 96_000;
   private static final int MAX_SMALL_COPIES = 256;
 
+  /** Bounds the work of one command, which writes the letter to each one's outbox. */
+  private static final int MAX_ALIKE = 64;
+
+  private record Alike(Pipeline.Plan plan, List<Subscriber> subscribers) {}
+
   private record Stretch(
       long id, Cursor.Spot from, List<Step> steps, Seals.@Nullable Place place, byte[] leaf) {}
 
@@ -43,29 +50,53 @@ final class Sender {
     this.copyMaker = copyMaker;
   }
 
-  void pump(Feed feed, Subscriber subscriber) {
-    Pipeline pipeline = subscriber.pipeline;
-    while (!pipeline.isFull()
-        && !subscriber.state.suspended
-        && !subscriber.state.opening
-        && context.replica().log().role() == ReplicatedLog.Role.LEADER
-        && (!subscriber.due.isEmpty() || pipeline.listSent(subscriber) != feed.state.version)
-        && subscriber.equals(feed.subscribers.get(subscriber.island))
-        && !crowding.canWait(feed, subscriber)
-        && hasRoom(subscriber, Lane.QUICK)) {
-      Pipeline.Plan plan = plan(feed, subscriber);
-      if (plan == null) {
-        return;
+  /** Plans a letter for each subscriber, round after round. Those due the same share one. */
+  void pump(Feed feed) {
+    List<Subscriber> waiting = new ArrayList<>(feed.subscribers.values());
+    waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+    while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
+      Round round = new Round(context.post(), List.copyOf(waiting));
+      waiting.removeIf(subscriber -> !round.hasRoom(subscriber, Lane.QUICK));
+      // Those that need the zone list first would otherwise stay a letter behind the rest.
+      List<Subscriber> unlisted = waiting.stream().filter(each -> lacksList(feed, each)).toList();
+      Map<List<Object>, Alike> letters = new LinkedHashMap<>();
+      for (Subscriber subscriber : unlisted.isEmpty() ? List.copyOf(waiting) : unlisted) {
+        Pipeline.Plan plan = plan(feed, subscriber, round.hasRoom(subscriber, Lane.BULK));
+        if (plan == null) {
+          waiting.remove(subscriber);
+        } else {
+          letters
+              .computeIfAbsent(
+                  plan.likeness(subscriber.pipeline.listSent(subscriber)),
+                  _ -> new Alike(plan, new ArrayList<>()))
+              .subscribers()
+              .add(subscriber);
+        }
       }
-      pipeline.add(context, feed, subscriber, plan, () -> pump(feed, subscriber));
+      for (Alike alike : letters.values()) {
+        alike.subscribers().stream()
+            .gather(Gatherers.windowFixed(MAX_ALIKE))
+            .forEach(some -> new Draft(context, alike.plan(), some, () -> pump(feed)).start(feed));
+      }
+      waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     }
   }
 
-  private boolean hasRoom(Subscriber subscriber, Lane lane) {
-    return context.post().room(subscriber.island, lane.channel) > subscriber.pipeline.bytes();
+  private boolean lacksAny(Feed feed, Subscriber subscriber) {
+    if (subscriber.due.isEmpty()) {
+      subscriber.pipeline.nextZone = 0; // so that all who were current get the same next segment
+    }
+    return !subscriber.state.suspended
+        && !subscriber.state.opening
+        && (!subscriber.due.isEmpty() || lacksList(feed, subscriber))
+        && !crowding.canWait(feed, subscriber);
   }
 
-  private Pipeline.@Nullable Plan plan(Feed feed, Subscriber subscriber) {
+  private static boolean lacksList(Feed feed, Subscriber subscriber) {
+    return subscriber.pipeline.listSent(subscriber) != feed.state.version;
+  }
+
+  private Pipeline.@Nullable Plan plan(Feed feed, Subscriber subscriber, boolean bulkDrained) {
     Subscriber.State state = subscriber.state;
     Beat beat = feed.state.beat;
     long listSent = subscriber.pipeline.listSent(subscriber);
@@ -87,8 +118,8 @@ final class Sender {
     }
     List<Long> owedCopies = new ArrayList<>();
     Map<Long, Cursor.Spot> planned = subscriber.pipeline.spots();
-    Pipeline.Plan plan = segment(feed, subscriber, planned, owedCopies);
-    return plan != null ? plan : copies(feed, subscriber, planned, owedCopies);
+    Pipeline.Plan plan = segment(feed, subscriber, planned, owedCopies, bulkDrained);
+    return plan != null ? plan : copies(feed, subscriber, planned, owedCopies, bulkDrained);
   }
 
   private Pipeline.Plan bulletin(Feed feed, long listSent) {
@@ -123,10 +154,13 @@ final class Sender {
 
   /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */
   private Pipeline.@Nullable Plan segment(
-      Feed feed, Subscriber subscriber, Map<Long, Cursor.Spot> planned, List<Long> owedCopies) {
+      Feed feed,
+      Subscriber subscriber,
+      Map<Long, Cursor.Spot> planned,
+      List<Long> owedCopies,
+      boolean bulkDrained) {
     Pipeline pipeline = subscriber.pipeline;
     List<Stretch> stretches = new ArrayList<>();
-    boolean bulkDrained = hasRoom(subscriber, Lane.BULK);
     long room = SEGMENT_BYTES;
     for (int left = subscriber.due.size();
         left > 0 && room > ZONE_BYTES && owedCopies.size() < MAX_SMALL_COPIES;
@@ -258,7 +292,11 @@ final class Sender {
 
   /** Small copies together, or else the next part of the large one that is nearest its end. */
   private Pipeline.@Nullable Plan copies(
-      Feed feed, Subscriber subscriber, Map<Long, Cursor.Spot> planned, List<Long> owed) {
+      Feed feed,
+      Subscriber subscriber,
+      Map<Long, Cursor.Spot> planned,
+      List<Long> owed,
+      boolean bulkDrained) {
     List<FeedCommand.Move> moves = new ArrayList<>();
     Proofs<Message.CopyEnd> proofs = new Proofs<>(feed.seals);
     long bytes = 0;
@@ -288,7 +326,7 @@ final class Sender {
           bytes,
           () -> new Message.CopyEnds(proofs.narrow()));
     }
-    if (large == Cursor.NONE || !hasRoom(subscriber, Lane.BULK)) {
+    if (large == Cursor.NONE || !bulkDrained) {
       return null;
     }
     Copies.Kept kept = requireNonNull(feed.copies.kept(large));

@@ -161,32 +161,51 @@ final class Serving {
     }
   }
 
-  /** Posts a message that the leader wrote, unless the session has moved since it was planned. */
-  void send(Feed feed, FeedCommand.Send send) {
-    Subscriber subscriber = feed.subscribers.get(send.to());
-    if (subscriber == null || !fits(subscriber, send)) {
-      throw new Refusal(Refusal.Reason.CONFLICT, "the letter no longer fits its session");
-    }
-    Subscriber.State state = subscriber.state;
-    long after = send.lane() == Lane.BULK ? state.lettersSent[Lane.QUICK.index] : 0;
-    if (send.lane() == Lane.QUICK) {
-      for (FeedCommand.Move move : send.moves()) {
-        after = Math.max(after, requireNonNull(subscriber.cursors.get(move.id())).bulkLetters());
-      }
-    }
+  /** Posts a message that the leader wrote, unless a session has moved since it was planned. */
+  void send(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
+    SortedMap<String, Long> generations = new TreeMap<>(others);
+    generations.put(send.to(), send.generation());
+    List<Subscriber> subscribers = new ArrayList<>();
+    generations.forEach(
+        (island, generation) -> {
+          Subscriber subscriber = feed.subscribers.get(island);
+          if (subscriber == null || !fits(subscriber, generation, send)) {
+            throw new Refusal(Refusal.Reason.CONFLICT, "the letter no longer fits its session");
+          }
+          subscribers.add(subscriber);
+        });
     byte[] message = send.message();
     for (int start = 0; start < message.length; start += Envelope.MAX_BODY_BYTES) {
       int end = Math.min(message.length, start + Envelope.MAX_BODY_BYTES);
-      Envelope envelope =
-          new Envelope(
-              feed.origin,
-              state.session,
-              after,
-              end < message.length,
-              Arrays.copyOfRange(message, start, end));
-      context.post().send(send.to(), send.lane().channel, envelope.encode());
-      state.lettersSent[send.lane().index]++;
+      SortedMap<String, byte[]> heads = new TreeMap<>();
+      for (Subscriber each : subscribers) {
+        Envelope head =
+            new Envelope(
+                feed.origin,
+                each.state.session,
+                after(each, send),
+                end < message.length,
+                new byte[0]);
+        heads.put(each.island, head.encode());
+        each.state.lettersSent[send.lane().index]++;
+      }
+      context.post().send(heads, send.lane().channel, Arrays.copyOfRange(message, start, end));
     }
+    subscribers.forEach(subscriber -> advance(feed, subscriber, send));
+  }
+
+  /** How many letters of the other lane the subscriber must apply first. */
+  private static long after(Subscriber subscriber, FeedCommand.Send send) {
+    return send.lane() == Lane.BULK
+        ? subscriber.state.lettersSent[Lane.QUICK.index]
+        : send.moves().stream()
+            .mapToLong(move -> requireNonNull(subscriber.cursors.get(move.id())).bulkLetters())
+            .max()
+            .orElse(0);
+  }
+
+  private static void advance(Feed feed, Subscriber subscriber, FeedCommand.Send send) {
+    Subscriber.State state = subscriber.state;
     state.listSent = send.listTo();
     long bulkLetters = send.lane() == Lane.BULK ? state.lettersSent[Lane.BULK.index] : 0;
     for (FeedCommand.Move move : send.moves()) {
@@ -202,8 +221,8 @@ final class Serving {
     }
   }
 
-  private static boolean fits(Subscriber subscriber, FeedCommand.Send send) {
-    return subscriber.state.generation == send.generation()
+  private static boolean fits(Subscriber subscriber, long generation, FeedCommand.Send send) {
+    return subscriber.state.generation == generation
         && subscriber.state.listSent == send.listFrom()
         && send.moves().stream()
             .allMatch(

@@ -1,5 +1,7 @@
 package interisland.link;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.plan.Route;
 import interisland.plan.Window;
 import interisland.time.MissionClock;
@@ -18,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * The parcels that wait to leave, and the custodian that each lane goes to. A lane is routed while
- * it waits, so a new plan or a silent neighbour moves it at once. Any thread may use it.
+ * it waits, so a new plan or a silent neighbour moves it at once. A shared lane has a fixed
+ * custodian, so its crates are handed back to be sorted again instead. Any thread may use it.
  */
 final class Backlog {
   /** Letters are written this far ahead of the link: in mission time, and at least in real time. */
@@ -35,6 +38,11 @@ final class Backlog {
 
   private final MissionClock clock;
   private final NavigableMap<Lane, Ranges> waiting = new TreeMap<>();
+  private final NavigableMap<Lane, Ranges> astray = new TreeMap<>();
+
+  /** The contact that each shared lane was last sorted for. */
+  private final Map<Lane, Window> booked = new HashMap<>();
+
   private final Map<List<String>, Choice> choices = new HashMap<>();
   private final Set<String> silent = new TreeSet<>();
   private Topology topology;
@@ -51,6 +59,8 @@ final class Backlog {
 
   synchronized void clear() {
     waiting.clear();
+    astray.clear();
+    booked.clear();
     silent.clear();
     choices.clear();
   }
@@ -81,14 +91,49 @@ final class Backlog {
     }
   }
 
+  synchronized List<String> silent() {
+    return List.copyOf(silent);
+  }
+
   /** The lanes that wait for each custodian, by priority. */
   synchronized Map<String, List<Lane>> assign(long now) {
     Map<String, List<Lane>> lanes = new TreeMap<>();
-    for (Lane lane : waiting.keySet()) {
-      way(lane.destination(), lane.previous(), now)
+    for (Lane lane : List.copyOf(waiting.keySet())) {
+      (lane.shared() ? sharedWay(lane, now) : way(lane.destination(), lane.previous(), now))
           .ifPresent(way -> lanes.computeIfAbsent(way.custodian, _ -> new ArrayList<>()).add(lane));
     }
     return lanes;
+  }
+
+  /** Takes up to so many of the crates that are to be sorted again. */
+  synchronized List<Progress.Release> takeAstray(int most) {
+    List<Progress.Release> taken = new ArrayList<>();
+    for (long left = most; left > 0 && !astray.isEmpty(); ) {
+      var first = requireNonNull(astray.firstEntry());
+      long from = first.getValue().first();
+      for (Ranges.Run run : first.getValue().remove(from, from + left)) {
+        taken.add(new Progress.Release(first.getKey(), run.from(), run.to()));
+        left -= run.to() - run.from();
+      }
+      astray.values().removeIf(Ranges::isEmpty);
+    }
+    return taken;
+  }
+
+  /** Crates wait for a contact only if they were sorted for that one, and never for the silent. */
+  private Optional<Way> sharedWay(Lane lane, long now) {
+    String custodian = lane.destination();
+    Way way =
+        way(custodian, custodian, now)
+            .filter(each -> each.custodian.equals(custodian) && !silent.contains(custodian))
+            .orElse(null);
+    if (way != null
+        && (way.window.equals(booked.put(lane, way.window)) || way.window.isOpen(now))) {
+      return Optional.of(way);
+    }
+    Ranges lost = astray.computeIfAbsent(lane, _ -> new Ranges());
+    requireNonNull(waiting.remove(lane)).runs().forEach(run -> lost.add(run.from(), run.to()));
+    return Optional.empty();
   }
 
   synchronized long count(Lane lane) {
@@ -96,12 +141,32 @@ final class Backlog {
     return indexes == null ? 0 : indexes.size();
   }
 
-  /** Only our own parcels for that destination count against it, so no other can starve it. */
+  /** Only our own parcels for that destination, and our crates on its way, count against it. */
   synchronized long room(String destination, int priority) {
     long now = clock.now();
+    Way way = way(destination, topology.self(), now).orElse(null);
+    if (way == null) {
+      return 0;
+    }
+    long crates = 0;
+    for (int before = 0; before <= priority; before++) {
+      Lane lane = Lane.shared(before, way.custodian, topology.self());
+      crates += count(lane) + (astray.get(lane) instanceof Ranges lost ? lost.size() : 0);
+    }
+    return Math.max(0, ownRoom(destination, priority, way.window, now) - crates * Parcel.MAX_BYTES);
+  }
+
+  /** The next custodian towards a destination that would have room but for our crates. */
+  synchronized Optional<String> openWay(String destination, int priority) {
+    long now = clock.now();
+    return way(destination, topology.self(), now)
+        .filter(way -> ownRoom(destination, priority, way.window, now) > 0)
+        .map(Way::custodian);
+  }
+
+  private long ownRoom(String destination, int priority, Window window, long now) {
     long ahead = Math.max(AHEAD_MS, (long) (AHEAD_REAL_MS * clock.speed()));
-    Window window = way(destination, topology.self(), now).map(Way::window).orElse(null);
-    if (window == null || window.startMs() > now + ahead) {
+    if (window.startMs() > now + ahead) {
       return 0;
     }
     long soon = window.bytesLeft(now) - window.bytesLeft(Math.max(now, window.startMs()) + ahead);
@@ -109,7 +174,7 @@ final class Backlog {
     for (int before = 0; before <= priority; before++) {
       room -= count(new Lane(before, destination, topology.self())) * Parcel.MAX_BYTES;
     }
-    return Math.max(0, room);
+    return room;
   }
 
   private Optional<Way> way(String destination, String previous, long now) {

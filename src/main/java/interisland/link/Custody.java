@@ -23,7 +23,7 @@ public final class Custody {
   public static final long MAX_PARCELS = 3_000_000;
 
   /** What a link starts from. */
-  public record Snapshot(SortedMap<Lane, Ranges> held, List<Flight> flights) {}
+  public record Snapshot(SortedMap<Lane, Ranges> held, List<Flight> flights, List<String> silent) {}
 
   private record Shelf(Lane lane, long next, Ranges held) {}
 
@@ -32,6 +32,8 @@ public final class Custody {
 
   private static final int SHELVES = 1;
   private static final int FLIGHTS = 2;
+  private static final byte[] SILENT = Keyspace.POST.key(7).toBytes();
+  private static final int SHARED = 0x80;
 
   private static final int MAX_SINGLE_DELETES = 256;
 
@@ -41,6 +43,7 @@ public final class Custody {
   private final Map<Lane, Shelf> shelves = new TreeMap<>();
   private final Set<Lane> changed = new TreeSet<>();
   private final Map<Lane, Duplicates> duplicates = new TreeMap<>();
+  private List<String> silent = List.of();
   private long parcels;
 
   public Custody(Store store, long limit) {
@@ -53,6 +56,8 @@ public final class Custody {
     changed.clear();
     duplicates.clear();
     parcels = 0;
+    byte[] names = store.get(SILENT);
+    silent = names == null ? List.of() : List.of(Cbor.decode(names, String[].class));
     for (Shelf shelf : all(SHELVES, Shelf.class)) {
       shelves.put(shelf.lane(), shelf);
       parcels += shelf.held().size();
@@ -89,7 +94,7 @@ public final class Custody {
             .holds(parcel.toBytes(), shelf.held().first(), shelf.next());
   }
 
-  private byte @Nullable [] readHeld(Lane lane, long index) {
+  byte @Nullable [] readHeld(Lane lane, long index) {
     return shelf(lane).held().contains(index) ? read(lane, index) : null;
   }
 
@@ -97,14 +102,27 @@ public final class Custody {
     return store.get(key(PARCELS, lane).u64(index).toBytes());
   }
 
-  public void apply(Progress progress) {
+  /** Sorts crates by the plan at this time, round the neighbours last reported silent. */
+  public Sorter sorter(Topology topology, long time) {
+    return new Sorter(topology, Set.copyOf(silent), time);
+  }
+
+  void apply(Progress progress) {
     progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
+    release(progress.released());
+    progress.ended().forEach(flight -> store.delete(key(flight)));
+    if (progress.silent() != null) {
+      silent = progress.silent();
+      store.put(SILENT, Cbor.encode(silent));
+    }
+  }
+
+  void release(List<Progress.Release> releases) {
     Map<Lane, Ranges> released = new TreeMap<>();
-    for (Progress.Release release : progress.released()) {
+    for (Progress.Release release : releases) {
       released.computeIfAbsent(release.lane(), _ -> new Ranges()).add(release.from(), release.to());
     }
     released.forEach((lane, indexes) -> indexes.runs().forEach(run -> release(lane, run)));
-    progress.ended().forEach(flight -> store.delete(key(flight)));
   }
 
   private void release(Lane lane, Ranges.Run indexes) {
@@ -132,7 +150,7 @@ public final class Custody {
   public Snapshot snapshot() {
     SortedMap<Lane, Ranges> held = new TreeMap<>();
     shelves.forEach((lane, shelf) -> held.put(lane, Ranges.read(shelf.held().toBytes())));
-    return new Snapshot(held, all(FLIGHTS, Flight.class));
+    return new Snapshot(held, all(FLIGHTS, Flight.class), silent);
   }
 
   /** The index that the lane's next parcel will get. */
@@ -164,7 +182,7 @@ public final class Custody {
     return Keyspace.POST
         .key(table)
         .text(lane.destination())
-        .u8(lane.priority())
+        .u8(lane.priority() | (lane.shared() ? SHARED : 0))
         .text(lane.previous());
   }
 

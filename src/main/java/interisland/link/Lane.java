@@ -1,5 +1,8 @@
 package interisland.link;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 
 /**
@@ -7,12 +10,29 @@ import java.util.Comparator;
  *
  * @param previous the custodian that they came from, this party for its own, or the destination for
  *     those that must go straight there
+ * @param shared whether it holds {@link Crate}s for several islands. Its destination is then their
+ *     next custodian.
  */
-public record Lane(int priority, String destination, String previous) implements Comparable<Lane> {
+public record Lane(
+    int priority,
+    String destination,
+    String previous,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean shared)
+    implements Comparable<Lane> {
   private static final Comparator<Lane> ORDER =
       Comparator.comparingInt(Lane::priority)
           .thenComparing(Lane::destination)
-          .thenComparing(Lane::previous);
+          .thenComparing(Lane::previous)
+          .thenComparing(Lane::shared);
+
+  public Lane(int priority, String destination, String previous) {
+    this(priority, destination, previous, false);
+  }
+
+  static Lane shared(int priority, String custodian, String previous) {
+    return new Lane(priority, custodian, previous, true);
+  }
 
   /** A queue that waits for the contact with its destination, though a detour may look sooner. */
   static Lane straight(int priority, String destination) {

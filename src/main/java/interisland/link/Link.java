@@ -32,7 +32,7 @@ public final class Link {
     /** Returns false to turn the parcel away; otherwise calls {@link #settled} later. */
     boolean arrived(Arrival arrival);
 
-    /** To be {@link Custody#apply applied}. Losing it only makes parcels go twice. */
+    /** To be {@link Transit#record recorded}. Losing it only makes parcels go twice. */
     void progressed(Progress progress);
   }
 
@@ -46,6 +46,9 @@ public final class Link {
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
+  /** Crates sorted again in one step: about 700 kB, which may become 64 times as much. */
+  private static final int MAX_ASTRAY = 512;
+
   private final Surroundings node;
   private final Custody custody;
   private final Keeper keeper;
@@ -58,6 +61,7 @@ public final class Link {
   private final AtomicInteger leadsQueued = new AtomicInteger();
   private Topology topology;
   private Progress progress = Progress.none();
+  private List<String> reportedSilent = List.of();
   private boolean leading;
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
@@ -95,6 +99,7 @@ public final class Link {
             () -> {
               leading = true;
               progress = Progress.none();
+              reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
                   snapshot.flights().stream()
                       .collect(
@@ -146,6 +151,11 @@ public final class Link {
   /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
   public long room(String destination, int priority) {
     return backlog.room(destination, priority);
+  }
+
+  /** The neighbour through which they would leave, were it not for crates. Any thread may call. */
+  public Optional<String> openWay(String destination, int priority) {
+    return backlog.openWay(destination, priority);
   }
 
   /** How many of a lane's parcels wait to leave. Any thread may call. */
@@ -206,7 +216,7 @@ public final class Link {
 
   private boolean arrived(Arrival arrival) {
     try {
-      var _ = Parcel.read(arrival.parcel());
+      var _ = Crate.of(Parcel.read(arrival.parcel()));
     } catch (MalformedException _) {
       envelopes.complain(arrival.neighbour(), "it sends malformed parcels", node.clock().now());
       return false;
@@ -299,9 +309,25 @@ public final class Link {
             neighbour ->
                 neighbour.receiver.restBefore(now - REST_MS - neighbour.timing.real(PROGRESS_MS)));
     active.values().forEach(neighbour -> neighbour.sender.closeFlight());
-    if (leading && !progress.isEmpty()) {
-      keeper.progressed(progress);
+    if (leading) {
+      reportProgress();
+    }
+  }
+
+  private void reportProgress() {
+    List<String> silent = backlog.silent();
+    List<Progress.Release> astray = backlog.takeAstray(MAX_ASTRAY);
+    Progress all =
+        new Progress(
+            progress.begun(),
+            progress.ended(),
+            progress.released(),
+            astray,
+            astray.isEmpty() && silent.equals(reportedSilent) ? null : silent);
+    if (!all.isEmpty()) {
+      reportedSilent = silent;
       progress = Progress.none();
+      keeper.progressed(all);
     }
   }
 }

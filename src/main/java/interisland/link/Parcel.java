@@ -8,6 +8,7 @@ import interisland.codec.ByteWriter;
  * datagram, so no hop splits or joins anything.
  *
  * @param source the node number of the island that sealed it
+ * @param destination a node number, or 0 if the contents are a {@link Crate}
  * @param priority from 0, which goes first, to {@link #LOWEST_PRIORITY}
  * @param awaited whether a host waits for it, which earns it more spare copies
  * @param hops how many custodians have passed it on

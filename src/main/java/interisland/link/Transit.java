@@ -3,30 +3,31 @@ package interisland.link;
 import interisland.health.Alarms;
 import interisland.health.FadingAlarms;
 import interisland.time.MissionClock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * Takes other islands' parcels into custody, at a relay or a gateway alike. The custody's loop owns
- * it.
+ * Takes other islands' parcels into custody, and sorts crates again when their way has changed, at
+ * a relay or a gateway alike. The custody's loop owns it.
  */
 public final class Transit {
   private static final String UNDELIVERABLE = "undeliverable";
   private static final String FULL = "custody-full";
 
-  /**
-   * A custodian knows only its own neighbours' silence. If the relay at the end of its detours is
-   * dead, it would try one detour after another, so a parcel this far travelled takes none.
-   */
-  private static final int WANDERING_HOPS = 12;
-
   /** Several times the longest pause of a source that keeps sending a parcel again. */
   public static final long QUIET_MS = 6 * 3_600_000;
 
+  private final Custody custody;
+  private final BiConsumer<Lane, Long> offer;
   private final Alarms alarms;
   private final MissionClock clock;
   private final FadingAlarms undeliverable;
 
-  public Transit(Alarms alarms, MissionClock clock) {
+  /** The consumer hears the lane and index of each parcel that is to leave. */
+  public Transit(Custody custody, BiConsumer<Lane, Long> offer, Alarms alarms, MissionClock clock) {
+    this.custody = custody;
+    this.offer = offer;
     this.alarms = alarms;
     this.clock = clock;
     undeliverable = new FadingAlarms(alarms, UNDELIVERABLE, QUIET_MS);
@@ -38,48 +39,87 @@ public final class Transit {
    * a copy of one that is still held, or each hop that misses a report would double it. One that
    * has come round again has more hops, so it is never taken for a copy.
    */
-  public boolean take(
-      Parcel parcel,
-      String neighbour,
-      Topology topology,
-      Custody custody,
-      BiConsumer<Lane, Long> added) {
+  public boolean take(Crate crate, String neighbour, Sorter sorter) {
+    int hops = crate.label().hops();
+    List<Crate.Addressee> onward = new ArrayList<>();
+    for (Crate.Addressee addressee : crate.addressees()) {
+      if (canGoOn(addressee.number(), hops, neighbour, sorter.topology())) {
+        onward.add(addressee);
+      }
+    }
+    Crate passed = new Crate(crate.label().passedOn(), onward, crate.enclosure());
+    List<Sorter.Sorted> fresh = new ArrayList<>(sorter.sort(passed, neighbour, hops));
+    fresh.removeIf(each -> custody.holds(each.lane(), each.parcel()));
+    boolean fits = hasRoom(fresh);
+    if (fits) {
+      add(fresh);
+    }
+    return fits;
+  }
+
+  /**
+   * Applies a sender's progress, and finds new ways for the crates that it gave up.
+   *
+   * @param mayGrow false if the disk is nearly full: the crates then stay as they are
+   */
+  public void record(Progress progress, Topology topology, long time, boolean mayGrow) {
+    custody.apply(progress);
+    Sorter sorter = custody.sorter(topology, time);
+    List<Progress.Release> replaced = new ArrayList<>();
+    for (Progress.Release run : progress.astray()) {
+      for (long index = run.from(); index < run.to(); index++) {
+        byte[] held = custody.readHeld(run.lane(), index);
+        if (held != null) {
+          Parcel parcel = Parcel.read(held);
+          var sorted = sorter.sort(Crate.of(parcel), run.lane().previous(), parcel.hops() - 1);
+          if (mayGrow && sorted.stream().allMatch(each -> custody.hasRoom(each.lane()))) {
+            add(sorted);
+            replaced.add(new Progress.Release(run.lane(), index, index + 1));
+          } else {
+            offer.accept(run.lane(), index);
+          }
+        }
+      }
+    }
+    if (!replaced.isEmpty()) {
+      custody.flush(); // a crash must not keep the release without the new parcels
+      custody.release(replaced);
+    }
+  }
+
+  private boolean canGoOn(long number, int hops, String neighbour, Topology topology) {
     String destination =
-        topology
-            .name(parcel.destination())
-            .filter(name -> !name.equals(topology.self()))
-            .orElse(null);
+        topology.name(number).filter(name -> !name.equals(topology.self())).orElse(null);
     if (destination == null) {
       undeliverable.raise(
           neighbour,
-          "it sends parcels for node " + parcel.destination() + ", which is no island known here",
+          "it sends parcels for node " + number + ", which is no island known here",
           clock.now());
-      return true;
-    }
-    if (parcel.hops() >= Parcel.MAX_HOPS) {
-      undeliverable.raise(
-          destination, "its parcels go in circles; compare contact plans", clock.now());
-      return true;
-    }
-    boolean straight =
-        parcel.hops() >= WANDERING_HOPS
-            && topology.routes().plan().neighbours(topology.self()).contains(destination);
-    Lane lane =
-        straight
-            ? Lane.straight(parcel.priority(), destination)
-            : new Lane(parcel.priority(), destination, neighbour);
-    Parcel passed = parcel.passedOn();
-    if (custody.holds(lane, passed)) {
-      return true;
-    }
-    if (!custody.hasRoom(lane)) {
-      alarms.raise(FULL, destination, "too many parcels are held here; neighbours keep the rest");
       return false;
     }
-    alarms.clear(FULL, destination);
+    if (hops >= Parcel.MAX_HOPS) {
+      undeliverable.raise(
+          destination, "its parcels go in circles; compare contact plans", clock.now());
+      return false;
+    }
     alarms.clear(UNDELIVERABLE, destination);
-    added.accept(lane, custody.add(lane, passed));
     return true;
+  }
+
+  private boolean hasRoom(List<Sorter.Sorted> parcels) {
+    for (Sorter.Sorted each : parcels) {
+      String destination = each.lane().destination();
+      if (!custody.hasRoom(each.lane())) {
+        alarms.raise(FULL, destination, "too many parcels are held here; neighbours keep the rest");
+        return false;
+      }
+      alarms.clear(FULL, destination);
+    }
+    return true;
+  }
+
+  private void add(List<Sorter.Sorted> parcels) {
+    parcels.forEach(each -> offer.accept(each.lane(), custody.add(each.lane(), each.parcel())));
   }
 
   /** The cure may be at another party, and leave no parcel to pass this way and show it. */

@@ -1,6 +1,8 @@
 package interisland.post;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.link.Ranges;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The state of the letters between this island and one other. It is stored as Cbor. */
@@ -19,6 +21,9 @@ final class Correspondent {
     /** The pieces received and not yet delivered that end a letter. */
     public Ranges ends = new Ranges();
 
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<Enclosures.Awaited> awaited = new ArrayList<>();
+
     boolean hasWholeLetter() {
       return ends.first() < received.firstAbsent(0);
     }
@@ -32,6 +37,7 @@ final class Correspondent {
       delivered = 0;
       received = new Ranges();
       ends = new Ranges();
+      awaited.clear();
     }
   }
 

@@ -60,6 +60,10 @@ final class Correspondents {
     return List.copyOf(busy.values());
   }
 
+  boolean has(String island) {
+    return all.containsKey(island);
+  }
+
   boolean needsReceipt(Correspondent them) {
     return them.owesReceipt || them.ourEpoch != replica.epoch();
   }

@@ -16,6 +16,7 @@ import interisland.link.Transit;
 import interisland.state.Replica;
 import interisland.trust.Keyring;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -44,7 +45,8 @@ final class Mail {
   /** Room is left for the largest node numbers, epochs and piece numbers. */
   static final int PIECE_BYTES = Parcel.MAX_BYTES - 12 - Keyring.SEAL_OVERHEAD_BYTES - 26;
 
-  private static final int MAX_LETTER_PIECES = Math.ceilDiv(Post.MAX_LETTER_BYTES, PIECE_BYTES);
+  static final int MAX_LETTER_PIECES =
+      1 + Math.ceilDiv(Post.MAX_LETTER_BYTES, Circulars.PIECE_BYTES);
   private static final int RECEIPT_BYTES_PER_CHANNEL = 200;
 
   /** One command delivers letters until they pass this size, counting each as at least 256. */
@@ -55,6 +57,7 @@ final class Mail {
   private final Replica replica;
   private final FadingAlarms unknownKeys;
   private final Correspondents correspondents;
+  private final Enclosures enclosures;
   private final Supplier<Topology> topology;
   private final BiConsumer<Lane, Parcel> dispatch;
   private final Map<Post.Channel, Post.Reader> readers = new EnumMap<>(Post.Channel.class);
@@ -68,6 +71,7 @@ final class Mail {
     this.correspondents = correspondents;
     this.topology = topology;
     this.dispatch = dispatch;
+    enclosures = new Enclosures(replica.store(), this::keep);
     unknownKeys = new FadingAlarms(replica.alarms(), "unknown-key", Transit.QUIET_MS);
   }
 
@@ -86,6 +90,23 @@ final class Mail {
 
   void send(String to, Post.Channel channel, byte[] letter) {
     Correspondent them = correspondents.change(to);
+    List<byte[]> pieces = cut(letter, PIECE_BYTES);
+    for (int i = 0; i < pieces.size(); i++) {
+      post(them, append(them, channel, pieces.get(i), i == pieces.size() - 1));
+    }
+  }
+
+  /** Even an empty letter has one piece. */
+  static List<byte[]> cut(byte[] letter, int pieceBytes) {
+    List<byte[]> pieces = new ArrayList<>();
+    for (int at = 0; at < letter.length || at == 0; at += pieceBytes) {
+      pieces.add(Arrays.copyOfRange(letter, at, Math.min(letter.length, at + pieceBytes)));
+    }
+    return pieces;
+  }
+
+  /** Puts a stream's next piece in the outbox. It is for the caller to send it. */
+  Sheet.Piece append(Correspondent them, Post.Channel channel, byte[] bytes, boolean last) {
     if (them.unansweredSince == 0) {
       them.unansweredSince = replica.time();
     }
@@ -93,16 +114,10 @@ final class Mail {
     if (streams.unacknowledged.isEmpty()) {
       streams.stalledSince = replica.time();
     }
-    int at = 0;
-    do {
-      int length = Math.min(PIECE_BYTES, letter.length - at);
-      boolean last = at + length == letter.length;
-      byte[] stored = new ByteWriter().u8(last ? 1 : 0).raw(letter, at, length).toBytes();
-      replica.store().put(outboxKey(them, channel, streams.next), stored);
-      streams.unacknowledged.add(streams.next);
-      post(them, channel, streams.next++, stored);
-      at += length;
-    } while (at < letter.length);
+    byte[] stored = new ByteWriter().u8(last ? 1 : 0).raw(bytes).toBytes();
+    replica.store().put(outboxKey(them, channel, streams.next), stored);
+    streams.unacknowledged.add(streams.next);
+    return new Sheet.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes);
   }
 
   void resend(String to, Post.Channel channel, long from, long end) {
@@ -112,8 +127,9 @@ final class Mail {
     }
     for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
       for (long number = run.from(); number < run.to(); number++) {
-        byte[] stored = replica.store().get(outboxKey(them, channel, number));
-        post(them, channel, number, requireNonNull(stored));
+        byte[] stored = requireNonNull(replica.store().get(outboxKey(them, channel, number)));
+        byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
+        post(them, new Sheet.Piece(them.outgoingRenewed, channel, number, stored[0] == 1, bytes));
       }
     }
   }
@@ -129,7 +145,7 @@ final class Mail {
             .map(each -> each.received.toBytes(RECEIPT_BYTES_PER_CHANNEL))
             .toList();
     List<Long> settled = them.channels.stream().map(Correspondent.Streams::settled).toList();
-    seal(them, RECEIPT_PRIORITY, false, new Sheet.Receipt(them.incomingRenewed, channels, settled));
+    post(them, RECEIPT_PRIORITY, false, new Sheet.Receipt(them.incomingRenewed, channels, settled));
   }
 
   /** Takes a parcel for this island, which may hold anything. */
@@ -156,6 +172,16 @@ final class Mail {
       receive(correspondents.change(from), Sheet.read(plain));
     } catch (MalformedException e) {
       replica.alarms().raise("bad-letter", from, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Takes an enclosure for this island, of which not even the source is proven. */
+  void receive(long source, byte[] enclosure) {
+    String from = topology.get().name(source).filter(correspondents::has).orElse(null);
+    try {
+      enclosures.receive(from == null ? null : correspondents.change(from), enclosure);
+    } catch (MalformedException e) {
+      replica.alarms().raise("bad-letter", requireNonNull(from), String.valueOf(e.getMessage()));
     }
   }
 
@@ -197,11 +223,17 @@ final class Mail {
     }
     switch (sheet.body()) {
       case Sheet.Piece piece -> keep(them, piece);
+      case Sheet.Cover cover -> {
+        if (keep(them, cover.head())) {
+          enclosures.covered(them, cover);
+        }
+      }
       case Sheet.Receipt receipt -> discharge(them, receipt);
     }
   }
 
-  private void keep(Correspondent them, Sheet.Piece piece) {
+  /** Returns whether the piece is new. */
+  private boolean keep(Correspondent them, Sheet.Piece piece) {
     them.owesReceipt = true;
     if (piece.renewed() && !them.incomingRenewed) {
       correspondents.restartIncoming(them, true);
@@ -215,7 +247,9 @@ final class Mail {
       if (piece.last()) {
         streams.ends.add(piece.number());
       }
+      return true;
     }
+    return false;
   }
 
   private void discharge(Correspondent them, Sheet.Receipt receipt) {
@@ -283,6 +317,7 @@ final class Mail {
     Custody.deleteRun(replica.store(), number -> inboxKey(them, channel, number), pieces);
     streams.ends.remove(0, pieces.to());
     streams.delivered = pieces.to();
+    streams.awaited.removeIf(rest -> rest.number() < pieces.to());
     Post.Reader reader = readers.get(channel);
     try {
       if (tooLong || reader == null) {
@@ -303,17 +338,18 @@ final class Mail {
     return letter.size();
   }
 
-  private void post(Correspondent them, Post.Channel channel, long number, byte[] stored) {
-    byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
-    boolean awaited = channel == Post.Channel.REQUEST || channel == Post.Channel.REPLY;
-    seal(
-        them,
-        priority(channel),
-        awaited,
-        new Sheet.Piece(them.outgoingRenewed, channel, number, stored[0] == 1, bytes));
+  byte[] seal(Correspondent them, Sheet.Body body) {
+    byte[] plain = new Sheet(them.announcedEpoch(), them.theirEpoch, body).toBytes();
+    return topology.get().keyring().seal(them.island, Sheet.context(), plain);
   }
 
-  private void seal(Correspondent them, int priority, boolean awaited, Sheet.Body body) {
+  private void post(Correspondent them, Sheet.Piece piece) {
+    Post.Channel channel = piece.channel();
+    boolean awaited = channel == Post.Channel.REQUEST || channel == Post.Channel.REPLY;
+    post(them, priority(channel), awaited, piece);
+  }
+
+  private void post(Correspondent them, int priority, boolean awaited, Sheet.Body body) {
     Topology known = topology.get();
     if (!known.knows(them.island)) {
       replica
@@ -322,7 +358,6 @@ final class Mail {
       return;
     }
     replica.alarms().clear("no-key", them.island);
-    byte[] plain = new Sheet(them.announcedEpoch(), them.theirEpoch, body).toBytes();
     dispatch.accept(
         new Lane(priority, them.island, known.self()),
         new Parcel(
@@ -331,7 +366,7 @@ final class Mail {
             priority,
             awaited,
             0,
-            known.keyring().seal(them.island, Sheet.context(), plain)));
+            seal(them, body)));
   }
 
   private void announceRestart(Correspondent them) {

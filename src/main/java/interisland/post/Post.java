@@ -1,6 +1,9 @@
 package interisland.post;
 
+import interisland.codec.ByteWriter;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 
 /**
  * Letters between islands: authenticated, encrypted, and delivered exactly once and in order on
@@ -8,6 +11,7 @@ import java.util.OptionalLong;
  */
 public interface Post {
   int MAX_LETTER_BYTES = 1 << 20;
+  int MAX_HEAD_BYTES = 512;
 
   /** In order of priority. Each has one owner. */
   enum Channel {
@@ -46,6 +50,22 @@ public interface Post {
 
   /** Queues a letter. Only while a command is applied. */
   void send(String to, Channel channel, byte[] letter);
+
+  /**
+   * Queues a letter to each of these islands: its own head, and then the body, which crosses a link
+   * once however many of them lie behind it. Only while a command is applied.
+   */
+  default void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body) {
+    heads.forEach((to, head) -> send(to, channel, new ByteWriter().raw(head).raw(body).toBytes()));
+  }
+
+  /**
+   * The neighbour through which letters would leave, if there is {@link #room} but for what several
+   * islands share. Islands with the same way gain from being written to together.
+   */
+  default Optional<String> way(String to, Channel channel) {
+    return Optional.empty();
+  }
 
   /**
    * How many bytes the link could take now or within seconds, beyond those queued; 0 between

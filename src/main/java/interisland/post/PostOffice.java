@@ -4,11 +4,14 @@ import interisland.codec.Cbor;
 import interisland.consensus.ReplicatedLog;
 import interisland.federation.Federation;
 import interisland.link.Arrival;
+import interisland.link.Crate;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Link;
 import interisland.link.Notices;
 import interisland.link.Parcel;
+import interisland.link.Progress;
+import interisland.link.Sorter;
 import interisland.link.Topology;
 import interisland.link.Transit;
 import interisland.link.Wire;
@@ -18,10 +21,12 @@ import interisland.state.Subject;
 import interisland.store.Keyspace;
 import interisland.time.Loop;
 import interisland.trust.Keyring;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +54,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private final Transit transit;
   private final Correspondents correspondents;
   private final Mail mail;
+  private final Circulars circulars;
   private @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
@@ -71,14 +77,11 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     this.routes = routes;
     this.keyring = keyring;
     this.custody = new Custody(replica.store(), Custody.MAX_PARCELS);
-    this.transit = new Transit(replica.alarms(), replica.clock());
+    this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new Correspondents(replica);
-    this.mail =
-        new Mail(
-            replica,
-            correspondents,
-            this::topology,
-            (lane, parcel) -> offer(lane, custody.add(lane, parcel)));
+    this.mail = new Mail(replica, correspondents, this::topology, this::dispatch);
+    this.circulars =
+        new Circulars(mail, correspondents, each -> dispatch(each.lane(), each.parcel()));
   }
 
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */
@@ -107,13 +110,35 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   }
 
   @Override
+  public void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body) {
+    for (byte[] head : heads.values()) {
+      if (head.length > MAX_HEAD_BYTES || head.length + body.length > MAX_LETTER_BYTES) {
+        throw new IllegalArgumentException("a letter or its head is too long");
+      }
+    }
+    circulars.send(heads, channel, body, sorter());
+  }
+
+  @Override
   public long room(String to, Channel channel) {
+    Link link = linkTo(to, channel);
+    return link == null ? 0 : link.room(to, Mail.priority(channel));
+  }
+
+  @Override
+  public Optional<String> way(String to, Channel channel) {
+    Link link = linkTo(to, channel);
+    return link == null ? Optional.empty() : link.openWay(to, Mail.priority(channel));
+  }
+
+  /** Null unless this node sends, and more may be written on that channel. */
+  private @Nullable Link linkTo(String to, Channel channel) {
     return running == null
             || dispatcher == null
             || !topology().knows(to)
             || correspondents.unacknowledged(to, channel) >= MAX_UNACKNOWLEDGED
-        ? 0
-        : running.link.room(to, Mail.priority(channel));
+        ? null
+        : running.link;
   }
 
   @Override
@@ -136,7 +161,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
 
       @Override
       public void send(Lane lane, Parcel parcel) {
-        offer(lane, custody.add(lane, parcel));
+        dispatch(lane, parcel);
       }
 
       @Override
@@ -234,7 +259,8 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   /** Nobody would ever end a flight that a deposed sender logs late. */
   private void record(PostCommand.Sent sent) {
     boolean current = Arrays.equals(replica.store().get(SENDER), Cbor.encode(sent.term()));
-    custody.apply(current ? sent.progress() : sent.progress().withoutBegun());
+    Progress progress = current ? sent.progress() : sent.progress().ofDeposed();
+    transit.record(progress, topology(), replica.time(), true);
   }
 
   /**
@@ -278,17 +304,28 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   }
 
   private boolean keep(Arrival arrival) {
-    Parcel parcel = Parcel.read(arrival.parcel());
-    Topology known = topology();
-    if (known.name(parcel.destination()).filter(replica.island()::equals).isPresent()) {
-      if (parcel.isNotice()) {
-        noticeReader.accept(parcel);
+    Crate crate = Crate.of(Parcel.read(arrival.parcel()));
+    List<Crate.Addressee> others = new ArrayList<>();
+    for (Crate.Addressee addressee : crate.addressees()) {
+      if (topology().name(addressee.number()).filter(replica.island()::equals).isEmpty()) {
+        others.add(addressee);
+      } else if (crate.enclosure().length > 0) {
+        mail.receive(crate.label().source(), crate.enclosure());
+      } else if (crate.label().isNotice()) {
+        noticeReader.accept(crate.sheet(addressee));
       } else {
-        mail.receive(parcel);
+        mail.receive(crate.sheet(addressee));
       }
-      return true;
     }
-    return transit.take(parcel, arrival.neighbour(), known, custody, this::offer);
+    return others.isEmpty() || transit.take(crate.only(others), arrival.neighbour(), sorter());
+  }
+
+  private Sorter sorter() {
+    return custody.sorter(topology(), replica.time());
+  }
+
+  private void dispatch(Lane lane, Parcel parcel) {
+    offer(lane, custody.add(lane, parcel));
   }
 
   private void offer(Lane lane, long index) {

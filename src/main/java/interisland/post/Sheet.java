@@ -4,6 +4,7 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.link.Ranges;
+import interisland.trust.Chain;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
  */
 record Sheet(long epoch, long theirEpoch, Body body) {
   private static final int VERSION = 1;
+  private static final int COVER = 6;
   private static final int RECEIPT = 7;
   private static final int LAST = 0x08;
   private static final int RENEWED = 0x10;
@@ -32,6 +34,14 @@ record Sheet(long epoch, long theirEpoch, Body body) {
   record Piece(boolean renewed, Post.Channel channel, long number, boolean last, byte[] bytes)
       implements Body {}
 
+  /** The first piece of a letter, and what opens the enclosures that are its other pieces. */
+  record Cover(Piece head, Chain chain) implements Body {
+    @Override
+    public boolean renewed() {
+      return head.renewed();
+    }
+  }
+
   /**
    * For each channel, the pieces that are durable at the receiver, as {@link Ranges}, and how many
    * of its own pieces, from the first, it has had acknowledged.
@@ -40,19 +50,25 @@ record Sheet(long epoch, long theirEpoch, Body body) {
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
-    int flags = body.renewed() ? RENEWED : 0;
     switch (body) {
-      case Piece piece ->
-          out.u8(flags | (piece.last() ? LAST : 0) | piece.channel().code())
-              .varint(piece.number())
-              .raw(piece.bytes());
+      case Piece piece -> write(out, piece);
+      case Cover cover -> {
+        cover.chain().write(out.u8(COVER));
+        write(out, cover.head());
+      }
       case Receipt receipt -> {
-        out.u8(flags | RECEIPT);
+        out.u8((receipt.renewed() ? RENEWED : 0) | RECEIPT);
         receipt.channels().forEach(out::sized);
         receipt.settled().forEach(out::varint);
       }
     }
     return out.toBytes();
+  }
+
+  private static void write(ByteWriter out, Piece piece) {
+    out.u8((piece.renewed() ? RENEWED : 0) | (piece.last() ? LAST : 0) | piece.channel().code())
+        .varint(piece.number())
+        .raw(piece.bytes());
   }
 
   static Sheet read(byte[] bytes) {
@@ -67,16 +83,22 @@ record Sheet(long epoch, long theirEpoch, Body body) {
       List<Long> settled = Mail.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
       return new Sheet(epoch, theirEpoch, new Receipt(renewed, channels, settled));
     }
-    if (kind >= Mail.CHANNELS.size()) {
+    if (kind == COVER) {
+      Chain chain = Chain.read(in, Mail.MAX_LETTER_PIECES);
+      return new Sheet(epoch, theirEpoch, new Cover(readPiece(in.u8(), in), chain));
+    }
+    return new Sheet(epoch, theirEpoch, readPiece(flags, in));
+  }
+
+  private static Piece readPiece(int flags, ByteReader in) {
+    if ((flags & RECEIPT) >= Mail.CHANNELS.size()) {
       throw new MalformedException("a piece is for an unknown channel");
     }
-    Piece piece =
-        new Piece(
-            renewed,
-            Mail.CHANNELS.get(kind),
-            Ranges.number(in),
-            (flags & LAST) != 0,
-            in.raw(in.remaining()));
-    return new Sheet(epoch, theirEpoch, piece);
+    return new Piece(
+        (flags & RENEWED) != 0,
+        Mail.CHANNELS.get(flags & RECEIPT),
+        Ranges.number(in),
+        (flags & LAST) != 0,
+        in.raw(in.remaining()));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import interisland.directory.RelayDirectory;
 import interisland.health.Refusal;
 import interisland.link.Arrival;
+import interisland.link.Crate;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Link;
@@ -55,9 +56,9 @@ public final class Relay implements Link.Keeper, Notices {
     this.diskNearlyFull = diskNearlyFull;
     custody = new Custody(store, Custody.MAX_PARCELS);
     custody.reload();
-    transit = new Transit(node.alarms(), node.clock());
-    node.loop().repeat(TEND_MS, transit::clearOldAlarms);
     link = new Link(topology, custody, this, node);
+    transit = new Transit(custody, link::offer, node.alarms(), node.clock());
+    node.loop().repeat(TEND_MS, transit::clearOldAlarms);
     link.lead(custody.snapshot());
   }
 
@@ -96,7 +97,8 @@ public final class Relay implements Link.Keeper, Notices {
     if (parcel.isNotice() && parcel.destination() == topology.number(topology.self())) {
       noticeReader.accept(parcel);
     } else if (diskNearlyFull.getAsBoolean()
-        || !transit.take(parcel, arrival.neighbour(), topology, custody, link::offer)) {
+        || !transit.take(
+            Crate.of(parcel), arrival.neighbour(), custody.sorter(topology, node.clock().now()))) {
       return false;
     }
     if (unsynced.isEmpty()) {
@@ -108,7 +110,11 @@ public final class Relay implements Link.Keeper, Notices {
 
   @Override
   public void progressed(Progress progress) {
-    custody.apply(progress);
+    transit.record(
+        progress,
+        topology,
+        node.clock().now(),
+        progress.astray().isEmpty() || !diskNearlyFull.getAsBoolean());
     custody.flush();
   }
 

@@ -27,6 +27,8 @@ public final class Keyring {
   public static final int SEAL_OVERHEAD_BYTES = 2 * ID_BYTES + PairKey.SIV_BYTES;
   public static final int MAC_BYTES = 2 * ID_BYTES + PairKey.TAG_BYTES;
 
+  private static final byte[] CHAIN_CONTEXT = {'k', 1};
+
   private record Pair(PartyKey ours, String party, PublicPartyKey theirs, boolean outward) {}
 
   private final String self;
@@ -114,6 +116,17 @@ public final class Keyring {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Encrypts a text for whoever is given its chain. The key follows from our private key, the
+   * occasion and the text, so the same input gives the same bytes, and no key serves two texts.
+   */
+  public Chain.Encrypted encrypt(byte[] occasion, List<byte[]> pieces) {
+    ByteWriter text = new ByteWriter().sized(occasion);
+    pieces.forEach(text::sized);
+    PairKey own = pair(speaking, self, speaking.publicKey(), true).orElseThrow();
+    return Chain.of(own.derive(CHAIN_CONTEXT, text.toBytes()), pieces);
   }
 
   /** A short tag on one datagram for a neighbour that we {@link #knows know}. */

@@ -37,12 +37,12 @@ final class PairKey {
 
   void seal(byte[] context, byte[] plain, ByteWriter out) {
     byte[] siv = siv(context, plain);
-    out.raw(siv).raw(crypt(siv, plain, 0));
+    out.raw(siv).raw(crypt(cipherKey, siv, plain, 0));
   }
 
   Optional<byte[]> open(byte[] context, byte[] sealed, int offset) {
     byte[] siv = Arrays.copyOfRange(sealed, offset, offset + SIV_BYTES);
-    byte[] plain = crypt(siv, sealed, offset + SIV_BYTES);
+    byte[] plain = crypt(cipherKey, siv, sealed, offset + SIV_BYTES);
     return MessageDigest.isEqual(siv, siv(context, plain)) ? Optional.of(plain) : Optional.empty();
   }
 
@@ -53,15 +53,20 @@ final class PairKey {
   }
 
   private byte[] siv(byte[] context, byte[] plain) {
-    Mac mac = copy(sivMac);
-    mac.update(new ByteWriter().sized(context).toBytes());
-    return Arrays.copyOf(mac.doFinal(plain), SIV_BYTES);
+    return Arrays.copyOf(derive(context, plain), SIV_BYTES);
   }
 
-  private byte[] crypt(byte[] siv, byte[] input, int offset) {
+  /** Bytes that only the two parties can work out. Nothing may be sealed in the same context. */
+  byte[] derive(byte[] context, byte[] plain) {
+    Mac mac = copy(sivMac);
+    mac.update(new ByteWriter().sized(context).toBytes());
+    return mac.doFinal(plain);
+  }
+
+  static byte[] crypt(SecretKeySpec key, byte[] counter, byte[] input, int offset) {
     try {
       Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-      cipher.init(Cipher.ENCRYPT_MODE, cipherKey, new IvParameterSpec(siv));
+      cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(counter));
       return cipher.doFinal(input, offset, input.length - offset);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);

@@ -44,10 +44,12 @@ public final class Scale {
     dead.forEach(party -> world.space().cutOff(party, true));
     Traffic traffic = new Traffic(world, dead);
     long started = System.nanoTime();
+    traffic.planBulk(Integer.parseInt(given.getOrDefault("bulk", "0")));
     traffic.run(hours * World.HOUR);
     Map<String, Object> result = new LinkedHashMap<>(given);
     result.remove("dir");
     result.put("link_bytes", linkBytes(world));
+    result.put("busiest_link_bytes", busiestLinkBytes(world));
     result.put("log_entries", logEntries(world));
     result.put("seconds", (System.nanoTime() - started) / 1_000_000_000);
     result.put("converged", traffic.settle(12 * World.HOUR));
@@ -65,15 +67,26 @@ public final class Scale {
 
   /** The mean bytes on each kind of hop, its two sides together. */
   private static Map<String, Long> linkBytes(World world) {
-    Map<String, List<Space.Direction>> kinds =
-        world.space().directions().stream()
-            .collect(Collectors.groupingBy(way -> kind(way.from) + ">" + kind(way.to)));
     Map<String, Long> means = new TreeMap<>();
-    kinds.forEach(
-        (kind, ways) ->
-            means.put(
-                kind, 2 * ways.stream().mapToLong(Space.Direction::bytes).sum() / ways.size()));
+    kinds(world)
+        .forEach(
+            (kind, ways) ->
+                means.put(
+                    kind, 2 * ways.stream().mapToLong(Space.Direction::bytes).sum() / ways.size()));
     return means;
+  }
+
+  /** The most bytes on any one link of each kind. */
+  static Map<String, Long> busiestLinkBytes(World world) {
+    Map<String, Long> most = new TreeMap<>();
+    kinds(world)
+        .forEach((kind, ways) -> ways.forEach(way -> most.merge(kind, way.bytes(), Math::max)));
+    return most;
+  }
+
+  private static Map<String, List<Space.Direction>> kinds(World world) {
+    return world.space().directions().stream()
+        .collect(Collectors.groupingBy(way -> kind(way.from) + ">" + kind(way.to)));
   }
 
   private static Map<String, Double> logEntries(World world) {

@@ -41,6 +41,7 @@ final class Traffic {
 
   private static final String EARTH = "earth";
   private static final int EARTH_EDITS = 200;
+  private static final int BULK_EDITS = 1000;
   private static final int BYTES_AN_EDIT = 8;
   private static final int BYTES_A_LETTER = 300;
 
@@ -90,21 +91,30 @@ final class Traffic {
     for (Site site : living) {
       boolean earth = site.name().equals(EARTH);
       long pause = earth ? 10 * World.MINUTE : World.HOUR;
-      Name apex = Name.of(site.name() + ".");
-      long subscribers =
-          living.stream()
-              .filter(
-                  other ->
-                      !other.equals(site)
-                          && ZonePattern.anyMatches(other.blueprint.replicate(), apex))
-              .count();
       for (long at = world.random.nextLong(pause); at < missionMs; at += pause) {
-        owed += subscribers;
-        world.outside.schedule(
-            (long) ((double) at / world.speed), () -> write(site, earth ? EARTH_EDITS : 1));
+        writeIn(at, site, earth ? EARTH_EDITS : 1);
       }
     }
     world.run((long) ((double) missionMs / world.speed));
+  }
+
+  /** Has Earth add this many more names, from half an hour on, a thousand every 100 ms. */
+  void planBulk(int names) {
+    for (int done = 0; done < names; done += BULK_EDITS) {
+      writeIn(30 * World.MINUTE + done / 10, world.site(EARTH), BULK_EDITS);
+    }
+  }
+
+  private void writeIn(long missionMs, Site site, int edits) {
+    Name apex = Name.of(site.name() + ".");
+    owed +=
+        living.stream()
+            .filter(
+                other ->
+                    !other.equals(site)
+                        && ZonePattern.anyMatches(other.blueprint.replicate(), apex))
+            .count();
+    world.outside.schedule((long) ((double) missionMs / world.speed), () -> write(site, edits));
   }
 
   /** Whether every transaction reaches every living subscriber within this much mission time. */

@@ -1,0 +1,75 @@
+package interisland.link;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Splits crates where their addressees' ways part. It depends on nothing but its components, so all
+ * gateways of an island sort alike.
+ *
+ * @param silent the neighbours that the custody knows to be silent
+ */
+public record Sorter(Topology topology, Set<String> silent, long time) {
+  /**
+   * A custodian knows only its own neighbours' silence. If the relay at the end of its detours is
+   * dead, it would try one detour after another, so a parcel this far travelled takes none.
+   */
+  private static final int WANDERING_HOPS = 12;
+
+  /** A parcel, and the queue that it belongs in. */
+  public record Sorted(Lane lane, Parcel parcel) {}
+
+  /** The custodian to which a parcel would go next, unless it has to go back or to a silent one. */
+  public Optional<String> next(String destination, String previous) {
+    Set<String> avoid = new HashSet<>(silent);
+    if (!previous.equals(topology.self())) {
+      avoid.add(previous);
+    }
+    return topology
+        .routes()
+        .route(topology.self(), destination, time, 0, avoid)
+        .flatMap(topology::nextCustodian);
+  }
+
+  /**
+   * Addressees with the same next custodian share a queue to it. Any other gets a parcel in its own
+   * queue, which is routed as it waits. One that is not in the federation is left out.
+   *
+   * @param hops how far the crate had come when it arrived
+   */
+  public List<Sorted> sort(Crate crate, String previous, int hops) {
+    int priority = crate.label().priority();
+    boolean mayShare = crate.addressees().size() > 1 && hops < WANDERING_HOPS;
+    Map<Lane, List<Crate.Addressee>> lanes = new TreeMap<>();
+    for (Crate.Addressee addressee : crate.addressees()) {
+      topology
+          .name(addressee.number())
+          .map(
+              name ->
+                  (mayShare ? next(name, previous) : Optional.<String>empty())
+                      .map(custodian -> Lane.shared(priority, custodian, previous))
+                      .orElseGet(() -> alone(priority, name, previous, hops)))
+          .ifPresent(lane -> lanes.computeIfAbsent(lane, _ -> new ArrayList<>()).add(addressee));
+    }
+    List<Sorted> sorted = new ArrayList<>();
+    lanes.forEach(
+        (way, addressees) -> {
+          String first = topology.name(addressees.getFirst().number()).orElseThrow();
+          Lane lane = addressees.size() > 1 ? way : alone(priority, first, previous, hops);
+          crate.only(addressees).pack().forEach(parcel -> sorted.add(new Sorted(lane, parcel)));
+        });
+    return sorted;
+  }
+
+  private Lane alone(int priority, String destination, String previous, int hops) {
+    return hops >= WANDERING_HOPS
+            && topology.routes().plan().neighbours(topology.self()).contains(destination)
+        ? Lane.straight(priority, destination)
+        : new Lane(priority, destination, previous);
+  }
+}
