@@ -21,7 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +33,12 @@ import org.jspecify.annotations.Nullable;
  * writes numbered letters as room allows, and checks each that it reads.
  */
 final class Island {
+  static final int HEAD_BYTES = 10;
   private static final long COMMIT_MS = 3;
   private static final long ELECTION_MS = 700;
 
   /** Letter number n of a stream, as every node can work it out. */
-  record Write(String to, Post.Channel channel, int restarts, int number, int size)
+  record Write(List<String> to, Post.Channel channel, int restarts, int number, int size)
       implements Command<Boolean> {}
 
   private record Stream(String island, Post.Channel channel) {}
@@ -78,6 +81,11 @@ final class Island {
     wanted
         .computeIfAbsent(new Stream(to, channel), _ -> new ArrayList<>())
         .addAll(Collections.nCopies(letters, size));
+  }
+
+  /** Writes the same letter to all these islands at once, whatever the room. */
+  void writeAlike(List<String> to, int number, int size) {
+    var _ = gateways.getFirst().state.propose(new Write(to, Post.Channel.DELTA, 0, number, size));
   }
 
   /** How many letters every live gateway has read from there, since it last restarted. */
@@ -136,7 +144,7 @@ final class Island {
     }
   }
 
-  private static byte[] letter(Post.Channel channel, int number, int size) {
+  static byte[] letter(Post.Channel channel, int number, int size) {
     byte[] bytes = new byte[size];
     new SplittableRandom(31L * number + channel.code()).nextBytes(bytes);
     return bytes;
@@ -208,11 +216,19 @@ final class Island {
 
     @Override
     public Object apply(Write write) {
-      Stream stream = new Stream(write.to, write.channel);
+      String first = write.to.getFirst();
+      Stream stream = new Stream(first, write.channel);
       if (written.getOrDefault(stream, 0) == write.number
-          && restarts.getOrDefault(write.to, 0) == write.restarts) {
+          && restarts.getOrDefault(first, 0) == write.restarts) {
         written.put(stream, write.number + 1);
-        post.send(write.to, write.channel, letter(write.channel, write.number, write.size));
+        byte[] letter = letter(write.channel, write.number, write.size);
+        if (write.to.size() == 1) {
+          post.send(first, write.channel, letter);
+        } else {
+          SortedMap<String, byte[]> heads = new TreeMap<>();
+          write.to.forEach(to -> heads.put(to, Arrays.copyOf(letter, HEAD_BYTES)));
+          post.send(heads, write.channel, Arrays.copyOfRange(letter, HEAD_BYTES, letter.length));
+        }
       }
       return true;
     }
@@ -230,7 +246,11 @@ final class Island {
                   state
                       .propose(
                           new Write(
-                              stream.island, stream.channel, known, number, sizes.get(number)))
+                              List.of(stream.island),
+                              stream.channel,
+                              known,
+                              number,
+                              sizes.get(number)))
                       .thenRun(
                           () -> {
                             writing.remove(stream);

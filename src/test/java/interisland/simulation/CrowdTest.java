@@ -9,7 +9,9 @@ import interisland.lab.FederationSketch;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,21 @@ class CrowdTest {
               var zone = requireNonNull(zones.get(Name.of("outpost" + number + ".")));
               assertThat(zones.ageMs(zone, world.now())).isLessThan(70 * World.MINUTE);
             });
+  }
+
+  @Test
+  void aBulkChangeCrossesTheLinkToAnOrbiterOnce(@TempDir Path folder) throws IOException {
+    List<Long> bytes = new ArrayList<>();
+    for (int names : List.of(0, 40_000)) {
+      World world = world(folder.resolve("with" + names), 12, 10);
+      Traffic traffic = new Traffic(world, Set.of());
+      traffic.planBulk(names);
+      traffic.run(World.HOUR);
+      assertThat(traffic.settle(3 * World.HOUR)).isTrue();
+      bytes.add(Scale.busiestLinkBytes(world).get("hub>orbiter"));
+    }
+    // One copy takes about 8 bytes a name, and five outposts take theirs from each orbiter.
+    assertThat(bytes.getLast() - bytes.getFirst()).isBetween(40_000L * 6, 40_000L * 13);
   }
 
   /** By the plan, an outpost whose pass has just ended is soonest reached through another. */

@@ -28,7 +28,7 @@ final class Layout {
   /** Every plan ends by then. */
   static final long PLAN_MS = 50 * World.DAY;
 
-  private static final List<String> NAMES = List.of("earth", "tharsis", "luna", "ceres");
+  private static final List<String> NAMES = List.of("earth", "tharsis", "luna", "ceres", "vesta");
 
   final Blueprint blueprint = new Blueprint();
   final Model model = new Model();
@@ -40,11 +40,17 @@ final class Layout {
   private final RandomGenerator random;
   private final List<String> islands;
 
-  Layout(RandomGenerator random) {
+  /** Whether several subscribers lie behind the same relays, so that they share letters. */
+  final boolean fanned;
+
+  Layout(RandomGenerator random, boolean fanned) {
     this.random = random;
+    this.fanned = fanned;
     workload = new Workload(model, random);
-    bulky = random.nextInt(40) == 0;
-    islands = NAMES.subList(0, workload.pick(List.of(2, 2, 2, 3, 3, 3, 4)));
+    bulky = random.nextInt(fanned ? 15 : 40) == 0;
+    islands =
+        NAMES.subList(
+            0, workload.pick(fanned ? List.of(3, 4, 4, 5) : List.of(2, 2, 2, 3, 3, 3, 4)));
     blueprint
         .speed(random.nextInt(30) == 0 ? 1 : workload.pick(List.of(20, 60, 60, 200)))
         .seeded(random.nextBoolean());
@@ -56,7 +62,11 @@ final class Layout {
                 new CheckpointPolicy(16 << 10, 1000, 16 << 10),
                 new CheckpointPolicy(8 << 10, 1000, 1 << 20))));
     drawIslands();
-    drawLinks();
+    if (fanned) {
+      drawFan();
+    } else {
+      drawLinks();
+    }
   }
 
   private void drawIslands() {
@@ -85,7 +95,9 @@ final class Layout {
               .map(Layout::build)
               .toList();
       List<ZonePattern> replicate =
-          Stream.generate(this::drawPattern).limit(random.nextInt(4)).distinct().toList();
+          fanned && random.nextInt(4) > 0
+              ? List.of(ZonePattern.ALL)
+              : Stream.generate(this::drawPattern).limit(random.nextInt(4)).distinct().toList();
       blueprint.island(
           new Blueprint.Island(
               island,
@@ -139,10 +151,32 @@ final class Layout {
     }
   }
 
+  /** Earth or a hub, then one relay or two side by side, and behind those all other islands. */
+  private void drawFan() {
+    int hub = islands.size() > 3 ? random.nextInt(2) : 0;
+    if (hub > 0) {
+      connect(islands.getFirst(), islands.get(hub), random.nextBoolean());
+    }
+    for (int left = random.nextInt(1, 3); left > 0; left--) {
+      String relay = addRelay();
+      String before = random.nextInt(4) == 0 ? addRelay() : relay;
+      link(islands.get(hub), before);
+      if (!before.equals(relay)) {
+        link(before, relay);
+      }
+      islands.stream().skip(hub + 1).forEach(island -> link(relay, island));
+    }
+  }
+
+  private String addRelay() {
+    String relay = "relay-" + (blueprint.relays.size() + 1);
+    blueprint.relay(relay);
+    return relay;
+  }
+
   private void connect(String one, String other, boolean byRelay) {
     if (byRelay) {
-      String relay = "relay-" + (blueprint.relays.size() + 1);
-      blueprint.relay(relay);
+      String relay = addRelay();
       link(one, relay);
       link(relay, other);
     } else {

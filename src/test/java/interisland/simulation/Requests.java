@@ -6,6 +6,7 @@ import interisland.bundle.Bundle;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.link.Crate;
 import interisland.link.Parcel;
 import interisland.partial.AnsweredNames;
 import interisland.trust.CheapCurves;
@@ -47,6 +48,10 @@ final class Requests {
   boolean namesMayGo;
 
   long names;
+
+  /** Datagrams that carried a part of one letter for several islands. */
+  long enclosures;
+
   private final World world;
   private final Model model;
   private final Referee referee;
@@ -92,7 +97,15 @@ final class Requests {
     frame.u32();
     frame.varint();
     frame.varint();
-    Parcel parcel = Parcel.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES));
+    Crate crate = Crate.of(Parcel.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES)));
+    if (crate.enclosure().length == 0) {
+      crate.addressees().forEach(addressee -> read(sender, crate.sheet(addressee)));
+    } else if (crate.addressees().size() > 1) {
+      enclosures++;
+    }
+  }
+
+  private void read(String sender, Parcel parcel) {
     String to = party(parcel.destination());
     byte[] plain =
         party(parcel.source()).equals(sender) && keys.containsKey(to) && keys.containsKey(sender)

@@ -21,7 +21,15 @@ class SimulationTest {
 
     assertThat(failures).as("replay one with bin/simulate SEED").isEmpty();
     for (String work :
-        List.of("faults", "answers", "stale", "timed", "updates", "tickets", "requests")) {
+        List.of(
+            "faults",
+            "answers",
+            "stale",
+            "timed",
+            "updates",
+            "tickets",
+            "requests",
+            "enclosures")) {
       assertThat(campaign.total(work)).as(work).isGreaterThan(5 * SEEDS);
     }
   }

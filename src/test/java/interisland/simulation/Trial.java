@@ -23,7 +23,8 @@ final class Trial {
       long timed,
       long updates,
       long tickets,
-      long requests) {}
+      long requests,
+      long enclosures) {}
 
   /** Multiples of this go on to a year's {@link Exile}. */
   static final int EXILE_EVERY = 50;
@@ -43,7 +44,7 @@ final class Trial {
   private boolean loaded;
 
   Trial(long seed, Consumer<String> log) {
-    layout = new Layout(new SplittableRandom(~seed));
+    layout = new Layout(new SplittableRandom(~seed), seed % 4 == 3);
     world = new World(layout.blueprint, seed);
     random = world.random;
     referee = new Referee(world, log);
@@ -105,7 +106,8 @@ final class Trial {
         sum(each -> each.timed),
         histories.acknowledged,
         sum(each -> each.holders.count()),
-        requests.names);
+        requests.names,
+        requests.enclosures);
   }
 
   /** Clients come in bursts, so that requests share log entries and meet faults together. */
@@ -131,6 +133,9 @@ final class Trial {
     ZoneModel zone = layout.workload.pick(layout.model.zones);
     Machine machine = layout.workload.pick(world.site(zone.origin).machines());
     int bulk = random.nextInt(30) == 0 ? random.nextInt(150) : 0;
+    if (layout.fanned && zone.origin.equals("earth") && random.nextInt(3) == 0) {
+      bulk = random.nextInt(600); // a letter of several enclosures
+    }
     if (bulkLeft > 0 && random.nextInt(20) == 0) {
       bulkLeft--;
       bulk = random.nextInt(3000, 9000);

@@ -1,0 +1,224 @@
+package interisland.post;
+
+import static interisland.post.Conjunction.loss;
+import static interisland.post.Space.DAY;
+import static interisland.post.Space.HOUR;
+import static interisland.post.Space.Hours.ALWAYS;
+import static interisland.post.Space.MINUTE;
+import static interisland.post.Space.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.bundle.Bundle;
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.config.Scenario.Noise;
+import interisland.link.Arrival;
+import interisland.link.Crate;
+import interisland.link.Parcel;
+import interisland.post.Post.Channel;
+import interisland.post.Space.Hours;
+import interisland.trust.Keyring;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Letters from a hub to many islands behind its relays. */
+class CircularTest {
+  private static final long RATE = 2_000_000;
+  private static final int SIZE = 100_000;
+
+  /** The relay r is the nearer of two. */
+  private static final class Fan {
+    final Space space = new Space(1, 1).islands("hub").relays("r", "s");
+    final List<String> names;
+    final Island hub;
+    final Orbiter r;
+    final List<Island> outposts;
+
+    Fan(int count, Hours toR, Noise noise) {
+      names = IntStream.range(0, count).mapToObj(i -> "o" + i).toList();
+      space.link("hub", "r", toR, RATE, 10, noise).link("hub", "s", ALWAYS, RATE, 50, noise);
+      for (String name : names) {
+        space.islands(name).link("r", name, ALWAYS, RATE, 10, noise);
+        space.link("s", name, ALWAYS, RATE, 50, noise);
+      }
+      space.publish();
+      hub = new Island(space, "hub", 3, 1);
+      r = new Orbiter(space, "r");
+      var _ = new Orbiter(space, "s");
+      outposts = names.stream().map(name -> new Island(space, name)).toList();
+      space.run(SECOND);
+    }
+
+    Fan(int count) {
+      this(count, ALWAYS, Noise.NONE);
+    }
+
+    void write(int letters, int size) {
+      IntStream.range(0, letters).forEach(number -> hub.writeAlike(names, number, size));
+    }
+
+    void allRead(int letters, long within) {
+      space.runUntil(
+          () -> outposts.stream().allMatch(each -> each.read("hub", Channel.DELTA) == letters),
+          within);
+      for (Island each : outposts) {
+        assertThat(each.read("hub", Channel.DELTA)).as(each.name).isEqualTo(letters);
+        assertThat(each.alarms.active()).isEmpty();
+      }
+    }
+
+    long bytesTo(String relay) {
+      return space.direction("hub", relay).bytes;
+    }
+
+    /** The crates that left the hub while the space was recording. */
+    List<Crate> recorded() {
+      List<Crate> crates = new ArrayList<>();
+      for (byte[] datagram : space.recorded) {
+        Bundle bundle = Bundle.decode(datagram);
+        ByteReader frame = new ByteReader(bundle.payload());
+        if (bundle.source().node() == 1 && frame.u8() == 0x10) {
+          frame.u32();
+          frame.varint();
+          frame.varint();
+          crates.add(Crate.of(Parcel.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES))));
+        }
+      }
+      return crates;
+    }
+  }
+
+  @Test
+  void thirtyIslandsCostALinkLittleMoreThanOne() {
+    List<Long> bytes = new ArrayList<>();
+    for (int count : List.of(1, 30)) {
+      Fan fan = new Fan(count, ALWAYS, loss(0.02, 1));
+      fan.write(20, SIZE);
+      fan.allRead(20, 30 * SECOND);
+      fan.space.run(MINUTE);
+      bytes.add(fan.bytesTo("r") + fan.bytesTo("s"));
+      assertThat(fan.hub.status().heldParcels()).isZero();
+      assertThat(fan.r.relay.parcels()).isZero();
+    }
+    assertThat(bytes.getLast()).isLessThan(bytes.getFirst() * 13 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      ints = {
+        Island.HEAD_BYTES,
+        100,
+        Island.HEAD_BYTES + Circulars.PIECE_BYTES,
+        Island.HEAD_BYTES + Circulars.PIECE_BYTES + 1,
+        Post.MAX_LETTER_BYTES
+      })
+  void everySizeReachesMoreIslandsThanACrateNames(int size) {
+    Fan fan = new Fan(Crate.MAX_ADDRESSEES + 1);
+    fan.write(1, size);
+    fan.allRead(1, 15 * SECOND);
+    assertThat(fan.space.direction("hub", "r").largest).isLessThanOrEqualTo(1460);
+  }
+
+  @Test
+  void cratesGoRoundADeadRelayStillTogether() {
+    Fan fan = new Fan(10);
+    fan.r.kill();
+    fan.write(10, SIZE);
+    fan.allRead(10, 20 * SECOND);
+    assertThat(fan.bytesTo("s")).isLessThan(15 * SIZE);
+  }
+
+  @Test
+  void cratesThatMissTheirContactTakeAnother() {
+    Fan fan = new Fan(10, new Hours(0, 3 * SECOND, DAY), Noise.NONE);
+    fan.write(20, SIZE);
+    fan.space.run(10 * SECOND);
+    assertThat(fan.bytesTo("r")).isGreaterThan(3 * SIZE);
+    assertThat(fan.bytesTo("s")).isBetween(10L * SIZE, 22L * SIZE);
+  }
+
+  @Test
+  void aNewLeaderFinishesWhatTheOldOneBegan() {
+    Fan fan = new Fan(10);
+    fan.write(20, SIZE);
+    fan.space.run(3 * SECOND);
+    fan.outposts.forEach(each -> each.gateways.getFirst().reloadFromStore());
+    fan.hub.killLeader();
+    fan.allRead(20, 15 * SECOND);
+    assertThat(fan.bytesTo("r") + fan.bytesTo("s")).isLessThan(35 * SIZE);
+  }
+
+  @Test
+  void whatARelayLostIsSentAgainToEach() {
+    Fan fan = new Fan(3);
+    fan.names.forEach(name -> fan.space.setDown("r", name, true));
+    fan.write(2, SIZE);
+    fan.space.run(2 * SECOND);
+    assertThat(fan.hub.status().heldParcels()).isZero();
+    fan.r.restart(true);
+    fan.names.forEach(name -> fan.space.setDown("r", name, false));
+    fan.allRead(2, HOUR);
+  }
+
+  /** Flipping a bit of the cipher text is all that a fellow recipient could do with the key. */
+  @Test
+  void enclosuresCannotBeReadAlteredOrReplayed() {
+    Fan fan = new Fan(2);
+    Island victim = fan.outposts.getLast();
+    fan.space.setDown("r", victim.name, true);
+    fan.space.setDown("s", victim.name, true);
+    fan.space.recording = true;
+    fan.write(1, 5000);
+    fan.space.run(SECOND);
+    byte[] plain = Arrays.copyOfRange(Island.letter(Channel.DELTA, 0, 5000), 100, 108);
+    assertThat(fan.space.recorded)
+        .noneMatch(each -> new String(each, ISO_8859_1).contains(new String(plain, ISO_8859_1)));
+    List<Crate> crates = fan.recorded().subList(0, 5);
+    Crate covers = crates.getFirst();
+
+    for (Crate.Addressee each : covers.addressees()) {
+      hand(victim, new Parcel(1, 5, 5, false, 1, each.sealed()));
+    }
+    for (Crate crate : crates.subList(1, 5)) {
+      byte[] altered = crate.enclosure().clone();
+      altered[altered.length - 1] ^= 1;
+      hand(victim, enclosing(altered));
+    }
+    fan.space.run(SECOND);
+    assertThat(victim.status().destinations().getFirst().receivedPieces()).isOne();
+
+    for (int round = 0; round < 2; round++) {
+      crates.subList(1, 5).reversed().forEach(crate -> hand(victim, enclosing(crate.enclosure())));
+      hand(victim, covers.sheet(covers.addressees().getLast()));
+      fan.space.run(SECOND);
+      assertThat(victim.read("hub", Channel.DELTA)).isOne();
+    }
+  }
+
+  @Test
+  void aCrateThatNamesAnIslandTwiceOrTooManyIsMalformed() {
+    byte[] many = new byte[Crate.MAX_ADDRESSEES + 3];
+    Arrays.fill(many, (byte) 1);
+    for (byte[] contents : List.of(new byte[] {1, 9, 4, 0}, many, new byte[] {0, 4, 9})) {
+      assertThatThrownBy(() -> Crate.of(new Parcel(1, 0, 5, false, 0, contents)))
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  private static Parcel enclosing(byte[] enclosure) {
+    return new Parcel(1, 0, 5, false, 1, new ByteWriter().sized(enclosure).varint(5).toBytes());
+  }
+
+  private static void hand(Island island, Parcel parcel) {
+    var arrival = new Arrival("r", 0, 0, parcel.toBytes());
+    var _ = island.gateways.getFirst().state.propose(new PostCommand.Receive(0, List.of(arrival)));
+  }
+}
