@@ -250,6 +250,7 @@ public final class Feeds implements Subject<FeedCommand> {
         List<Subscriber> served = feed.served();
         feed.touched.forEach(id -> serving.settle(feed, served, id));
         feed.touched.clear();
+        leader.hurry(feed);
       }
     }
   }

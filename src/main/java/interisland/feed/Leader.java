@@ -1,5 +1,6 @@
 package interisland.feed;
 
+import interisland.consensus.ReplicatedLog;
 import interisland.post.Post;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,6 +22,7 @@ final class Leader {
   private final CopyMaker copyMaker;
   private final Sender sender;
   private final Crowding crowding;
+  private final Set<String> hurried = new HashSet<>();
   private final Set<FeedCommand> proposed = new HashSet<>();
 
   Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
@@ -33,18 +35,34 @@ final class Leader {
     sender = new Sender(context, copyMaker, crowding);
   }
 
+  /**
+   * Sends a change on without waiting for the next turn. A feed does so once a turn, so that a
+   * stream of changes still travels in batches.
+   */
+  void hurry(Feed feed) {
+    if (!feed.subscribers.isEmpty()
+        && context.replica().log().role() == ReplicatedLog.Role.LEADER
+        && hurried.add(feed.origin)) {
+      context
+          .replica()
+          .loop()
+          .execute(
+              () -> {
+                if (feed.equals(registry.get().feeds.get(feed.origin))) {
+                  serve(feed);
+                }
+              });
+    }
+  }
+
   void lead() {
+    hurried.clear();
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
     crowding.count(registry.get().feeds.values());
     for (Feed feed : registry.get().feeds.values()) {
-      if (feed.own && isBeatDue(feed)) {
-        // The heartbeat goes first, so that a subscriber sees how far it has to go.
-        propose(new FeedCommand.Heartbeat(), () -> sender.pump(feed));
-      } else {
-        sender.pump(feed);
-      }
+      serve(feed);
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
@@ -53,6 +71,15 @@ final class Leader {
       }
     }
     copyMaker.lead();
+  }
+
+  private void serve(Feed feed) {
+    if (feed.own && isBeatDue(feed)) {
+      // The heartbeat goes first, so that a subscriber sees how far it has to go.
+      propose(new FeedCommand.Heartbeat(), () -> sender.pump(feed));
+    } else {
+      sender.pump(feed);
+    }
   }
 
   private void resume(String origin) {

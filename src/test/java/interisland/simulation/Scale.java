@@ -114,7 +114,7 @@ public final class Scale {
     for (int percent : new int[] {50, 99, 100}) {
       int rank = (ratios.length - 1) * percent / 100;
       summary.put("ratio_p" + percent, Math.round(ratios[rank] * 1000) / 1000.0);
-      summary.put("late_s_p" + percent, late[rank] / 1000);
+      summary.put("late_ms_p" + percent, late[rank]);
     }
     summary.put(
         "worst",
