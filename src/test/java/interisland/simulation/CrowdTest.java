@@ -20,8 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** Generated federations, in which many feeds share a link. */
 class CrowdTest {
   private static World world(Path folder, int islands, double speed) throws IOException {
+    return world(folder, islands, islands, speed);
+  }
+
+  private static World world(Path folder, int islands, int followers, double speed)
+      throws IOException {
     var sketch = new FederationSketch(islands, 1, 10, 10, 0, 0, speed, 1);
-    return new World(Traffic.blueprint(Scenario.read(sketch.write(folder)), islands), 1).start();
+    return new World(Traffic.blueprint(Scenario.read(sketch.write(folder)), followers), 1).start();
   }
 
   @Test
@@ -50,16 +55,15 @@ class CrowdTest {
   @Test
   void aBulkChangeCrossesTheLinkToAnOrbiterOnce(@TempDir Path folder) throws IOException {
     List<Long> bytes = new ArrayList<>();
-    for (int names : List.of(0, 40_000)) {
-      World world = world(folder.resolve("with" + names), 12, 10);
+    for (int followers : List.of(1, 10)) {
+      World world = world(folder.resolve("for" + followers), 12, followers, 10);
       Traffic traffic = new Traffic(world, Set.of());
-      traffic.planBulk(names);
+      traffic.planBulk(150_000);
       traffic.run(World.HOUR);
       assertThat(traffic.settle(3 * World.HOUR)).isTrue();
       bytes.add(Scale.busiestLinkBytes(world).get("hub>orbiter"));
     }
-    // One copy takes about 8 bytes a name, and five outposts take theirs from each orbiter.
-    assertThat(bytes.getLast() - bytes.getFirst()).isBetween(40_000L * 6, 40_000L * 13);
+    assertThat(bytes.getLast()).isLessThan(bytes.getFirst() * 13 / 10);
   }
 
   /** By the plan, an outpost whose pass has just ended is soonest reached through another. */

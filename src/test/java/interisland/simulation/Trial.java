@@ -133,8 +133,8 @@ final class Trial {
     ZoneModel zone = layout.workload.pick(layout.model.zones);
     Machine machine = layout.workload.pick(world.site(zone.origin).machines());
     int bulk = random.nextInt(30) == 0 ? random.nextInt(150) : 0;
-    if (layout.fanned && zone.origin.equals("earth") && random.nextInt(3) == 0) {
-      bulk = random.nextInt(600); // a letter of several enclosures
+    if (layout.fanned && zone.origin.equals("earth") && random.nextBoolean()) {
+      bulk = random.nextInt(900); // a letter of several enclosures
     }
     if (bulkLeft > 0 && random.nextInt(20) == 0) {
       bulkLeft--;
