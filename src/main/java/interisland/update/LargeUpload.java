@@ -58,7 +58,7 @@ final class LargeUpload {
       }
       ownerBytes += Pieces.bytes(record);
       partBytes += Pieces.bytes(record);
-      Pieces.checkOwner(owner, ownerBytes);
+      Pieces.checkOwner(record.owner(), ownerBytes);
       Transaction part = record.type() == Type.SOA ? last : parts.getLast();
       (item.add() ? part.adds() : part.deletes()).add(record);
     }
