@@ -22,6 +22,10 @@ def updates_of(island: str, options: Namespace) -> int:
     return int(options.seconds / (options.earth_pause if island == "earth" else options.pause))
 
 
+def more_of(island: str, options: Namespace) -> int:
+    return int(options.earth_more) if island == "earth" else 0
+
+
 class Client:
     def __init__(
         self, island: str, endpoints: dict[str, Any], tls: ssl.SSLContext, options: Namespace
@@ -94,7 +98,7 @@ class Client:
         return None
 
     def update(self) -> None:
-        body = model.transaction(self.island, self.saved + 1)
+        body = model.transaction(self.island, self.saved + 1, more_of(self.island, self.options))
         if reply := self.call(self.random.choice(self.nodes), "/v1/updates", body):
             self.saved += 1
             self.counts["updates"] += 1
@@ -182,6 +186,7 @@ class Client:
         for node in self.nodes:
             for origin in self.whole:
                 for k in range(1, last[origin]):
-                    if not any(self.look_up(node, f"new{k}", origin) for _ in range(5)):
+                    label = self.random.choice(model.added(k, more_of(origin, self.options)))
+                    if not any(self.look_up(node, label, origin) for _ in range(5)):
                         return f"{node['name']} does not answer"
         return ""
