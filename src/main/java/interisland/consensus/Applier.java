@@ -16,7 +16,7 @@ final class Applier {
   /** Told on the raft loop. */
   interface Listener {
     /** A sealed checkpoint lies in scratch. */
-    void checkpointed(Checkpoint sealed, long logBytes);
+    void checkpointed(Checkpoint sealed, LogCost sinceLast);
 
     void checkpointFailed(RuntimeException cause);
 
@@ -235,7 +235,9 @@ final class Applier {
             () -> {
               try {
                 Checkpoint sealed = writer.get();
-                around.raft().execute(() -> listener.checkpointed(sealed, bytes));
+                around
+                    .raft()
+                    .execute(() -> listener.checkpointed(sealed, new LogCost(bytes, nanos)));
                 around
                     .state()
                     .execute(

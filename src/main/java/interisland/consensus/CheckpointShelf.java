@@ -18,11 +18,17 @@ import org.slf4j.LoggerFactory;
  * of the log they allow to be dropped. The raft loop owns it.
  */
 final class CheckpointShelf {
-  private record Stretch(long end, long logBytes) {}
+  private record Stretch(long end, LogCost cost) {}
 
   private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
 
   private static final int SLOW_PEER_FACTOR = 8;
+
+  /** About what a node that has just started needs to fetch a checkpoint and restore it. */
+  private static final long FETCH_NANOS = 750_000_000;
+
+  private static final long FETCH_NANOS_PER_BYTE = 8;
+
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointShelf.class);
 
   private final DataFolder data;
@@ -51,15 +57,29 @@ final class CheckpointShelf {
             .sum();
   }
 
+  /** Whether fetching the newest beats applying the log from a position, at this node's pace. */
+  boolean isShortcutFrom(long position) {
+    double nanos = 0;
+    long start = Long.MAX_VALUE;
+    for (Stretch stretch : stretches) {
+      if (stretch.end() > Math.max(start, position)) {
+        double share = (double) (stretch.end() - position) / (stretch.end() - start);
+        nanos += Math.min(1, share) * stretch.cost().nanos();
+      }
+      start = stretch.end();
+    }
+    return newest != null && nanos > FETCH_NANOS + FETCH_NANOS_PER_BYTE * newest.manifest().bytes();
+  }
+
   /** Starts over from what a start found on disk. */
   void reset(Checkpoint found) {
     stretches.clear();
-    add(found, 0);
+    add(found, LogCost.NONE);
   }
 
-  void add(Checkpoint published, long logBytesSinceLast) {
+  void add(Checkpoint published, LogCost sinceLast) {
     newest = published;
-    stretches.add(new Stretch(published.position(), logBytesSinceLast));
+    stretches.add(new Stretch(published.position(), sinceLast));
     List<Waiter> due =
         waiters.stream().filter(waiter -> waiter.position() <= published.position()).toList();
     waiters.removeAll(due);
@@ -91,7 +111,7 @@ final class CheckpointShelf {
     while (stretches.size() > 1) {
       List<Stretch> kept = stretches.stream().skip(1).toList();
       long limit = kept.getFirst().end() > needed ? keptBytes * SLOW_PEER_FACTOR : keptBytes;
-      if (kept.stream().mapToLong(Stretch::logBytes).sum() <= limit) {
+      if (kept.stream().mapToLong(stretch -> stretch.cost().bytes()).sum() <= limit) {
         break;
       }
       stretches.removeFirst();

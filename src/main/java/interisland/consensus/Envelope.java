@@ -35,6 +35,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
                               .varint(hello.committed()),
                           hello.voters()));
           case Message.Behind behind -> out.u8('B').varint(behind.base());
+          case Message.Replaying replaying -> out.u8('Y').varint(replaying.applied());
+          case Message.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
           case Message.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
           case Message.Offer offer ->
               out.u8('O').u64(offer.transfer()).sized(offer.manifest().encode());
@@ -77,6 +79,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
               Members.readAll(in),
               Incarnation.read(in));
       case 'B' -> new Message.Behind(in.varint());
+      case 'Y' -> new Message.Replaying(in.varint());
+      case 'S' -> new Message.Shortcut(in.varint());
       case 'F' -> new Message.Fetch(in.u64(), in.u8() != 0);
       case 'O' -> new Message.Offer(in.u64(), Manifest.decode(in.sized()));
       case 'D' -> read(in);

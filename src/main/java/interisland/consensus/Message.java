@@ -28,6 +28,12 @@ sealed interface Message {
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */
   record Behind(long base) implements Message {}
 
+  /** A node that has just started tells the leader how far it has got. */
+  record Replaying(long applied) implements Message {}
+
+  /** Fetching the leader's checkpoint would be quicker than applying the log up to it. */
+  record Shortcut(long checkpoint) implements Message {}
+
   /** Asks for a checkpoint; if {@code fresh}, one past an entry committed after this request. */
   record Fetch(long transfer, boolean fresh) implements Message {}
 

@@ -210,7 +210,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
-  public void checkpointed(Checkpoint sealed, long logBytes) {
+  public void checkpointed(Checkpoint sealed, LogCost sinceLast) {
     if (log == null || sealed.position() <= shelf.position()) {
       data.discard(sealed.folder(), around.background());
       return;
@@ -219,7 +219,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         () -> {
           Checkpoint published = data.publish(sealed);
           applier.published(published);
-          shelf.add(published, logBytes);
+          shelf.add(published, sinceLast);
           Trouble.CHECKPOINT_FAILED.clear(alarms, self);
           trimLog();
         });
@@ -347,7 +347,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void install(Checkpoint copy, boolean fresh) {
     if (fresh && condition == Condition.RECOVERING) {
       data.begin(copy, random.nextLong());
-    } else if (!fresh && raft != null && copy.position() > raft.committed()) {
+    } else if (!fresh
+        && raft != null
+        && copy.position() > (proposer.isCurrent() ? raft.committed() : reached())) {
       data.publish(copy);
     } else {
       return;
@@ -381,6 +383,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Forward(byte[] operation) -> driver.append(operation);
       case Message.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new Message.Fetch(random.nextLong(), false));
+      case Message.Replaying(long applied) when shelf.isShortcutFrom(applied) ->
+          peers.send(from, new Message.Shortcut(shelf.position()));
+      case Message.Shortcut(long checkpoint) when !proposer.isCurrent() && reached() < checkpoint ->
+          catchUp.from(from, new Message.Fetch(random.nextLong(), false));
       case Message.Fetch request -> sender.fetch(from, request);
       case Message.Read read -> sender.read(from, read);
       case Message.Unsound(long transfer) -> sender.unsound(from, transfer);
@@ -400,7 +406,15 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
   }
 
+  /** How far the state is, or will be once the checkpoint has been restored. */
+  private long reached() {
+    return Math.max(applier.applied(), shelf.position());
+  }
+
   private void report() {
+    if (leader != null && !leader.equals(self) && !proposer.isCurrent()) {
+      peers.send(leader, new Message.Replaying(reached()));
+    }
     standing.report(condition, raft, term, leader, applier.applied());
   }
 }

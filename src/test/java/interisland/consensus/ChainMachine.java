@@ -40,6 +40,9 @@ final class ChainMachine implements Machine {
   volatile long hash;
   int restores;
 
+  /** The commands that this process has applied itself. */
+  long work;
+
   ChainMachine(Store store, Witness witness) {
     this.store = store;
     this.witness = witness;
@@ -74,6 +77,7 @@ final class ChainMachine implements Machine {
     }
     hash = (hash * 31 + number) * 31 + time + command.length;
     count++;
+    work++;
     store.put(Keyspace.GATEWAY.key(1).u64(number).toBytes(), new byte[0]);
     witness.command(at, number, count);
     return number;

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterNodeTest {
@@ -78,7 +79,7 @@ class ClusterNodeTest {
   void commandsProposedTogetherShareEntries() {
     island.assertConverges();
     Node follower = island.followers().getFirst();
-    long before = follower.machine.position;
+    long before = island.highestApplied();
     List<CompletableFuture<Object>> results =
         Stream.generate(() -> follower.propose(100)).limit(5000).toList();
     island.await(results.getLast());
@@ -134,6 +135,25 @@ class ClusterNodeTest {
     follower.start();
     roomy.assertConverges();
     assertThat(follower.machine.restores).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "100000, 1", "10000000, 2"})
+  void aReturningNodeFetchesACheckpointIfThatIsQuicker(long commandNanos, int restores) {
+    SimulatedIsland roomy =
+        new SimulatedIsland(1, 3, new CheckpointPolicy(16 << 10, 1000, 1 << 20));
+    roomy.commandNanos = commandNanos;
+    Node follower = roomy.followers().getFirst();
+    follower.kill();
+    roomy.write(roomy.leader(), 1000);
+    follower.start();
+    // It has the whole log long before it could have applied it.
+    roomy.await("the first restore", () -> follower.machine.restores == 1, 1000);
+    follower.state.pause();
+    roomy.run(2000);
+    follower.state.resume();
+    roomy.assertConverges();
+    assertThat(follower.machine.restores).isEqualTo(restores);
   }
 
   @Test

@@ -46,6 +46,8 @@ class EnvelopeTest {
           new Message.Fetch(-1, true),
           new Message.Offer(4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
           new Message.Chunk(new Message.Read(1, 2, 3), new byte[] {4}),
+          new Message.Replaying(5),
+          new Message.Shortcut(6),
           new Message.Unsound(1),
           new Message.RollCall(-7),
           new Message.Present(-7),

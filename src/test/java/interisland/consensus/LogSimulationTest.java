@@ -18,6 +18,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults under load. {@code -Dseeds=N -DfirstSeed=S} runs others than the usual few. */
 class LogSimulationTest {
@@ -36,8 +38,10 @@ class LogSimulationTest {
     assertThat(logged.toString(UTF_8)).doesNotContain("ERROR io.microraft");
   }
 
-  @Test
-  void keepsItsInvariantsAndRecoversFromEveryFault() {
+  /** With costly commands, a node that starts takes checkpoints as shortcuts. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20_000_000})
+  void keepsItsInvariantsAndRecoversFromEveryFault(long commandNanos) {
     long first = Long.getLong("firstSeed", 0);
     List<String> failures =
         LongStream.range(first, first + Long.getLong("seeds", 40))
@@ -45,7 +49,7 @@ class LogSimulationTest {
             .mapToObj(
                 seed -> {
                   try {
-                    new Run(seed).play();
+                    new Run(seed, commandNanos).play();
                     return "";
                   } catch (AssertionError | RuntimeException e) {
                     return "seed "
@@ -64,7 +68,7 @@ class LogSimulationTest {
 
   @Test
   void aSeedReplaysExactly() {
-    assertThat(new Run(7).play()).isEqualTo(new Run(7).play());
+    assertThat(new Run(7, 0).play()).isEqualTo(new Run(7, 0).play());
   }
 
   private static final class Run {
@@ -75,12 +79,13 @@ class LogSimulationTest {
     private Node amnesiac;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
 
-    Run(long seed) {
+    Run(long seed, long commandNanos) {
       int size = new int[] {3, 3, 5, 3, 1}[(int) (seed % 5)];
       island =
           seed % 3 == 0
               ? new SimulatedIsland(seed, size, new CheckpointPolicy(64 << 10, 1000, 8 << 20))
               : new SimulatedIsland(seed, size);
+      island.commandNanos = commandNanos;
       random = island.random;
       changesMembers = seed % 2 == 0;
     }

@@ -7,6 +7,7 @@ import interisland.health.Alarms;
 import interisland.health.Refusal;
 import interisland.peer.MemoryNetwork;
 import interisland.store.MemoryDisk;
+import interisland.time.Loop;
 import interisland.time.Scheduler;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,11 +47,12 @@ final class SimulatedIsland {
       state = scheduler.newHost();
       background = scheduler.newHost();
       alarms = new Alarms();
+      machine = null;
       Scheduler.Host slow = background;
       Surroundings around =
           new Surroundings(
               raft,
-              state,
+              costly(state),
               task -> slow.schedule(random.nextInt(20), task),
               disk,
               network.attach(member.address()),
@@ -72,6 +74,26 @@ final class SimulatedIsland {
               assertThat(position)
                   .as("joined past all that was applied before the start")
                   .isGreaterThan(floor));
+    }
+
+    /** A loop whose clock also counts the time that commands are meant to have taken. */
+    private Loop costly(Loop loop) {
+      return new Loop() {
+        @Override
+        public long nanos() {
+          return loop.nanos() + (machine == null ? 0 : machine.work * commandNanos);
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {
+          loop.schedule(delayMs, task);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+          loop.execute(task);
+        }
+      };
     }
 
     void kill() {
@@ -139,6 +161,9 @@ final class SimulatedIsland {
 
   /** If set, the voters that readers are stuck at. */
   List<Member> shown;
+
+  /** How long a command seems to take to apply. Set it before any is proposed. */
+  long commandNanos;
 
   private final CheckpointPolicy policy;
   private final NavigableMap<Long, State> history = new TreeMap<>();
