@@ -1,23 +1,18 @@
 package interisland.cli;
 
 import interisland.config.Scenario;
-import interisland.dns.Name;
 import interisland.lab.Lab;
 import interisland.lab.LabStarter;
 import interisland.lab.Spawner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.xbill.DNS.DClass;
-import org.xbill.DNS.Message;
-import org.xbill.DNS.SimpleResolver;
-import org.xbill.DNS.Type;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /**
  * Runs a small lab and the client commands in one process, so that the launcher can record the
- * classes that they load.
+ * classes that they load and the code that they make hot.
  */
 @Command(name = "rehearse", hidden = true)
 final class RehearseCommand implements Callable<Integer> {
@@ -34,11 +29,7 @@ final class RehearseCommand implements Callable<Integer> {
     Main.run("lookup", "films.library.earth.", dir, "--island=tharsis");
     Main.run("status", dir);
     Main.run("lab", "status", dir);
-    new SimpleResolver(lab.endpoints().node("tharsis-1").dnsAddress())
-        .send(
-            Message.newQuery(
-                org.xbill.DNS.Record.newRecord(
-                    Name.of("control.earth.").toDnsjava(), Type.A, DClass.IN)));
+    new RehearsalTraffic(lab.endpoints()).run();
     return 0;
   }
 }
