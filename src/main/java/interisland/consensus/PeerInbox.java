@@ -42,7 +42,7 @@ final class PeerInbox {
       queuedBytes.addAndGet(bytes.length);
       around
           .raft()
-          .execute(
+          .executeHere(
               () -> {
                 queuedBytes.addAndGet(-bytes.length);
                 guard.accept(() -> deliver(bytes));

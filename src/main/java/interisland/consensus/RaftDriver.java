@@ -12,6 +12,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -65,6 +66,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   private static final int MAX_UNCOMMITTED_ENTRIES = 64;
   private static final int MAX_ENTRIES_FROM_DISK = 256;
+  private static final long QUIET_NANOS = 50_000_000;
 
   private final LogStore log;
   private final Loop loop;
@@ -75,6 +77,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private final RaftNodeImpl node;
   private final RaftState state;
 
+  private @Nullable AppendEntriesSuccessResponse acknowledged;
+  private long acknowledgedNanos;
   private boolean fatal;
   private boolean inStep;
   private boolean stopped;
@@ -177,7 +181,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (RaftModels.isPhantom(target)) {
+    if (RaftModels.isPhantom(target) || repeatsAcknowledgement(message)) {
       return;
     }
     storage.attempt(
@@ -260,6 +264,26 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private boolean isBallotForNonVoter(RaftMessage message) {
     return (message instanceof PreVoteResponse || message instanceof VoteResponse)
         && !state.effectiveGroupMembers().isVotingMember(state.localEndpoint());
+  }
+
+  /**
+   * Each commit is announced by an empty append, whose reply would say nothing new. The leader does
+   * not wait for one that has no flow number, and hears soon enough that we are alive.
+   */
+  private boolean repeatsAcknowledgement(RaftMessage message) {
+    if (!(message instanceof AppendEntriesSuccessResponse success)) {
+      return false;
+    }
+    if (acknowledged != null
+        && success.getFlowControlSequenceNumber() == 0
+        && success.getTerm() == acknowledged.getTerm()
+        && success.getLastLogIndex() == acknowledged.getLastLogIndex()
+        && loop.nanos() - acknowledgedNanos < QUIET_NANOS) {
+      return true;
+    }
+    acknowledged = success;
+    acknowledgedNanos = loop.nanos();
+    return false;
   }
 
   /** MicroRaft would step back one entry a round trip; a follower's committed entries all match. */

@@ -1,26 +1,21 @@
 package interisland.peer;
 
 import interisland.health.Alarms;
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to reach a peer: a queue, and the thread that connects and drains it. When the
- * connection fails or falls idle it ends, with what was queued, and the next message starts
- * another.
+ * One attempt to reach a peer. A sender writes a short message itself if nothing is ahead of it;
+ * the rest is queued for the thread that connects. When the connection fails or falls idle it ends,
+ * with what was queued, and the next message starts another.
  */
 final class Outbound {
   /** The framing's version, which a listener sends once it has accepted our certificate. */
@@ -28,81 +23,104 @@ final class Outbound {
 
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final int MAX_QUEUED_MESSAGES = 4096;
-  private static final int CONNECT_MS = 1000;
+  private static final int SHORT_BYTES = 16 << 10;
   private static final int RETRY_MS = 100;
   private static final int REJECTED_RETRY_MS = 2000;
-  private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 2;
 
-  /** Unsent bytes this old mean that the path is gone; TCP itself would take minutes to say so. */
-  private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** Unused for between one and two of these, it ends before the peer would give up on it. */
+  private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 3;
 
   private static final String ALARM = "peer-credentials";
   private static final Logger LOG = LoggerFactory.getLogger(Outbound.class);
 
   private final String address;
-  private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>(MAX_QUEUED_MESSAGES);
-  private final AtomicLong queuedBytes = new AtomicLong();
-  private final Socket socket = new Socket();
-  private volatile long busySince;
   private volatile boolean ended;
+
+  // Guarded by this.
+  private final Queue<byte[]> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private @Nullable TlsWriter writer;
+  private boolean sendersMayWrite;
+  private boolean used;
+  private boolean closed;
 
   private Outbound(String address) {
     this.address = address;
   }
 
-  static Outbound start(String address, SSLSocketFactory tls, Alarms alarms) {
+  static Outbound start(String address, SSLContext tls, Alarms alarms) {
     Outbound outbound = new Outbound(address);
     Thread.ofPlatform().name("peer-out").daemon().start(() -> outbound.run(tls, alarms));
     return outbound;
   }
 
-  void offer(byte[] message) {
-    long since = busySince;
-    if (since != 0 && System.nanoTime() - since > STUCK_NANOS) {
-      close();
-    } else if (queuedBytes.get() < MAX_QUEUED_BYTES && queue.offer(message)) {
-      queuedBytes.addAndGet(message.length);
+  /** Never waits for the peer. */
+  synchronized void offer(byte[] message) {
+    used = true;
+    if (sendersMayWrite && writer != null && message.length <= SHORT_BYTES) {
+      try {
+        if (writer.write(message)) {
+          return;
+        }
+      } catch (IOException e) {
+        LOG.debug("a write to {} failed", address, e);
+        close();
+      }
+    } else if (!closed && queuedBytes < MAX_QUEUED_BYTES && queue.size() < MAX_QUEUED_MESSAGES) {
+      queue.add(message);
+      queuedBytes += message.length;
     }
+    sendersMayWrite = false;
+    notifyAll();
   }
 
   boolean ended() {
     return ended;
   }
 
-  void close() {
-    TlsNetwork.discard(socket);
+  synchronized void close() {
+    closed = true;
+    sendersMayWrite = false;
+    queue.clear();
+    if (writer != null) {
+      writer.abort();
+    }
+    notifyAll();
   }
 
-  private void run(SSLSocketFactory tls, Alarms alarms) {
+  private void run(SSLContext tls, Alarms alarms) {
     try {
-      Thread.sleep(converse(tls, alarms));
+      int pauseMs = converse(tls, alarms);
+      close();
+      Thread.sleep(pauseMs);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
       ended = true;
-      queue.clear();
     }
   }
 
   /** Returns how long to wait before another attempt. */
-  private int converse(SSLSocketFactory tls, Alarms alarms) throws InterruptedException {
-    try (socket) {
+  private int converse(SSLContext tls, Alarms alarms) throws InterruptedException {
+    try (TlsWriter connection = new TlsWriter(tls)) {
+      synchronized (this) {
+        writer = connection;
+      }
       URI where = URI.create("//" + address);
-      socket.connect(new InetSocketAddress(where.getHost(), where.getPort()), CONNECT_MS);
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout(TlsNetwork.HANDSHAKE_MS);
-      SSLSocket secure =
-          (SSLSocket) tls.createSocket(socket, where.getHost(), where.getPort(), true);
-      secure.setEnabledProtocols(new String[] {"TLSv1.3"});
-      if (secure.getInputStream().read() != WELCOME) {
+      if (connection.connect(new InetSocketAddress(where.getHost(), where.getPort())) != WELCOME) {
         throw new IOException("the peer did not welcome us");
       }
       alarms.clear(ALARM, address);
-      drain(new DataOutputStream(new BufferedOutputStream(secure.getOutputStream(), 16 << 10)));
+      do {
+        connection.finish();
+        for (byte[] message; (message = next()) != null; connection.finish()) {
+          connection.write(message);
+        }
+      } while (awaitWork());
       return 0;
     } catch (IOException | IllegalArgumentException e) {
       LOG.debug("connection to {} ended", address, e);
-      if (e instanceof SSLHandshakeException && !(e.getCause() instanceof IOException)) {
+      if (e instanceof SSLHandshakeException) {
         alarms.raise(
             ALARM,
             address,
@@ -115,16 +133,22 @@ final class Outbound {
     }
   }
 
-  private void drain(DataOutputStream out) throws IOException, InterruptedException {
-    for (byte[] message; (message = queue.poll(IDLE_MS, TimeUnit.MILLISECONDS)) != null; ) {
-      queuedBytes.addAndGet(-message.length);
-      busySince = System.nanoTime();
-      out.writeInt(message.length);
-      out.write(message);
-      if (queue.isEmpty()) {
-        out.flush();
+  private synchronized byte @Nullable [] next() {
+    byte[] message = queue.poll();
+    queuedBytes -= message == null ? 0 : message.length;
+    return message;
+  }
+
+  /** Leaves the writer to the senders until they need this thread. False if it should end. */
+  private synchronized boolean awaitWork() throws InterruptedException {
+    sendersMayWrite = queue.isEmpty() && !closed;
+    while (sendersMayWrite) {
+      used = false;
+      wait(IDLE_MS);
+      if (!used) {
+        close();
       }
-      busySince = 0;
     }
+    return !closed;
   }
 }

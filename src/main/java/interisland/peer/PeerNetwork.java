@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 public interface PeerNetwork {
   int MAX_MESSAGE_BYTES = 8 << 20;
 
-  /** Starts to hand over what arrives, on any thread. The receiver must not block. */
+  /** Starts to hand over what arrives, on any thread. That peer waits for the receiver. */
   void listen(Consumer<byte[]> receiver);
 
-  /** Queues a message for {@code host:port}, or drops it if the peer is not keeping up. */
+  /** Sends a message to {@code host:port} without waiting, or drops it if the peer lags. */
   void send(String address, byte[] message);
 }

@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private static final int MAX_HANDSHAKES = 16;
   private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
 
-  private final SSLSocketFactory tls;
+  private final SSLContext tls;
   private final Alarms alarms;
   private final ServerSocket listener;
   private final Map<String, Outbound> outbound = new ConcurrentHashMap<>();
@@ -47,7 +47,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   /** Binds the peer port at once. */
   public TlsNetwork(InetSocketAddress listen, PeerCredentials credentials, Alarms alarms)
       throws IOException {
-    this.tls = credentials.context().getSocketFactory();
+    this.tls = credentials.context();
     this.alarms = alarms;
     listener = new ServerSocket();
     try {
@@ -129,7 +129,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     try (socket) {
       socket.setSoTimeout(HANDSHAKE_MS);
       socket.setTcpNoDelay(true);
-      SSLSocket secure = (SSLSocket) tls.createSocket(socket, null, true);
+      SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
       secure.setEnabledProtocols(new String[] {"TLSv1.3"});
       secure.setNeedClientAuth(true);
       secure.startHandshake();

@@ -1,12 +1,24 @@
 package interisland.time;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** A loop on a thread of its own. A task that throws reaches the uncaught-exception handler. */
+/**
+ * A loop with a thread of its own. Whoever adds a task to an empty loop has the turn, and either
+ * runs the tasks or passes the turn to that thread. A task that throws reaches the
+ * uncaught-exception handler.
+ */
 public final class ThreadLoop implements Loop, AutoCloseable {
+  /** A caller runs its own task and a few that follow, and then goes back to its own work. */
+  private static final int CALLERS_TASKS = 8;
+
   private final ScheduledThreadPoolExecutor executor;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger unfinished = new AtomicInteger();
 
   public ThreadLoop(String name) {
     executor =
@@ -23,13 +35,39 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    add(task, 0);
+  }
+
+  @Override
+  public void executeHere(Runnable task) {
+    add(task, CALLERS_TASKS);
   }
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // run() reports every failure
   public void schedule(long delayMs, Runnable task) {
-    executor.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
+    executor.schedule(() -> add(task, 1), delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void add(Runnable task, int mayRun) {
+    if (executor.isShutdown()) {
+      return;
+    }
+    tasks.add(task);
+    if (unfinished.getAndIncrement() == 0) {
+      takeTurn(mayRun);
+    }
+  }
+
+  /** The loop's thread runs one task a turn, so that timers fall due between them. */
+  private void takeTurn(int mayRun) {
+    for (int i = 0; i < mayRun; i++) {
+      run(tasks.remove());
+      if (unfinished.decrementAndGet() == 0) {
+        return;
+      }
+    }
+    executor.execute(() -> takeTurn(1));
   }
 
   private static void run(Runnable task) {

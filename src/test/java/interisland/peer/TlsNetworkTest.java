@@ -12,12 +12,15 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TlsNetworkTest {
   private static final PeerCredentials OURS = PeerCredentials.generate("tharsis");
@@ -45,6 +48,38 @@ class TlsNetworkTest {
     for (int size : sizes) {
       assertThat(received.poll(20, TimeUnit.SECONDS)).hasSize(size);
     }
+  }
+
+  /** Short messages fill the socket from the sender's own thread, and the rest must queue. */
+  @Test
+  @Timeout(60)
+  void neverWaitsForAPeerThatHasStoppedReading() throws Exception {
+    TlsNetwork receiver =
+        new TlsNetwork(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), OURS, alarms);
+    opened.add(receiver);
+    Semaphore mayRead = new Semaphore(0);
+    receiver.listen(
+        message -> {
+          received.add(message);
+          mayRead.acquireUninterruptibly();
+        });
+    TlsNetwork sender = open(OURS);
+    sender.send(address(receiver), new byte[1]);
+    assertThat(received.take()).hasSize(1);
+    int fitting = 800;
+    for (int i = 0; i < 10 * fitting; i++) {
+      sender.send(address(receiver), filled(i));
+    }
+    mayRead.release(Integer.MAX_VALUE);
+    for (int i = 0; i < fitting; i++) {
+      assertThat(received.take()).isEqualTo(filled(i));
+    }
+  }
+
+  private static byte[] filled(int seed) {
+    byte[] message = new byte[10_000];
+    new SplittableRandom(seed).nextBytes(message);
+    return message;
   }
 
   @Test
