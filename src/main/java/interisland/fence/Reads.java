@@ -64,6 +64,7 @@ final class Reads {
       return;
     }
     waiting++;
+    register.await(read.position());
     early.add(read);
     if (!stepQueued) {
       stepQueued = true;

@@ -26,6 +26,12 @@ final class Register {
   /** How far a peer may lag in building views before the others go on without it. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /**
+   * How far it may lag while it keeps building and no read awaits a later view. A node that is left
+   * behind serves nobody, and is left behind when the island is busiest.
+   */
+  private static final long LONG_PATIENCE_NANOS = Long.getLong("trial.patience", TimeUnit.SECONDS.toNanos(3));
+
   /** How long the floor may be above the newest view before queries go to a peer. */
   private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -33,8 +39,6 @@ final class Register {
   private static final long NOT_BEHIND = Long.MIN_VALUE;
 
   record Offer(View view, Quorum quorum) {}
-
-  private record Stamp(long position, long nanos) {}
 
   private record Change(long position, List<Member> before) {}
 
@@ -44,9 +48,9 @@ final class Register {
   private final LongSupplier clock;
   private final Runnable moved;
   private final NavigableMap<Long, View> views = new TreeMap<>();
-  private final Deque<Stamp> recent = new ArrayDeque<>();
+  private final Overdue overdue = new Overdue(PATIENCE_NANOS);
+  private final Overdue longOverdue = new Overdue(LONG_PATIENCE_NANOS);
   private final Deque<Change> unsealed = new ArrayDeque<>();
-  private long overdue;
   private List<List<Member>> offeredEarlier = List.of();
 
   private volatile @Nullable View latest;
@@ -54,6 +58,7 @@ final class Register {
   private volatile List<Peer> peers = List.of();
   private volatile byte[] key = {};
   private volatile long floor;
+  private volatile long awaited;
   private volatile long sealed;
   private volatile long behindSince = NOT_BEHIND;
   private volatile boolean caughtUp;
@@ -77,7 +82,8 @@ final class Register {
     }
     latest = view;
     views.put(view.position(), view);
-    recent.add(new Stamp(view.position(), clock.getAsLong()));
+    overdue.add(view.position(), clock.getAsLong());
+    longOverdue.add(view.position(), clock.getAsLong());
     if (views.size() > MAX_VIEWS) {
       views.pollFirstEntry();
     }
@@ -115,6 +121,13 @@ final class Register {
     return floor;
   }
 
+  /** Notes that a read waits for a position to be offered. The fence loop calls it. */
+  void await(long position) {
+    if (position > awaited) {
+      awaited = position;
+    }
+  }
+
   /** Takes the floor that a peer gave when pinged, by which a node knows that it has caught up. */
   void compare(long peersFloor) {
     if (raise(peersFloor) <= built()) {
@@ -140,6 +153,7 @@ final class Register {
         if (message.built() > peer.built) {
           synchronized (this) {
             peer.built = Math.max(peer.built, message.built());
+            peer.builtAt = clock.getAsLong();
             reconsider();
           }
         }
@@ -156,10 +170,7 @@ final class Register {
       return;
     }
     long now = clock.getAsLong();
-    while (!recent.isEmpty() && now - recent.element().nanos() > PATIENCE_NANOS) {
-      overdue = recent.remove().position();
-    }
-    Map.Entry<Long, View> next = views.ceilingEntry(Math.max(floor, builtWidely()));
+    Map.Entry<Long, View> next = views.ceilingEntry(Math.max(floor, builtWidely(now)));
     View view = next == null ? latest() : next.getValue();
     views.headMap(view.position()).clear();
     behindSince = floor <= built() ? NOT_BEHIND : behindSince == NOT_BEHIND ? now : behindSince;
@@ -190,7 +201,9 @@ final class Register {
   }
 
   /** The highest position built by a majority, and by every peer that is worth waiting for. */
-  private long builtWidely() {
+  private long builtWidely(long now) {
+    long due = overdue.at(now);
+    long dueIfBuilding = Math.max(longOverdue.at(now), Math.min(due, awaited));
     List<Member> voters = latest().voters();
     long[] positions = new long[voters.size()];
     long slowest = built();
@@ -200,7 +213,8 @@ final class Register {
       } else {
         Peer peer = peer(voters.get(i));
         positions[i] = peer.built;
-        if (peer.responsive() && peer.built >= overdue) {
+        boolean building = now - peer.builtAt <= PATIENCE_NANOS;
+        if (peer.responsive() && peer.built >= (building ? dueIfBuilding : due)) {
           slowest = Math.min(slowest, peer.built);
         }
       }

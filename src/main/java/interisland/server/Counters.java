@@ -25,6 +25,8 @@ public final class Counters {
     ERROR,
     /** An update, transfer or NOTIFY. */
     EXCHANGE,
+    /** Dropped unread, as it had waited too long in an overloaded worker's socket. */
+    SHED,
     IGNORED,
     /** A batch of UDP queries, which shared their rounds of the fence. */
     BATCH,

@@ -39,15 +39,6 @@ final class UdpWorker implements AutoCloseable {
   /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
   private static final int MAX_WAITING_BATCHES = 16;
 
-  /**
-   * A round costs as much as several lookups, so a busy worker spaces its rounds: by this much for
-   * each query of the last batch but the first. A client that asks one at a time never waits.
-   */
-  private static final long GAP_NANOS_PER_QUERY = 25_000;
-
-  /** Also how long a round may take before the next one starts without it. */
-  private static final long MAX_GAP_NANOS = 500_000;
-
   /** Lookups with the answerer while the node is behind. More are refused. */
   static final int MAX_HANDED_OVER = 512;
 
@@ -78,8 +69,7 @@ final class UdpWorker implements AutoCloseable {
   private int settled;
   private Batch open = newBatch();
 
-  private long lastBegunAt = System.nanoTime();
-  private long gapNanos;
+  private final Pace pace = new Pace(System.nanoTime());
 
   private final Batch floors = new Batch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
   private final byte[] message = new byte[MAX_DATAGRAM_BYTES];
@@ -116,10 +106,7 @@ final class UdpWorker implements AutoCloseable {
       floors.clear();
     }
     if (hasRoom() && nanosToGather(now) <= 0) {
-      socket.receive(open);
-      if (open.size() > 0) {
-        begin(now);
-      }
+      receive(now);
     }
     rounds.tick(now);
     for (int i = 0; i < settled; i++) {
@@ -148,13 +135,21 @@ final class UdpWorker implements AutoCloseable {
   }
 
   private long nanosToGather(long now) {
-    boolean backlog = !begun.isEmpty() && begun.getLast().isFull();
-    return lastBegunAt - now + (rounds.waiting() == 0 || backlog ? gapNanos : MAX_GAP_NANOS);
+    return pace.nanosToGather(now, rounds.waiting() > 0);
+  }
+
+  private void receive(long now) {
+    socket.receive(open);
+    long age = open.size() > 1 ? socket.nanosSinceLastArrival() : 0;
+    if (!pace.admits(open.size(), open.isFull(), age, now)) {
+      answerer.counters().add(Counters.Event.SHED, open.size());
+      open.clear();
+    } else if (open.size() > 0) {
+      begin(now);
+    }
   }
 
   private void begin(long now) {
-    lastBegunAt = now;
-    gapNanos = open.isFull() ? 0 : Math.min(MAX_GAP_NANOS, (open.size() - 1) * GAP_NANOS_PER_QUERY);
     begun.add(open);
     open = spare.isEmpty() ? newBatch() : spare.pop();
     rounds.begin(now);

@@ -35,6 +35,7 @@ final class Linux {
   static final int MSG_WAITFORONE = 0x10000;
   static final int SHUT_RD = 0;
   static final short POLLIN = 1;
+  static final long SIOCGSTAMPNS = 0x8907;
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
@@ -44,6 +45,8 @@ final class Linux {
       link("sendmmsg", returnsInt(JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT));
   private static final MethodHandle PPOLL =
       link("ppoll", returnsInt(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle IOCTL =
+      link("ioctl", returnsInt(JAVA_INT, JAVA_LONG, JAVA_LONG), Linker.Option.firstVariadicArg(2));
 
   private Linux() {}
 
@@ -66,6 +69,14 @@ final class Linux {
   static int ppoll(long descriptors, long count, long timeout) {
     try {
       return (int) PPOLL.invokeExact(descriptors, count, timeout, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static int ioctl(int socket, long request, long argument) {
+    try {
+      return (int) IOCTL.invokeExact(socket, request, argument);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
