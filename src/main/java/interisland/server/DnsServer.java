@@ -36,10 +36,11 @@ public final class DnsServer implements AutoCloseable {
     // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
     DnsServer server =
         new DnsServer(new TcpListener(address, answerer, limits), address.getAddress());
+    OtherWork otherWork = new OtherWork();
     try {
       for (int i = 1; i <= workers; i++) {
         server.workers.add(
-            new UdpWorker("dns-" + i, UdpSocket.bind(server.address, true), answerer, port));
+            new UdpWorker("dns-" + i, UdpSocket.bind(server.address, true), answerer, port, otherWork));
       }
     } catch (IOException e) {
       server.close();

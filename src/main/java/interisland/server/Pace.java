@@ -3,17 +3,20 @@ package interisland.server;
 /**
  * When a lookup worker takes its next batch, and whether that batch is still worth answering. It
  * affects only speed, never what an answer says. One thread owns it.
+ *
+ * <p>A round of the fence costs as much as dozens of lookups, so queries are left to gather between
+ * rounds. That slows a client which waits for replies before it asks more, so long gaps are kept
+ * for when other work needs the processors.
  */
 final class Pace {
-  /**
-   * A round of the fence costs as much as dozens of lookups, so a busy worker lets queries gather:
-   * for this long, times the root of the last batch's size. Delay and the rounds' cost then both
-   * grow in proportion to the rate, until batches are full.
-   */
-  static final long GAP_UNIT_NANOS = Long.getLong("trial.unit", 110_000);
+  /** For each query of the last batch but the first, so one question at a time never waits. */
+  private static final long CALM_NANOS_PER_QUERY = 25_000;
 
-  /** How long a round may take before the next one starts without it. */
-  static final long OVERLAP_NANOS = 500_000;
+  /** Also how long a round may take before the next one starts without it. */
+  private static final long MAX_CALM_NANOS = 500_000;
+
+  private static final long BUSY_NANOS = Long.getLong("trial.busy", 500_000);
+  private static final long BUSY_NANOS_PER_QUERY = Long.getLong("trial.per", 5_000);
 
   /**
    * A client asks another node after 20 ms. A queue that stays longer than that is answered twice,
@@ -35,24 +38,26 @@ final class Pace {
   /** Zero or less if the next batch may be taken now. */
   long nanosToGather(long now, boolean roundUnderWay) {
     boolean overlaps = roundUnderWay && takenSinceEmpty == 0;
-    return takenAt - now + (overlaps ? Math.max(gapNanos, OVERLAP_NANOS) : gapNanos);
+    return takenAt - now + (overlaps ? Math.max(gapNanos, MAX_CALM_NANOS) : gapNanos);
   }
 
   /**
-   * Hears of a batch, and says whether to answer it or drop it.
+   * Hears of each look at the socket.
    *
-   * @param full whether more may be waiting in the socket
-   * @param ageNanos how long the batch's newest query has waited
+   * @param full whether more may be waiting there
+   * @param busy whether other work needs the processors
    */
-  boolean admits(int size, boolean full, long ageNanos, long now) {
-    takenSinceEmpty = full ? Math.min(takenSinceEmpty + size, BURST_QUERIES + 1) : 0;
-    if (size > 0) {
-      // Clients that wait for replies before asking more fall silent, and end the wait's use.
-      long useful = Math.max(0, now - takenAt - ageNanos);
-      long wanted = full ? 0 : (long) (GAP_UNIT_NANOS * Math.sqrt(size - 1.0));
-      gapNanos = Math.min(wanted, useful + useful / 8);
+  void took(int queries, boolean full, boolean busy, long now) {
+    takenSinceEmpty = full ? Math.min(takenSinceEmpty + queries, BURST_QUERIES + 1) : 0;
+    if (queries > 0) {
       takenAt = now;
+      long calm = Math.min(MAX_CALM_NANOS, (queries - 1) * CALM_NANOS_PER_QUERY);
+      gapNanos = full ? 0 : busy ? BUSY_NANOS + queries * BUSY_NANOS_PER_QUERY : calm;
     }
-    return takenSinceEmpty <= BURST_QUERIES || ageNanos <= MAX_AGE_NANOS;
+  }
+
+  /** Whether the last batch is to be dropped, if all of it is older than {@link #MAX_AGE_NANOS}. */
+  boolean isOverloaded() {
+    return takenSinceEmpty > BURST_QUERIES;
   }
 }

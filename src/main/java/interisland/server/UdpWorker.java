@@ -6,6 +6,7 @@ import interisland.fence.Rounds;
 import interisland.lookup.Query;
 import interisland.state.View;
 import interisland.udp.Batch;
+import interisland.udp.Clocks;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
 import interisland.udp.UdpSocket;
@@ -69,6 +70,8 @@ final class UdpWorker implements AutoCloseable {
   private int settled;
   private Batch open = newBatch();
 
+  private final Clocks clocks = new Clocks();
+  private final OtherWork.Gauge otherWork;
   private final Pace pace = new Pace(System.nanoTime());
 
   private final Batch floors = new Batch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
@@ -77,7 +80,8 @@ final class UdpWorker implements AutoCloseable {
       Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
   private final int[] slots = new int[BATCH_SLOTS];
 
-  UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port) throws IOException {
+  UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port, OtherWork otherWork) throws IOException {
+    this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
     this.socket = socket;
     this.probeSocket = port.openProbeSocket();
@@ -140,8 +144,8 @@ final class UdpWorker implements AutoCloseable {
 
   private void receive(long now) {
     socket.receive(open);
-    long age = open.size() > 1 ? socket.nanosSinceLastArrival() : 0;
-    if (!pace.admits(open.size(), open.isFull(), age, now)) {
+    pace.took(open.size(), open.isFull(), otherWork.isHeavy(now), now);
+    if (pace.isOverloaded() && clocks.sinceLastArrival(socket) > Pace.MAX_AGE_NANOS) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {

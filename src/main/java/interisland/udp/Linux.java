@@ -47,6 +47,8 @@ final class Linux {
       link("ppoll", returnsInt(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle IOCTL =
       link("ioctl", returnsInt(JAVA_INT, JAVA_LONG, JAVA_LONG), Linker.Option.firstVariadicArg(2));
+  private static final MethodHandle CLOCK_GETTIME =
+      link("clock_gettime", returnsInt(JAVA_INT, JAVA_LONG));
 
   private Linux() {}
 
@@ -77,6 +79,14 @@ final class Linux {
   static int ioctl(int socket, long request, long argument) {
     try {
       return (int) IOCTL.invokeExact(socket, request, argument);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static int clockGettime(int clock, long time) {
+    try {
+      return (int) CLOCK_GETTIME.invokeExact(clock, time);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

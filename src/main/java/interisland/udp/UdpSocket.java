@@ -2,15 +2,12 @@ package interisland.udp;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class UdpSocket {
   /**
    * About 4,000 small datagrams, if net.core.rmem_max allows: some 20 ms of a busy core's work. The
-   * kernel drops the rest.
+   * kernel drops the rest, which is how load past saturation is shed.
    */
   private static final int BUFFER_BYTES = 1536 * 1024;
 
@@ -28,7 +25,6 @@ public final class UdpSocket {
 
   final int descriptor;
   private final InetSocketAddress address;
-  private final MemorySegment arrival = Arena.ofAuto().allocate(JAVA_LONG, 2);
   private Batch single = new Batch(1, USUAL_DATAGRAM_BYTES);
   private volatile boolean stopped;
 
@@ -96,19 +92,6 @@ public final class UdpSocket {
   /** As {@link #receive}, but first waits for a datagram or for the socket to be stopped. */
   public void awaitAndReceive(Batch batch) {
     batch.receive(descriptor, Linux.MSG_WAITFORONE);
-  }
-
-  /**
-   * How long ago the datagram that was last received reached this machine, or 0 if that is unknown.
-   * It is by the wall clock, so a step of that clock can make it anything.
-   */
-  public long nanosSinceLastArrival() {
-    if (Linux.ioctl(descriptor, Linux.SIOCGSTAMPNS, arrival.address()) < 0) {
-      return 0;
-    }
-    Instant arrived =
-        Instant.ofEpochSecond(arrival.getAtIndex(JAVA_LONG, 0), arrival.getAtIndex(JAVA_LONG, 1));
-    return Math.max(0, arrived.until(Instant.now(), ChronoUnit.NANOS));
   }
 
   /** Sends a batch's replies, and empties it. */
