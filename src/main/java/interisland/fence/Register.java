@@ -30,7 +30,7 @@ final class Register {
    * How far it may lag while it keeps building and no read awaits a later view. A node that is left
    * behind serves nobody, and is left behind when the island is busiest.
    */
-  private static final long LONG_PATIENCE_NANOS = Long.getLong("trial.patience", TimeUnit.SECONDS.toNanos(3));
+  private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** How long the floor may be above the newest view before queries go to a peer. */
   private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);

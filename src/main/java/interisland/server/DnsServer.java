@@ -40,7 +40,8 @@ public final class DnsServer implements AutoCloseable {
     try {
       for (int i = 1; i <= workers; i++) {
         server.workers.add(
-            new UdpWorker("dns-" + i, UdpSocket.bind(server.address, true), answerer, port, otherWork));
+            new UdpWorker(
+                "dns-" + i, UdpSocket.bind(server.address, true), answerer, port, otherWork));
       }
     } catch (IOException e) {
       server.close();

@@ -8,7 +8,7 @@ final class OtherWork {
   private static final long PERIOD_NANOS = 50_000_000;
 
   /** Above what replying to the peers' probes takes. */
-  private static final double HEAVY_SHARE = Double.parseDouble(System.getProperty("trial.heavy", "0.15"));
+  private static final double HEAVY_SHARE = 0.15;
 
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final AtomicLong workersCpu = new AtomicLong();

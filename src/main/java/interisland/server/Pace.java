@@ -15,14 +15,14 @@ final class Pace {
   /** Also how long a round may take before the next one starts without it. */
   private static final long MAX_CALM_NANOS = 500_000;
 
-  private static final long BUSY_NANOS = Long.getLong("trial.busy", 500_000);
-  private static final long BUSY_NANOS_PER_QUERY = Long.getLong("trial.per", 5_000);
+  private static final long BUSY_NANOS = 500_000;
+  private static final long BUSY_NANOS_PER_QUERY = 5_000;
 
   /**
    * A client asks another node after 20 ms. A queue that stays longer than that is answered twice,
    * which keeps it long.
    */
-  static final long MAX_AGE_NANOS = Long.getLong("trial.age", 12_000_000);
+  static final long MAX_AGE_NANOS = 12_000_000;
 
   /** A socket's worth. So a burst that the socket could hold is answered whole, however slowly. */
   static final int BURST_QUERIES = 4096;

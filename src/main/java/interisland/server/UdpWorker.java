@@ -80,7 +80,8 @@ final class UdpWorker implements AutoCloseable {
       Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
   private final int[] slots = new int[BATCH_SLOTS];
 
-  UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port, OtherWork otherWork) throws IOException {
+  UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port, OtherWork otherWork)
+      throws IOException {
     this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
     this.socket = socket;

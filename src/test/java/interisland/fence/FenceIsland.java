@@ -41,6 +41,7 @@ final class FenceIsland {
     final Fence fence;
     int applyMicros = 200;
     int passedQueryMicros;
+    boolean fetchesCheckpoints = true;
     boolean joined;
     private long busyUntil;
     private int applied = -1;
@@ -85,7 +86,7 @@ final class FenceIsland {
           1000L * (applyMicros / 2 + random.nextInt(applyMicros)),
           () -> {
             int last = log.size() - 1;
-            boolean skip = last - applied > 20 && random.nextInt(10) == 0;
+            boolean skip = fetchesCheckpoints && last - applied > 20 && random.nextInt(10) == 0;
             apply(skip ? last : Math.min(applied + 1, last));
           });
     }

@@ -102,6 +102,37 @@ class FenceTest {
     assertThat(island.node("b").fence.latest().position()).isZero();
   }
 
+  /** Commits every 10 ms for so long, while b needs about 20 ms for each. */
+  private long outrunB(int millis) {
+    island.node("b").applyMicros = 20_000;
+    island.node("b").fetchesCheckpoints = false;
+    long position = 0;
+    for (int ms = 0; ms < millis; ms += 10) {
+      position = island.commit();
+      island.scheduler.runFor(10);
+    }
+    return position;
+  }
+
+  @Test
+  void aPeerThatKeepsBuildingIsWaitedForUntilItLagsByThreeSeconds() {
+    outrunB(2000);
+    long shown = within(1, island.node("a").lookUp()).join();
+    assertThat(shown).isPositive().isLessThanOrEqualTo(island.node("b").fence.latest().position());
+
+    long last = outrunB(6000);
+    assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(last);
+  }
+
+  @Test
+  void anUpdateDoesNotWaitThatLongForIt() {
+    long position = outrunB(2000);
+
+    assertThat(within(275, island.node("a").fence.readAtLeast(position)).join().position())
+        .isEqualTo(position);
+    assertThat(island.node("b").fence.latest().position()).isLessThan(position);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a", "c"})
   void aNodeLeftBehindOutlivesThePeerThatItPassesTo(String dying) {
