@@ -130,7 +130,7 @@ public final class UpstreamRoutes implements RouteGroup {
 
   private void removeSecondary(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    Server server = Server.of(Addresses.parse(call.required("address")), null);
+    Server server = Server.of(Addresses.parseServer(call.required("address")), null);
     var _ = orders.give(new UpstreamCommand.RemoveSecondary(server.toString()));
     secondaries(call);
   }
@@ -165,6 +165,6 @@ public final class UpstreamRoutes implements RouteGroup {
     } else if (!given.isBlank()) {
       key = TsigKey.parse(given, Set.of(), List.of());
     }
-    return Server.of(Addresses.parse(call.required("address")), key);
+    return Server.of(Addresses.parseServer(call.required("address")), key);
   }
 }

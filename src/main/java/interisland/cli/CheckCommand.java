@@ -1,5 +1,6 @@
 package interisland.cli;
 
+import static interisland.client.Wording.count;
 import static java.util.Objects.requireNonNull;
 
 import interisland.config.FederationFile;
@@ -9,6 +10,7 @@ import interisland.config.Scenario;
 import interisland.config.Secrets;
 import interisland.config.Section;
 import interisland.config.ZoneSource;
+import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -48,6 +50,9 @@ final class CheckCommand implements Callable<Integer> {
 
   @Option(names = "--start", paramLabel = "TIME", description = PlanCommand.START)
   private @Nullable Instant start;
+
+  @Option(names = "--origin", paramLabel = "ZONE", description = ZoneCommands.ORIGIN)
+  private @Nullable Name origin;
 
   @Mixin private final Output output = new Output();
 
@@ -103,8 +108,10 @@ final class CheckCommand implements Callable<Integer> {
               .map(Party::name)
               .toList();
       warnOfNoRoute(islands, federation.contacts(), MissionClock.SYSTEM.now(), warnings);
-      return "a federation of %d parties and %d contacts"
-          .formatted(federation.parties().size(), federation.contacts().size());
+      return "a federation of %s and %s"
+          .formatted(
+              count(federation.parties().size(), "party"),
+              count(federation.contacts().size(), "contact"));
     }
     if (!keys.contains("islands") && (keys.contains("contacts") || keys.contains("plans"))) {
       return plan(file, warnings);
@@ -121,7 +128,8 @@ final class CheckCommand implements Callable<Integer> {
         PlanFile.read(
             file, new PlanFile.Context(null, start == null ? null : start.toEpochMilli()));
     warnings.addAll(plan.warnings());
-    return "a plan in %s's format, of %d contacts".formatted(plan.format(), plan.contacts().size());
+    return "a plan in %s's format, of %s"
+        .formatted(plan.format(), count(plan.contacts().size(), "contact"));
   }
 
   private static String node(NodeConfig config, List<String> warnings) {
@@ -138,11 +146,13 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               gateway.peerTls().context();
-              return "gateway %s of %s, with %d zones"
+              return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),
                       config.party().name(),
-                      load(gateway.zones(), config.party().name(), config.federation()));
+                      count(
+                          load(paths(gateway.zones()), config.party().name(), config.federation()),
+                          "zone"));
             })
         .orElse("the relay " + config.party().name());
   }
@@ -159,35 +169,51 @@ final class CheckCommand implements Callable<Integer> {
             List.of());
     int zones =
         scenario.islands().stream()
-            .mapToInt(island -> load(island.zones(), island.name(), claims))
+            .mapToInt(island -> load(paths(island.zones()), island.name(), claims))
             .sum();
     warnOfNoRoute(
         scenario.islands().stream().map(Scenario.Island::name).toList(),
         scenario.plan(0),
         0,
         warnings);
-    return "a scenario of %d islands, %d relays, %d zones and %d contacts"
+    return "a scenario of %s, %s, %s and %s"
         .formatted(
-            scenario.islands().size(), scenario.relays().size(), zones, scenario.contacts().size());
+            count(scenario.islands().size(), "island"),
+            count(scenario.relays().size(), "relay"),
+            count(zones, "zone"),
+            count(scenario.contacts().size(), "contact"));
   }
 
-  private static int load(List<ZoneSource> sources, String island, Federation federation) {
-    List<Zone> zones = ZoneFiles.readAll(sources.stream().map(ZoneSource::path).toList());
+  private static List<Path> paths(List<ZoneSource> sources) {
+    return sources.stream().map(ZoneSource::path).toList();
+  }
+
+  /** Reads an island's zones, and returns how many there are. */
+  static int load(List<Path> files, String island, Federation federation) {
+    List<Zone> zones = ZoneFiles.readAll(files);
     zones.forEach(zone -> federation.requireOrigin(zone.apex(), island));
     return zones.size();
   }
 
-  private static String zones(Path fileOrFolder) {
-    List<Zone> zones = ZoneFiles.readAll(List.of(fileOrFolder));
+  private String zones(Path fileOrFolder) {
+    List<Zone> zones =
+        origin == null
+            ? ZoneFiles.readAll(List.of(fileOrFolder))
+            : List.of(ZoneFiles.read(fileOrFolder, origin));
+    if (zones.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "the folder has no file named *.zone; name a config itself to check that");
+    }
     if (zones.size() != 1) {
       return zones.size() + " zones";
     }
     Zone zone = zones.getFirst();
-    return "zone %s at serial %s, with %d names"
+    return "zone %s at serial %s, with %s"
         .formatted(
             zone.apex(),
             Integer.toUnsignedString(Serials.of(requireNonNull(zone.soa()))),
-            zone.size());
+            count(zone.size(), "name"));
   }
 
   /** If every island reaches the first and is reached from it, all reach each other. */

@@ -5,6 +5,7 @@ import interisland.config.Labels;
 import interisland.config.Scenario;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.site.Site;
@@ -92,7 +93,7 @@ final class InitCommand implements Callable<Integer> {
   private int dnsPort = 53;
 
   @Option(names = "--http-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
-  private int httpPort = 8053;
+  private int httpPort = Site.HTTP_PORT;
 
   @Option(names = "--peer-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
   private int peerPort = 7053;
@@ -105,6 +106,11 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Site site = site();
+    Party self = new Party(site.name(), number, Party.Kind.ISLAND, site.suffixes(), List.of());
+    CheckCommand.load(zones, site.name(), new Federation(List.of(self), List.of()));
+    if (hosts.size() % 2 == 0) {
+      output.note("warning: an even number of gateways survives no more failures than one fewer");
+    }
     List<String> files = site.write(folder).stream().map(Path::toString).toList();
     String entry = Files.readString(folder.resolve(Site.ENTRY));
     output.result(Map.of("files", files, "entry", entry), () -> describe(site, files, entry));

@@ -1,6 +1,8 @@
 package interisland.cli;
 
+import interisland.client.ApiClient;
 import interisland.codec.MalformedException;
+import interisland.dns.Name;
 import interisland.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,12 +68,17 @@ public final class Main {
           SalvageCommand.class,
           VouchCommand.class,
           LabCommand.class,
+          CommandLine.HelpCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Loading these takes as long as reading the command line, so they go side by side.
+    Thread.ofPlatform().daemon().start(ApiClient::load);
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.sql.*");
     System.exit(run(arguments));
   }
 
@@ -83,11 +90,13 @@ public final class Main {
   static CommandLine commandLine(String name) {
     List<Class<?>> named =
         COMMANDS.stream()
+            .filter(type -> type != CommandLine.HelpCommand.class)
             .filter(type -> type.getAnnotation(Command.class).name().equals(name))
             .toList();
     CommandLine line = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
-    return line.setExpandAtFiles(false)
+    return line.registerConverter(Name.class, Converters::name)
+        .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::misused)
         .setExecutionExceptionHandler(Main::failed);
   }

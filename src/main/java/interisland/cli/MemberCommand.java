@@ -28,11 +28,7 @@ final class MemberCommand {
     JsonNode cluster = reply.path("cluster");
     Map<String, String> states = new HashMap<>();
     for (JsonNode peer : cluster.path("peers")) {
-      states.put(
-          peer.path("member").path("name").asString(),
-          peer.path("reachable").asBoolean()
-              ? peer.path("condition").asString().toLowerCase(Locale.ROOT)
-              : "unreachable");
+      states.put(peer.path("member").path("name").asString(), state(peer, cluster));
     }
     states.put(
         reply.path("node").asString(),
@@ -75,6 +71,15 @@ final class MemberCommand {
       @Mixin Output output)
       throws IOException {
     change(old, new Member(name, address), target, output);
+  }
+
+  static String state(JsonNode peer, JsonNode cluster) {
+    if (!peer.path("reachable").asBoolean()) {
+      return "unreachable";
+    }
+    return peer.path("member").path("name").equals(cluster.path("leader"))
+        ? "leader"
+        : peer.path("condition").asString().toLowerCase(Locale.ROOT);
   }
 
   private static void change(

@@ -1,8 +1,11 @@
 package interisland.cli;
 
+import interisland.config.Addresses;
 import interisland.config.NodeConfig;
 import interisland.node.GatewayProcess;
 import interisland.relay.RelayProcess;
+import java.io.IOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -24,11 +27,33 @@ final class NodeCommand implements Callable<Integer> {
     config
         .unaddressedNeighbours()
         .forEach(name -> LOG.warn("[neighbours] has no address for {}", name));
-    if (config.gateway().isPresent()) {
-      GatewayProcess.run(config);
-    } else {
-      RelayProcess.run(config);
+    try {
+      if (config.gateway().isPresent()) {
+        GatewayProcess.run(config);
+      } else {
+        RelayProcess.run(config);
+      }
+    } catch (BindException e) {
+      throw new IOException(
+          "cannot listen: %s. Is the node running already, or is one of these not for it to use? %s"
+              .formatted(e.getMessage(), ports(config)),
+          e);
     }
     return 0;
+  }
+
+  private static String ports(NodeConfig config) {
+    return config
+            .gateway()
+            .map(
+                own ->
+                    "dns %s, http %s, peer %s, "
+                        .formatted(
+                            Addresses.format(own.dns()),
+                            Addresses.format(own.http()),
+                            Addresses.format(own.peer())))
+            .orElse("")
+        + "link "
+        + Addresses.format(config.link());
   }
 }

@@ -53,6 +53,7 @@ final class ResolverCommand {
 
     @Option(
         names = "--min-ttl",
+        converter = Converters.Seconds.class,
         paramLabel = "SECONDS",
         description = "The least time between two looks at a name. Default: 300.")
     private @Nullable Long minTtlS;
@@ -68,6 +69,7 @@ final class ResolverCommand {
 
     @Option(
         names = "--stale-after",
+        converter = Converters.Seconds.class,
         paramLabel = "SECONDS",
         description = "The zone's staleness bound. Default: 2 days.")
     private @Nullable Long staleAfterS;

@@ -8,7 +8,9 @@ import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,11 +24,23 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<List<JsonNode>> islands =
+    // A silent node takes seconds, so all are asked at once. Virtual threads would delay the exit.
+    List<List<CompletableFuture<JsonNode>>> asked =
         (target.isWholeLab() ? target.islands() : List.of(target.anonymous()))
             .stream()
-                .map(island -> island.each().stream().map(StatusCommand::ask).toList())
+                .map(
+                    island ->
+                        island.each().stream()
+                            .map(
+                                node ->
+                                    CompletableFuture.supplyAsync(
+                                        () -> ask(node), Thread.ofPlatform().daemon()::start))
+                            .toList())
                 .toList();
+    List<List<JsonNode>> islands =
+        asked.stream()
+            .map(island -> island.stream().map(CompletableFuture::join).toList())
+            .toList();
     List<JsonNode> nodes = islands.stream().flatMap(List::stream).toList();
     if (nodes.stream().noneMatch(StatusCommand::answered)) {
       throw new ConnectException(
@@ -71,20 +85,36 @@ final class StatusCommand implements Callable<Integer> {
                     alarm.path("cause").asString()));
       }
     }
-    return nodes.stream()
+    Optional<JsonNode> best =
+        nodes.stream()
             .filter(StatusCommand::answered)
-            .max(Comparator.comparing(node -> node.path("role").asString().equals("leader")))
-            .map(node -> summary(node) + "\n" + Output.table(roles) + "\n" + zones(node))
+            .max(Comparator.comparing(node -> node.path("role").asString().equals("leader")));
+    if (nodes.size() == 1) {
+      roles.addAll(peers(nodes.getFirst().path("cluster")));
+    }
+    return best.map(node -> summary(node) + "\n" + Output.table(roles) + "\n" + zones(node))
             .orElse(Output.table(roles))
         + String.join("", alarms);
   }
 
+  /** The other members, as a node that was asked alone sees them. */
+  private static List<List<String>> peers(JsonNode cluster) {
+    List<List<String>> rows = new ArrayList<>();
+    for (JsonNode peer : cluster.path("peers")) {
+      rows.add(
+          List.of(
+              peer.path("member").path("name").asString(),
+              MemberCommand.state(peer, cluster).replace("running", "follower")));
+    }
+    return rows;
+  }
+
   private static String summary(JsonNode node) {
-    return "Island %s: %d tickets open, %d names requested"
+    return "Island %s: %s open, %s requested"
         .formatted(
             node.path("island").asString(),
-            node.path("tickets_open").asLong(0),
-            node.path("requests_sent").asLong(0));
+            Wording.count(node.path("tickets_open").asLong(0), "ticket"),
+            Wording.count(node.path("requests_sent").asLong(0), "name"));
   }
 
   private static String zones(JsonNode node) {

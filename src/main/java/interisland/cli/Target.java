@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.client.ApiClient;
 import interisland.lab.Endpoints;
 import interisland.lab.Lab;
+import interisland.site.Site;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -95,7 +96,8 @@ final class Target {
   private List<String> addresses() throws IOException {
     if (lab == null) {
       if (servers == null || servers.isEmpty()) {
-        throw invalid("say which island to ask: --server URL, or --dir LAB --island NAME");
+        throw invalid(
+            "say which island to ask: --server URL, $INTERISLAND_SERVER, or --dir LAB --island NAME");
       }
       return servers;
     }
@@ -121,7 +123,9 @@ final class Target {
     try {
       URI url = new URI(text.contains("://") ? text : "http://" + text);
       if (url.getHost() != null && url.getScheme().matches("https?") && url.getPort() <= 0xffff) {
-        return url;
+        return text.contains("://") || url.getPort() >= 0
+            ? url
+            : new URI("http://" + url.getHost() + ":" + Site.HTTP_PORT);
       }
     } catch (URISyntaxException e) {
       throw invalid(String.valueOf(e.getMessage()));

@@ -1,6 +1,7 @@
 package interisland.cli;
 
 import interisland.client.ApiException;
+import interisland.client.Wording;
 import interisland.codec.Json;
 import interisland.health.Refusal;
 import java.io.ByteArrayInputStream;
@@ -66,6 +67,9 @@ final class UpdateCommand implements Callable<Integer> {
   private InputStream transactions() throws IOException {
     boolean hasRecords = !adds.isEmpty() || !deletes.isEmpty();
     if (file != null && zone == null && !hasRecords) {
+      if (Files.isDirectory(Path.of(file))) {
+        throw new Refusal(Refusal.Reason.INVALID, file + " is a folder");
+      }
       return file.equals("-") ? System.in : Files.newInputStream(Path.of(file));
     }
     if (file == null && zone != null && hasRecords) {
@@ -77,9 +81,10 @@ final class UpdateCommand implements Callable<Integer> {
   }
 
   private static String describe(JsonNode result) {
-    long count = result.path("applied").asLong(0);
+
     StringBuilder text =
-        new StringBuilder("Saved " + count + (count == 1 ? " transaction." : " transactions."));
+        new StringBuilder(
+            "Saved " + Wording.count(result.path("applied").asLong(0), "transaction") + ".");
     result
         .path("serials")
         .forEachEntry(

@@ -17,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands about ordinary primaries and secondaries. */
 final class UpstreamCommands {
-  static final String ADDRESS = "Its IP address and port, such as 192.0.2.1:53.";
+  static final String ADDRESS =
+      "Its IP address, and its port unless that is 53: 192.0.2.1 or [2001:db8::1]:5353.";
 
   private UpstreamCommands() {}
 
@@ -29,7 +30,7 @@ final class UpstreamCommands {
     @Option(
         names = "--key-file",
         paramLabel = "FILE",
-        description = "Holds a new key, as algorithm:name:base64.")
+        description = "Holds a new key, as tsig-keygen writes it or as algorithm:name:base64.")
     private @Nullable Path keyFile;
 
     ApiClient.Body keyText() throws IOException {
@@ -63,6 +64,7 @@ final class UpstreamCommands {
 
     @Option(
         names = "--stale-after",
+        converter = Converters.Seconds.class,
         paramLabel = "SECONDS",
         description = "Its staleness bound. Default: 2 days.")
     private @Nullable Long staleAfterS;

@@ -2,6 +2,7 @@ package interisland.cli;
 
 import interisland.admin.ZoneUpload;
 import interisland.client.Wording;
+import interisland.dns.Name;
 import interisland.zone.Zone;
 import interisland.zonefile.ZoneFiles;
 import java.io.IOException;
@@ -29,7 +30,9 @@ import tools.jackson.databind.JsonNode;
       ZoneCommands.Remove.class
     })
 final class ZoneCommands {
-  private static final String BOUND = "How old a copy may be before its answers are marked stale.";
+  static final String ORIGIN = "The zone's name, for a file that has no $ORIGIN line.";
+  private static final String BOUND =
+      "How old a copy may be before its answers are marked stale, such as 3600 or 2d.";
 
   private ZoneCommands() {}
 
@@ -37,14 +40,17 @@ final class ZoneCommands {
   abstract static class FromFile extends Order {
     private static final long LARGE_FILE_BYTES = 8 << 20;
 
-    @Parameters(paramLabel = "FILE", description = "A zone file that names its origin.")
+    @Parameters(paramLabel = "FILE", description = "A zone file.")
     private Path file = Path.of("");
+
+    @Option(names = "--origin", paramLabel = "ZONE", description = ORIGIN)
+    private @Nullable Name origin;
 
     JsonNode sendFile(String call, @Nullable Object... query) throws IOException {
       var _ = target.authorized();
       boolean large = Files.size(file) > LARGE_FILE_BYTES;
       step(large, "[1/3] reading " + file);
-      Zone zone = ZoneFiles.read(file);
+      Zone zone = ZoneFiles.read(file, origin);
       step(large, "[2/3] sending %,d names".formatted(zone.size()));
       return upload(
           out -> {
@@ -65,7 +71,11 @@ final class ZoneCommands {
 
   @Command(name = "add", description = "Add a zone from a file.")
   static final class Add extends FromFile {
-    @Option(names = "--stale-after", paramLabel = "SECONDS", description = BOUND)
+    @Option(
+        names = "--stale-after",
+        converter = Converters.Seconds.class,
+        paramLabel = "SECONDS",
+        description = BOUND)
     private @Nullable Long bound;
 
     @Option(
@@ -119,7 +129,12 @@ final class ZoneCommands {
     @Parameters(paramLabel = "ZONE", description = "One of the island's own.")
     private String zone = "";
 
-    @Option(names = "--stale-after", required = true, paramLabel = "SECONDS", description = BOUND)
+    @Option(
+        names = "--stale-after",
+        converter = Converters.Seconds.class,
+        required = true,
+        paramLabel = "SECONDS",
+        description = BOUND)
     private long bound;
 
     @Override

@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -64,6 +65,16 @@ public final class ApiClient {
     this.servers = List.copyOf(servers);
     this.headers = headers;
     this.tls = tls;
+  }
+
+  /** Loads the classes that a first call needs, and sends nothing. */
+  public static void load() {
+    Json.MAPPER.readTree("{\"a\":[1]}");
+    try {
+      new ApiClient(List.of()).open(URI.create("http://127.0.0.1/"), Duration.ZERO);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public ApiClient withToken(String token) {

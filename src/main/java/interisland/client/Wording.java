@@ -28,8 +28,16 @@ public final class Wording {
 
   /** The age of an answer, or of a zone in a status. */
   public static String age(JsonNode source) {
+    if (!source.hasNonNull("age_s")) {
+      return "not shown yet";
+    }
     String age = span(source.path("age_s").asDouble(0)) + " old";
     return source.path("stale").asBoolean(false) ? "STALE, " + age : age;
+  }
+
+  /** A number and its noun, which must have a regular plural. */
+  public static String count(long number, String noun) {
+    return number + " " + (number == 1 ? noun : noun.replaceFirst("(?<![aeiou])y$", "ie") + "s");
   }
 
   /** A length of time in its two largest units. */

@@ -8,6 +8,8 @@ import java.util.List;
 
 /** Socket addresses as files and command lines give them. */
 public final class Addresses {
+  private static final int DNS_PORT = 53;
+
   private Addresses() {}
 
   /**
@@ -26,6 +28,15 @@ public final class Addresses {
       throw notAnAddress(text);
     }
     throw notAnAddress(text);
+  }
+
+  /** The address of an ordinary DNS server, whose port is 53 unless it is given. */
+  public static InetSocketAddress parseServer(String text) {
+    try {
+      return new InetSocketAddress(InetAddress.ofLiteral(text), DNS_PORT);
+    } catch (IllegalArgumentException _) {
+      return parse(text);
+    }
   }
 
   public static String format(InetSocketAddress address) {

@@ -40,6 +40,7 @@ public record Site(
     List<Path> zones,
     List<String> replicate,
     Map<String, List<InetSocketAddress>> neighbours) {
+  public static final int HTTP_PORT = 8053;
   public static final String ENTRY = "party.toml";
   public static final String FEDERATION = "federation.toml";
   public static final String SECRETS = "secrets.toml";

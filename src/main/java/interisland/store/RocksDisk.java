@@ -9,6 +9,9 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A data folder on a real disk, with RocksDB stores. One process at a time may have it open. */
@@ -20,6 +23,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public RocksDisk(Path root) {
     this.root = Folders.create(root.toAbsolutePath());
     try {
+      keepPrivate(this.root);
       lock =
           FileChannel.open(
               this.root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -29,6 +33,24 @@ public final class RocksDisk implements Disk, AutoCloseable {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The folder holds private keys, and its node must be able to write all that is in it. */
+  private static void keepPrivate(Path folder) throws IOException {
+    Path lockFile = folder.resolve("lock");
+    String owner = Files.getOwner(Files.exists(lockFile) ? lockFile : folder).getName();
+    String user = System.getProperty("user.name");
+    if (user.equals("root") && !owner.equals(user)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "%s belongs to %s, who could not use files that root writes there. Put `runuser -u %2$s --` before the command"
+              .formatted(folder, owner));
+    }
+    Set<PosixFilePermission> mode = Files.getPosixFilePermissions(folder);
+    if (Files.getOwner(folder).getName().equals(user)
+        && mode.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+      Files.setPosixFilePermissions(folder, mode);
     }
   }
 

@@ -120,6 +120,8 @@ record Fields(int ttl, int type, List<String> data) {
 
   private static IOException noOrigin(String text) {
     return new IOException(
-        "'" + text + "' has a relative name, and the origin is not known: add an $ORIGIN line");
+        "'"
+            + text
+            + "' has a relative name, and the origin is not known: add an $ORIGIN line, or give `zone add`, `zone load` or `check` the option --origin");
   }
 }

@@ -28,7 +28,17 @@ public final class ZoneFiles {
   private ZoneFiles() {}
 
   public static Zone read(Path file) {
-    return build(file.toString(), sink -> new ZoneReader(sink).read(file));
+    return read(file, null);
+  }
+
+  /** The origin is for a file that names none, as is usual where a server's config does. */
+  public static Zone read(Path file, @Nullable Name origin) {
+    Zone zone = build(file.toString(), sink -> new ZoneReader(sink, origin).read(file));
+    if (origin != null && !zone.apex().equals(origin)) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, file + ": holds the zone " + zone.apex() + ", not " + origin);
+    }
+    return zone;
   }
 
   /**
@@ -40,7 +50,7 @@ public final class ZoneFiles {
 
   /** As above, with the same result as for a file of these bytes. */
   public static Zone parse(byte[] text, String label) {
-    return build(label, sink -> new ZoneReader(sink).read(text, label));
+    return build(label, sink -> new ZoneReader(sink, null).read(text, label));
   }
 
   /** A file itself, or a folder's {@code *.zone} files in order, hidden ones aside. */

@@ -47,8 +47,9 @@ final class ZoneReader {
   private int includeDepth;
   private long generated;
 
-  ZoneReader(Sink sink) {
+  ZoneReader(Sink sink, interisland.dns.@Nullable Name origin) {
     this.sink = sink;
+    this.origin = origin == null ? null : origin.toDnsjava();
   }
 
   void read(Path file) {

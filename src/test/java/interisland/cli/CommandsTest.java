@@ -2,6 +2,7 @@ package interisland.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.access.TsigKey;
 import interisland.config.Addresses;
 import interisland.config.FederationFile;
 import interisland.config.GatewayConfig;
@@ -16,7 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,10 +57,50 @@ class CommandsTest {
   void whatInitWritesPassesCheck() {
     initEarth();
     assertThat(run("check DIR/earth-2.toml DIR/secrets.toml DIR/federation.toml DIR/zones").ok())
-        .contains("gateway earth-2 of earth, with 1 zones", "zone earth. at serial 1");
+        .contains("gateway earth-2 of earth, with 1 zone", "zone earth. at serial 1");
     GatewayConfig gateway = NodeConfig.read(folder.resolve("earth-2.toml")).gateway().orElseThrow();
     assertThat(gateway.peer()).isEqualTo(Addresses.parse("127.0.0.2:7053"));
     assertThat(gateway.replicate()).containsExactly(ZonePattern.of("*.tharsis."));
+  }
+
+  @Test
+  void aFileWithNoOriginIsReadWithOneAndInitReadsItsZones() throws IOException {
+    Files.writeString(folder.resolve("db.farm"), "$TTL 1h\n@ SOA ns root 7 1 1 1 1\n@ NS ns\n");
+    assertThat(run("check DIR/db.farm").out()).contains("--origin");
+    assertThat(run("check DIR/db.farm --origin farm.earth").ok())
+        .contains("zone farm.earth. at serial 7");
+    assertThat(run("check DIR").status()).as("a folder with no zones").isOne();
+    edit("db.farm", "$TTL", "$ORIGIN farm.earth.\n$TTL");
+    assertThat(run("check DIR/db.farm --origin earth").out()).contains("farm.earth., not earth.");
+    assertThat(run("init luna --dir DIR --number 2 --host 127.0.0.1 --zone DIR/db.farm").err())
+        .contains("none of the suffixes");
+    assertThat(folder.resolve("secrets.toml")).doesNotExist();
+  }
+
+  @Test
+  void valuesAreTakenAsDnsOperatorsWriteThem() throws IOException {
+    assertThat(new Converters.Seconds().convert("1d12h")).isEqualTo(129_600);
+    assertThat(run("zone set earth. --stale-after soon").err()).contains("is not a time");
+    assertThat(Addresses.parseServer("2001:db8::1")).isEqualTo(Addresses.parse("[2001:db8::1]:53"));
+    assertThat(Addresses.parseServer("192.0.2.1:54").getPort()).isEqualTo(54);
+    initEarth();
+    TsigKey key =
+        TsigKey.parse(Files.readString(folder.resolve("operator.key")), Set.of(), List.of());
+    assertThat(Files.readString(folder.resolve("secrets.toml")))
+        .contains(
+            "hmac-sha256:" + key.name() + ":" + Base64.getEncoder().encodeToString(key.secret()));
+    assertThat(run("help lookup").ok()).contains("--ticket");
+  }
+
+  @Test
+  void aDataFolderIsPrivateAndRootDoesNotWriteInAnothersFolder() throws IOException {
+    initEarth();
+    run("form DIR/earth-1.toml").ok();
+    assertThat(Files.getPosixFilePermissions(folder.resolve("data/earth-1")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    Assumptions.assumeTrue(System.getProperty("user.name").equals("root"));
+    Files.setAttribute(folder.resolve("data/earth-1/lock"), "unix:uid", 65534);
+    assertThat(run("salvage DIR/earth-1.toml").err()).contains("runuser -u");
   }
 
   @Test
