@@ -34,14 +34,6 @@ public final class BatchingDesk implements TicketDesk {
   /** As many as the log sends at once. More would only wait there, out of turn. */
   private static final int MAX_IN_FLIGHT = 2;
 
-  /**
-   * A log entry costs as much as dozens of tickets, so a busy node spaces its commands: by this
-   * much for each miss of the last but the first. A client that asks one at a time never waits.
-   */
-  private static final int PAUSE_MS_PER_MISS = 2;
-
-  private static final int MAX_PAUSE_MS = 6;
-
   /** Full disks may have stopped the log, and then only waiting would tell. */
   private static final int FULL_DISK_PATIENCE_MS = 1000;
 
@@ -57,6 +49,7 @@ public final class BatchingDesk implements TicketDesk {
 
   // The state loop owns these.
   private final Turns<InetAddress, Waiting> turns = new Turns<>();
+  private final Pace pace;
   private int inFlight;
   private boolean pausing;
 
@@ -64,6 +57,7 @@ public final class BatchingDesk implements TicketDesk {
     replica = tickets.replica;
     repeats = tickets.repeats;
     partials = tickets.partials;
+    pace = new Pace(replica.loop().nanos());
   }
 
   @Override
@@ -116,8 +110,9 @@ public final class BatchingDesk implements TicketDesk {
       ByteWriter out = new ByteWriter();
       batch.forEach(waiting -> waiting.application.write(out));
       inFlight++;
-      if (batch.size() > 1 && turns.isEmpty()) {
-        pause(Math.min(MAX_PAUSE_MS, (batch.size() - 1) * PAUSE_MS_PER_MISS));
+      int pauseMs = pace.pauseMs(batch.size(), replica.loop().nanos());
+      if (pauseMs > 0 && turns.isEmpty()) {
+        pause(pauseMs);
       }
       replica
           .propose(new TicketCommand.Issue(out.toBytes(), replica.log().diskNearlyFull()))
