@@ -21,16 +21,20 @@ sealed interface Message {
   int PIECE = 4;
   int LAST_STEP = 5;
 
+  /** Added to the kind of a segment that starts with a check. */
+  int CHECKED = 0x80;
+
   byte[] encode();
 
   static Message decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return switch (in.u8()) {
+    int kind = in.u8();
+    return switch (kind) {
       case BULLETIN -> Bulletin.read(in);
-      case SEGMENT -> Segment.read(in);
+      case SEGMENT, SEGMENT | CHECKED -> Segment.read(kind, in);
       case PART -> new Part(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
       case PIECE -> new Piece(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
-      case LAST_STEP -> new LastStep(Segment.read(in));
+      case LAST_STEP, LAST_STEP | CHECKED -> new LastStep(Segment.read(kind, in));
       case COPIES -> CopyEnds.read(in);
       default -> throw new MalformedException("a feed message of an unknown kind");
     };
@@ -128,15 +132,23 @@ sealed interface Message {
   /** A zone's next transactions. The receiver works out the head that they lead to. */
   record Run(long id, int transactions) {}
 
-  /** Transactions of many zones, encoded together in the order of the runs. */
-  record Segment(List<Sealed<Run>> groups, byte[] encoded) implements Message {
+  /**
+   * Transactions of many zones, encoded together in the order of the runs.
+   *
+   * @param check the origin's {@link Seal#check} of its one seal, or nothing from a forwarder
+   */
+  record Segment(List<Sealed<Run>> groups, byte[] encoded, byte[] check) implements Message {
+    Segment(List<Sealed<Run>> groups, byte[] encoded) {
+      this(groups, encoded, new byte[0]);
+    }
+
     @Override
     public byte[] encode() {
       return encode(SEGMENT);
     }
 
     private byte[] encode(int kind) {
-      ByteWriter out = new ByteWriter().u8(kind);
+      ByteWriter out = new ByteWriter().u8(kind | (check.length > 0 ? CHECKED : 0)).raw(check);
       Packing.Gaps ids = new Packing.Gaps();
       Sealed.write(
           out,
@@ -148,11 +160,12 @@ sealed interface Message {
       return out.raw(encoded).toBytes();
     }
 
-    private static Segment read(ByteReader in) {
+    private static Segment read(int kind, ByteReader in) {
+      byte[] check = in.raw((kind & CHECKED) == 0 ? 0 : Seal.CHECK_BYTES);
       Packing.Gaps ids = new Packing.Gaps();
       List<Sealed<Run>> groups =
           Sealed.read(in, table -> new Run(ids.read(table), table.count(Integer.MAX_VALUE)));
-      return new Segment(groups, in.raw(in.remaining()));
+      return new Segment(groups, in.raw(in.remaining()), check);
     }
   }
 

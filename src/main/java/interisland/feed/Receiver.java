@@ -19,8 +19,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Applies a feed's messages. Nothing that a lookup can see changes until the origin's signature has
- * been checked against what was recomputed here. It runs only while a command is applied.
+ * Applies a feed's messages. Nothing that a lookup can see changes until what was recomputed here
+ * has been checked against the origin's word. It runs only while a command is applied.
  */
 final class Receiver {
   private final Context context;
@@ -124,6 +124,7 @@ final class Receiver {
       draft.applyEncoded(encoded, run.transactions());
       drafts.put(run.id(), draft);
     }
+    byte[] check = feed.origin.equals(feed.state.upstream) ? segment.check() : new byte[0];
     List<Seal.Opened> seals = new ArrayList<>();
     for (Message.Sealed<Message.Run> group : segment.groups()) {
       SortedMap<Integer, byte[]> leaves = new TreeMap<>();
@@ -133,7 +134,7 @@ final class Receiver {
               (leaf, run) ->
                   leaves.put(
                       leaf, Seal.headLeaf(run.id(), requireNonNull(drafts.get(run.id())).head())));
-      seals.add(group.seal().open(context, feed.origin, feed.epoch(), leaves));
+      seals.add(group.seal().open(context, feed.origin, feed.epoch(), leaves, check));
     }
     for (int i = 0; i < seals.size(); i++) {
       long number = feed.nextNumber();

@@ -8,6 +8,7 @@ import interisland.codec.MalformedException;
 import interisland.codec.Sha256;
 import interisland.zone.Head;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.function.BiConsumer;
  */
 record Seal(int size, List<byte[]> siblings, byte[] signature) {
   static final int MAX_SIZE = 1 << 16;
+  static final int CHECK_BYTES = 8;
 
   /** A checked seal with its chosen statements' hashes, by place in the tree. */
   record Opened(Seal seal, SortedMap<Integer, byte[]> leaves) {
@@ -91,11 +93,27 @@ record Seal(int size, List<byte[]> siblings, byte[] signature) {
 
   /** Throws unless the origin signed these statements at these places. */
   Opened open(Context context, String origin, long epoch, SortedMap<Integer, byte[]> leaves) {
+    return open(context, origin, epoch, leaves, new byte[0]);
+  }
+
+  /**
+   * The same, but a check that matches spares the signature, which takes most of a millisecond. It
+   * must have come in a letter from the origin itself, so that it has only accidents to catch.
+   */
+  Opened open(
+      Context context, String origin, long epoch, SortedMap<Integer, byte[]> leaves, byte[] check) {
     if (leaves.isEmpty() || leaves.lastKey() >= size) {
       throw new MalformedException("a statement lies outside its seal");
     }
-    context.verify(origin, statement(origin, epoch, leaves), signature);
+    if (check.length == 0 || !Arrays.equals(check, check(origin, epoch, leaves))) {
+      context.verify(origin, statement(origin, epoch, leaves), signature);
+    }
     return new Opened(this, leaves);
+  }
+
+  /** A short hash of the signature and of what it is for. */
+  byte[] check(String origin, long epoch, SortedMap<Integer, byte[]> leaves) {
+    return Arrays.copyOf(Sha256.of(statement(origin, epoch, leaves), signature), CHECK_BYTES);
   }
 
   void write(ByteWriter out) {

@@ -285,7 +285,11 @@ final class Sender {
                     });
             groups.add(new Message.Sealed<>(group.seal(), runs));
           }
-          Message.Segment segment = new Message.Segment(groups, DeltaCodec.encode(steps));
+          SortedMap<Integer, byte[]> leaves = new TreeMap<>();
+          stretches.forEach(stretch -> leaves.put(leaves.size(), stretch.leaf()));
+          byte[] check =
+              feed.own ? groups.getFirst().seal().check(feed.origin, epoch, leaves) : new byte[0];
+          Message.Segment segment = new Message.Segment(groups, DeltaCodec.encode(steps), check);
           return steps.getFirst().pieces() > 0 ? new Message.LastStep(segment) : segment;
         });
   }

@@ -17,7 +17,9 @@ import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,25 @@ class ForgeryTest {
         real,
         new Message.Segment(((Message.Segment) Message.decode(real.body())).groups(), other)
             .encode());
+    assertRejectedAndRecovers(before, "not what earth signed");
+  }
+
+  @Test
+  void aHubsCheckDoesNotStandInForTheSignature() {
+    Envelope real = intercept(() -> earth.edit("earth"), 1000).getFirst();
+    Island accomplice = new Archipelago("earth-hub").found("earth");
+    accomplice.edit("earth", 1, 2, 9);
+    byte[] other = DeltaCodec.encode(accomplice.ledger.history(Name.of("earth"), 0, 1 << 20));
+    var groups = ((Message.Segment) Message.decode(real.body())).groups();
+    byte[] leaf =
+        Seal.headLeaf(groups.getFirst().items().get(0).id(), accomplice.zone("earth").head());
+    byte[] check =
+        groups
+            .getFirst()
+            .seal()
+            .check("earth", earth.replica.state.epoch(), new TreeMap<>(Map.of(0, leaf)));
+    Zones before = ceres.zones();
+    hand(real, new Message.Segment(groups, other, check).encode());
     assertRejectedAndRecovers(before, "not what earth signed");
   }
 
