@@ -88,12 +88,13 @@ public final class IslandState implements Machine, Replica {
     reloads.add(reload);
   }
 
-  /** Lets the subjects lead whenever this node does. */
+  /** Lets the subjects lead whenever this node does, and the zones be tidied. */
   public void start() {
     node.loop()
         .repeat(
             LEAD_PAUSE_MS,
             () -> {
+              zones.tidy();
               if (log.role() == ReplicatedLog.Role.LEADER) {
                 subjects.forEach(Subject::lead);
               }

@@ -37,6 +37,11 @@ final class Layout {
     return shards[(int) (hash >>> 1 >>> (Long.SIZE - 1 - depth))];
   }
 
+  @SuppressWarnings("ReferenceEquality") // a shard is its block
+  boolean lists(Shard shard) {
+    return shards[shard.prefix << (depth - shard.depth)] == shard;
+  }
+
   /** In the order of their hashes. */
   List<Shard> shards() {
     return distinct(shards);

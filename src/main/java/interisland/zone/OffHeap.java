@@ -25,6 +25,7 @@ final class OffHeap {
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final long REGION_BYTES = 64 << 20;
   private static final long LARGE_BYTES = 32 << 10;
+  private static final long LONG_STRETCH_BYTES = 16 << 20;
   private static final long BLOCK_ALIGNMENT = 64;
   private static final long MIN_RETIRED_ALLOWANCE_BYTES = 32 << 20;
   private static final int MADV_DONTNEED = 4;
@@ -33,6 +34,14 @@ final class OffHeap {
       function("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle MADVISE =
       function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+  /** Where a new block goes. */
+  enum Place {
+    /** In a gap, if one fits. */
+    ANYWHERE,
+    /** Right after the last such block, or else at the start of a long free stretch. */
+    PACKED
+  }
 
   private record Hole(long address, long bytes) {
     long end() {
@@ -43,15 +52,26 @@ final class OffHeap {
   private static final TreeMap<Long, Hole> BY_ADDRESS = new TreeMap<>();
   private static final TreeSet<Hole> BY_SIZE =
       new TreeSet<>(Comparator.comparingLong(Hole::bytes).thenComparingLong(Hole::address));
+  private static long packedEnd;
   private static long allocatedBytes;
   private static long retiredBytes;
   private static long leastRetiredSinceCollection;
 
   private OffHeap() {}
 
-  static synchronized long allocate(long wanted) {
+  static synchronized long allocate(long wanted, Place place) {
     long bytes = roundUp(wanted, BLOCK_ALIGNMENT);
-    Hole hole = bytes < LARGE_BYTES ? BY_SIZE.ceiling(new Hole(0, bytes)) : lowestHole(bytes);
+    Hole hole =
+        switch (place) {
+          case ANYWHERE ->
+              bytes < LARGE_BYTES ? BY_SIZE.ceiling(new Hole(0, bytes)) : lowestHole(bytes);
+          case PACKED -> {
+            Hole next = BY_ADDRESS.get(packedEnd);
+            yield next != null && next.bytes() >= bytes
+                ? next
+                : lowestHole(Math.max(bytes, LONG_STRETCH_BYTES));
+          }
+        };
     if (hole == null) {
       hole = newRegion(roundUp(bytes, REGION_BYTES));
     }
@@ -60,6 +80,7 @@ final class OffHeap {
       add(new Hole(hole.address() + bytes, hole.bytes() - bytes));
     }
     allocatedBytes += bytes;
+    packedEnd = place == Place.PACKED ? hole.address() + bytes : packedEnd;
     return hole.address();
   }
 
@@ -70,11 +91,15 @@ final class OffHeap {
    */
   static synchronized void retire(long bytes) {
     retiredBytes += bytes;
-    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 4);
+    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 2);
     if (retiredBytes - leastRetiredSinceCollection > allowance) {
-      leastRetiredSinceCollection = retiredBytes;
-      Thread.ofPlatform().name("zone-reclaim").daemon().start(OffHeap::collect);
+      collectSoon();
     }
+  }
+
+  static synchronized void collectSoon() {
+    leastRetiredSinceCollection = retiredBytes;
+    Thread.ofPlatform().name("zone-reclaim").daemon().start(OffHeap::collect);
   }
 
   static synchronized void free(long address, long wanted, boolean retired) {

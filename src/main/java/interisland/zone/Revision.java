@@ -82,6 +82,10 @@ public final class Revision {
     return baseSummary;
   }
 
+  boolean hasChanges() {
+    return !contents.writer().isFrozen();
+  }
+
   void close() {
     open = false;
   }

@@ -12,15 +12,14 @@ import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -52,17 +51,20 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
   private static final String OWN_FILE = "zone-";
   static final int OWN_FILE_NAMES = 100_000;
 
+  /** The file of a large zone's shards. */
+  record OwnFile(String name, long shards) {}
+
   record Loaded(
       Name apex,
       Contents contents,
       ZoneInfo info,
       Head head,
       @Nullable Rr soa,
-      @Nullable String savedAs) {}
+      @Nullable OwnFile savedAs) {}
 
   static void write(TableZones zones, Path file, @Nullable Path previous) {
-    try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
-      FrameWriter out = new FrameWriter(Channels.newOutputStream(channel));
+    try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+        FrameWriter out = new FrameWriter(channel)) {
       List<TableZone> all = zones.zones();
       ByteWriter top = new ByteWriter().varint(zones.claims().size());
       for (Claim claim : zones.claims()) {
@@ -72,53 +74,54 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       new TreeMap<>(zones.confirmations()).forEach((origin, time) -> top.text(origin).u64(time));
       out.write(top.varint(all.size()).toBytes());
       for (TableZone zone : all) {
-        ByteWriter description = describe(zone).varint(zone.table().layout().shards().size());
         if (zone.size() >= OWN_FILE_NAMES) {
-          out.write(description.text(saveApart(zone, file, previous)).toBytes());
+          OwnFile own = saveApart(zone, file, previous);
+          out.write(describe(zone).varint(own.shards()).text(own.name()).toBytes());
         } else {
-          out.write(description.toBytes());
-          writeShards(zone, out);
+          Table table = zone.table();
+          out.write(describe(zone).varint(table.layout().shards().size()).toBytes());
+          writeShards(table, out);
         }
       }
-      out.stream.flush();
-      channel.force(true);
+      out.sync();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Returns the name of the zone's file, which is beside the main one. */
-  private static String saveApart(TableZone zone, Path main, @Nullable Path previous)
+  /** Returns the zone's file, which is beside the main one. */
+  private static OwnFile saveApart(TableZone zone, Path main, @Nullable Path previous)
       throws IOException {
-    String name = zone.savedAs;
-    if (name != null && previous != null) {
+    OwnFile known = zone.savedAs;
+    if (known != null && previous != null) {
       try {
-        Files.createLink(main.resolveSibling(name), previous.resolve(name));
-        return name;
+        Files.createLink(main.resolveSibling(known.name()), previous.resolve(known.name()));
+        return known;
       } catch (NoSuchFileException _) {
         // That checkpoint is gone, or holds another version.
       }
     }
+    Table table = zone.table();
     Path draft = main.resolveSibling(OWN_FILE + "draft");
     MessageDigest identity = Sha256.newDigest();
     identity.update(describe(zone).toBytes());
-    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
-      FrameWriter out = new FrameWriter(Channels.newOutputStream(channel));
-      identity.update(writeShards(zone, out));
-      out.stream.flush();
-      channel.force(true);
+    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
+        FrameWriter out = new FrameWriter(channel)) {
+      identity.update(writeShards(table, out));
+      out.sync();
     }
-    name = OWN_FILE + HexFormat.of().formatHex(identity.digest());
+    String name = OWN_FILE + HexFormat.of().formatHex(identity.digest());
     Files.move(draft, main.resolveSibling(name), StandardCopyOption.REPLACE_EXISTING);
-    zone.savedAs = name;
-    return name;
+    OwnFile own = new OwnFile(name, table.layout().shards().size());
+    zone.savedAs = own;
+    return own;
   }
 
   /** Returns the frames' checksums. */
-  private static byte[] writeShards(TableZone zone, FrameWriter out) throws IOException {
+  private static byte[] writeShards(Table table, FrameWriter out) throws IOException {
     ByteWriter checksums = new ByteWriter();
-    for (Shard shard : zone.table().layout().shards()) {
-      checksums.u32(out.write(zone.table().image(shard).pack(ShardImage.Room.SERVING, 0)));
+    for (Shard shard : table.layout().shards()) {
+      checksums.u32(out.write(table.block(shard, out.scratch(shard.capacity()))));
     }
     return checksums.toBytes();
   }
@@ -181,8 +184,14 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     String savedAs = in.remaining() > 0 ? in.text() : null;
     List<Shard> shards =
         savedAs == null ? readShards(frames, count) : readApart(frames.file, savedAs, count);
-    TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.SERVING);
-    return new Loaded(apex, new Contents(writer, summary), info, head, soa, savedAs);
+    TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.BUSY);
+    return new Loaded(
+        apex,
+        new Contents(writer, summary),
+        info,
+        head,
+        soa,
+        savedAs == null ? null : new OwnFile(savedAs, count));
   }
 
   private static List<Shard> readApart(Path main, String name, long count) throws IOException {
@@ -202,7 +211,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     try {
       for (long left = count; left > 0; left--) {
         int length = frames.fill();
-        shards.add(new Shard(frames.buffer, length));
+        shards.add(new Shard(frames.buffer, length, OffHeap.Place.ANYWHERE));
       }
     } catch (IOException | MalformedException e) {
       shards.forEach(Shard::retain);
@@ -212,30 +221,71 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     return shards;
   }
 
-  private static int checksum(int frame, byte[] bytes, int length) {
+  private static int checksum(int frame, ByteBuffer bytes) {
     CRC32C crc = new CRC32C();
     crc.update(new ByteWriter().u32(frame).toBytes());
-    crc.update(bytes, 0, length);
+    crc.update(bytes.duplicate());
     return (int) crc.getValue();
   }
 
-  private static final class FrameWriter {
-    final DataOutputStream stream;
+  private static final class FrameWriter implements AutoCloseable {
+    private final FileChannel channel;
+    private final Arena arena = Arena.ofConfined();
+    private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
+    private MemorySegment scratch = MemorySegment.NULL;
     private int frame;
 
-    FrameWriter(OutputStream out) throws IOException {
-      stream = new DataOutputStream(new BufferedOutputStream(out, BUFFER_BYTES));
-      stream.writeInt(MAGIC);
-      stream.writeInt(VERSION);
+    FrameWriter(FileChannel channel) {
+      this.channel = channel;
+      buffer.putInt(MAGIC).putInt(VERSION);
+    }
+
+    MemorySegment scratch(int bytes) {
+      if (scratch.byteSize() < bytes) {
+        scratch = arena.allocate(2L * bytes);
+      }
+      return scratch;
+    }
+
+    void write(byte[] bytes) throws IOException {
+      var _ = write(ByteBuffer.wrap(bytes));
     }
 
     /** Returns the frame's checksum. */
-    int write(byte[] bytes) throws IOException {
-      int checksum = checksum(frame++, bytes, bytes.length);
-      stream.writeInt(bytes.length);
-      stream.writeInt(checksum);
-      stream.write(bytes);
+    int write(ByteBuffer bytes) throws IOException {
+      int checksum = checksum(frame++, bytes);
+      if (buffer.remaining() < 2 * Integer.BYTES) {
+        flush();
+      }
+      buffer.putInt(bytes.remaining()).putInt(checksum);
+      if (bytes.remaining() <= buffer.remaining()) {
+        buffer.put(bytes);
+      } else {
+        flush();
+        writeFully(bytes);
+      }
       return checksum;
+    }
+
+    void sync() throws IOException {
+      flush();
+      channel.force(true);
+    }
+
+    @Override
+    public void close() {
+      arena.close();
+    }
+
+    private void flush() throws IOException {
+      writeFully(buffer.flip());
+      buffer.clear();
+    }
+
+    private void writeFully(ByteBuffer bytes) throws IOException {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
     }
   }
 
@@ -267,7 +317,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       if (length >= 0 && length <= fileBytes) {
         buffer = length > buffer.length ? new byte[length] : buffer;
         stream.readFully(buffer, 0, length);
-        if (checksum(frame, buffer, length) == expected) {
+        if (checksum(frame, ByteBuffer.wrap(buffer, 0, length)) == expected) {
           frame++;
           return length;
         }

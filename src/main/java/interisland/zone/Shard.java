@@ -57,11 +57,14 @@ final class Shard {
   private int usedSlots;
   private int end;
   private int deadBytes;
+
+  /** Leaves out those that it was loaded with, which are few. */
   private int deletedEntries;
+
   private long lastVersion = -1;
 
-  /** Copies a block that {@link ShardImage#pack} made. */
-  Shard(byte[] block, int length) {
+  /** Copies a block that {@link ShardImage#pack} or {@link #save} made. */
+  Shard(byte[] block, int length, OffHeap.Place place) {
     depth = Wire.u32(block, 0);
     prefix = Wire.u32(block, 4);
     usedSlots = Wire.u32(block, 8);
@@ -70,12 +73,12 @@ final class Shard {
     offsetMask = offsetMask(capacity);
     packedEnd = Objects.checkIndex(length, capacity);
     end = length;
-    address = OffHeap.allocate(capacity);
+    address = OffHeap.allocate(capacity, place);
     MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, length);
   }
 
   /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
-  private Shard(Shard old, int capacity) {
+  private Shard(Shard old, int capacity, OffHeap.Place place) {
     this.capacity = capacity;
     depth = old.depth;
     prefix = old.prefix;
@@ -85,47 +88,80 @@ final class Shard {
     offsetMask = offsetMask(capacity);
     packedEnd = old.end - old.deadBytes;
     end = packedEnd;
-    address = OffHeap.allocate(capacity);
+    address = OffHeap.allocate(capacity, place);
+    var _ = old.copyTo(address, offsetMask, Long.MAX_VALUE);
+  }
+
+  /**
+   * Writes the index and the entries of a version after a block's header, and returns their end.
+   */
+  private int copyTo(long block, int blockMask, long version) {
     int at = HEADER_BYTES + slots * Integer.BYTES;
-    MemorySegment.copy(ALL, old.address, ALL, address, at);
     // Entries lie in the order of their slots after one compaction, so most move in long runs.
     int runEnd = 0;
     int runBytes = 0;
     for (int slot = 0; slot < slots; slot++) {
-      int word = ALL.get(INT, slotAddress(slot));
-      if (word == 0) {
+      int word = word(slot);
+      int offset = visible(word & offsetMask, version);
+      ALL.set(INT, slotAddress(slot) - address + block, offset == 0 ? 0 : (word & ~blockMask) | at);
+      if (offset == 0) {
         continue;
       }
-      int offset = word & old.offsetMask;
       if (offset != runEnd) {
-        MemorySegment.copy(
-            ALL, old.address + runEnd - runBytes, ALL, address + at - runBytes, runBytes);
+        MemorySegment.copy(ALL, address + runEnd - runBytes, ALL, block + at - runBytes, runBytes);
         runBytes = 0;
       }
-      int bytes = old.storedBytes(offset);
-      ALL.set(INT, slotAddress(slot), (word & ~offsetMask) | at);
+      int bytes = storedBytes(offset);
       runEnd = offset + bytes;
       runBytes += bytes;
       at += bytes;
     }
-    MemorySegment.copy(
-        ALL, old.address + runEnd - runBytes, ALL, address + at - runBytes, runBytes);
+    MemorySegment.copy(ALL, address + runEnd - runBytes, ALL, block + at - runBytes, runBytes);
+    return at;
+  }
+
+  /**
+   * Writes a version's block, hashing no name, to memory of this shard's capacity. Returns its
+   * length, or 0 if the shard had better get a new index. Any thread may call.
+   */
+  int save(long block, long version) {
+    int length = copyTo(block, offsetMask, version);
+    int used = 0;
+    int deleted = 0;
+    for (int slot = 0; slot < slots; slot++) {
+      int offset = ALL.get(INT, slotAddress(slot) - address + block) & offsetMask;
+      used += offset == 0 ? 0 : 1;
+      deleted += offset == 0 ? 0 : deleted(block + offset);
+    }
+    // The capacity must give the mask that the slots were made for.
+    int room =
+        Math.clamp(
+            ShardImage.Room.SERVING.capacity(length, prefix, 0), offsetMask / 2 + 1, offsetMask);
+    int[] header = {depth, prefix, used, slots, room};
+    MemorySegment.copy(header, 0, ALL, INT, block, header.length);
+    return deleted > used / ENTRIES_A_DELETED_ONE || room > length + length / 4 ? 0 : length;
+  }
+
+  int capacity() {
+    return capacity;
   }
 
   /**
    * A copy without the replaced entries, which hashes no name. Null if the shard needs a new index
    * or a split instead.
    */
-  @Nullable Shard compacted(ShardImage.Room room, int nextEntryBytes) {
+  @Nullable Shard compacted(ShardImage.Room room, int nextEntryBytes, OffHeap.Place place) {
     int length = end - deadBytes;
     int entryBytes = length - HEADER_BYTES - slots * Integer.BYTES - usedSlots;
-    int wanted = room.capacity(length, nextEntryBytes);
+    int wanted = room.capacity(length, prefix, nextEntryBytes);
     // Shorter offsets would need bits of the hashes that the slots do not have.
     boolean keepsIndex =
         usedSlots < slots - slots / 4 - 1
             && deletedEntries <= usedSlots / ENTRIES_A_DELETED_ONE
             && offsetMask(wanted) >= offsetMask;
-    return keepsIndex && entryBytes <= ShardImage.SPLIT_BYTES ? new Shard(this, wanted) : null;
+    return keepsIndex && entryBytes <= ShardImage.SPLIT_BYTES
+        ? new Shard(this, wanted, place)
+        : null;
   }
 
   static int offsetMask(int capacity) {
@@ -245,7 +281,7 @@ final class Shard {
     end = (int) (at - address) + size;
     usedSlots += fresh ? 1 : 0;
     deadBytes += VERSION_BACK + (fresh ? 0 : storedBytes(replaced));
-    deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - (fresh ? 0 : deletedAt(replaced));
+    deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - (fresh ? 0 : deleted(address + replaced));
     lastVersion = version;
     VarHandle.releaseFence();
     ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
@@ -265,7 +301,7 @@ final class Shard {
       if (kept != newest) {
         usedSlots -= kept == 0 ? 1 : 0;
         deadBytes += storedBytes(newest) - (kept == 0 ? 0 : storedBytes(kept));
-        deletedEntries += (kept == 0 ? 0 : deletedAt(kept)) - deletedAt(newest);
+        deletedEntries += (kept == 0 ? 0 : deleted(address + kept)) - deleted(address + newest);
         ALL.set(INT, slotAddress(slot), kept == 0 ? 0 : (word & ~offsetMask) | kept);
       }
     }
@@ -316,8 +352,8 @@ final class Shard {
   }
 
   /** 1 if the entry is of a deleted name, and 0 if not. */
-  private int deletedAt(int offset) {
-    long at = address + offset;
+  private static int deleted(long entry) {
+    long at = entry;
     at += (ALL.get(JAVA_BYTE, at) & 0xff) < LONG_SIZE ? 1 : 1 + Integer.BYTES;
     int flags = ALL.get(JAVA_BYTE, at + 1 + (ALL.get(JAVA_BYTE, at) & 0xff));
     return (flags & Node.DELETED) == 0 ? 0 : 1;

@@ -17,10 +17,14 @@ final class ShardImage {
 
   private static final int MIN_SPARE_BYTES = 128;
   private static final int MIN_SPARE_SLOTS = 6;
+  private static final int SPREAD = 32;
 
   /** How much room a block has to grow. Less room means less memory and more repacking. */
   enum Room {
+    /** For a table that is loaded or tidied. */
     SERVING(8, 160),
+    /** For a shard that has filled up, and so is likely to again. */
+    BUSY(3, 160),
     BUILDING(1, 260);
 
     final int spareDivisor;
@@ -31,8 +35,13 @@ final class ShardImage {
       this.slotsPercent = slotsPercent;
     }
 
-    int capacity(long length, int nextEntryBytes) {
-      return Math.toIntExact(length + length / spareDivisor + MIN_SPARE_BYTES + nextEntryBytes);
+    /**
+     * Shards get from half to one and a half times the usual room. Changes fall evenly on them, so
+     * with equal room they would all fill up at once.
+     */
+    int capacity(long length, int prefix, int nextEntryBytes) {
+      long spare = length / spareDivisor * (SPREAD / 2 + (prefix + SPREAD / 2) % SPREAD) / SPREAD;
+      return Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
     }
   }
 
@@ -81,7 +90,7 @@ final class ShardImage {
     for (int i = 0; i < count; i++) {
       length += length(i) >= Shard.LONG_SIZE ? Integer.BYTES : 0;
     }
-    int capacity = room.capacity(length, nextEntryBytes);
+    int capacity = room.capacity(length, prefix, nextEntryBytes);
     byte[] block = new byte[(int) length];
     ByteBuffer.wrap(block)
         .putInt(depth)
@@ -109,9 +118,9 @@ final class ShardImage {
     return block;
   }
 
-  Shard toShard(Room room, int nextEntryBytes) {
+  Shard toShard(Room room, int nextEntryBytes, OffHeap.Place place) {
     byte[] block = pack(room, nextEntryBytes);
-    return new Shard(block, block.length);
+    return new Shard(block, block.length, place);
   }
 
   private int length(int index) {

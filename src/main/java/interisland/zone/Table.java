@@ -1,7 +1,9 @@
 package interisland.zone;
 
 import interisland.dns.Name;
+import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -85,6 +87,20 @@ record Table(Name apex, Layout layout, long version) {
   /** A compact image of each shard, made as it is asked for. */
   Stream<ShardImage> images() {
     return layout.shards().stream().map(this::image);
+  }
+
+  /**
+   * A shard's block as a checkpoint holds it. It may lie in the scratch, which has its capacity.
+   */
+  ByteBuffer block(Shard shard, MemorySegment scratch) {
+    try {
+      int length = shard.save(scratch.address(), version);
+      return length > 0
+          ? scratch.asSlice(0, length).asByteBuffer()
+          : ByteBuffer.wrap(image(shard).pack(ShardImage.Room.SERVING, 0));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
   }
 
   ShardImage image(Shard shard) {

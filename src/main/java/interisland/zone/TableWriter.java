@@ -1,6 +1,7 @@
 package interisland.zone;
 
 import interisland.dns.Name;
+import interisland.zone.OffHeap.Place;
 import interisland.zone.ShardImage.Room;
 import java.lang.ref.Reference;
 import java.util.Comparator;
@@ -16,24 +17,32 @@ final class TableWriter {
   private @Nullable Table frozen;
   private boolean layoutShared;
   private Room room;
+  private long churn;
 
+  /** The room is what a shard gets when it has filled up. */
   TableWriter(Name apex, List<Shard> shards, Room room) {
     this.next = new Table(apex, new Layout(shards, 0), 0);
     this.room = room;
   }
 
   static TableWriter empty(Name apex, Room room) {
-    return new TableWriter(apex, List.of(new ShardImage(0, 0, 0, 0).toShard(room, 0)), room);
+    return new TableWriter(
+        apex, List.of(new ShardImage(0, 0, 0, 0).toShard(room, 0, Place.ANYWHERE)), room);
   }
 
   static TableWriter copyOf(Table table) {
-    List<Shard> shards = table.images().map(image -> image.toShard(Room.SERVING, 0)).toList();
-    return new TableWriter(table.apex(), shards, Room.SERVING);
+    List<Shard> shards =
+        table.images().map(image -> image.toShard(Room.SERVING, 0, Place.ANYWHERE)).toList();
+    return new TableWriter(table.apex(), shards, Room.BUSY);
   }
 
   /** Includes what is not yet frozen, so it is for the owning thread alone. */
   Table latest() {
     return next;
+  }
+
+  boolean isFrozen() {
+    return frozen != null;
   }
 
   Table freeze() {
@@ -75,11 +84,29 @@ final class TableWriter {
 
   /** Gives up the room that building needed. In address order, the blocks slide together. */
   void tighten() {
-    room = Room.SERVING;
+    room = Room.BUSY;
+    churn = 0;
     next.layout().shards().stream()
         .sorted(Comparator.comparingLong(shard -> shard.address))
         .toList()
-        .forEach(shard -> replace(shard, repacked(shard, 0)));
+        .forEach(shard -> replace(shard, repacked(shard, Room.SERVING, 0, Place.ANYWHERE)));
+  }
+
+  /** The bytes of the shards that have filled up and been replaced. */
+  long churn() {
+    return churn;
+  }
+
+  void forgetChurn() {
+    churn = 0;
+  }
+
+  /** Copies a shard into a tight block beside the last, unless it has been replaced. */
+  void move(Shard shard) {
+    if (next.layout().lists(shard)) {
+      frozen = null;
+      renew(shard, Room.SERVING, 0, Place.PACKED);
+    }
   }
 
   /** Notes that the table will not be written again. */
@@ -94,18 +121,24 @@ final class TableWriter {
 
   /** Gives the entry's slot in the shard that replaces this one. */
   private int makeRoom(Shard full, long hash, Node entry) {
-    int needed = entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD;
-    Shard compacted = full.compacted(room, needed);
-    replace(full, compacted != null ? List.of(compacted) : repacked(full, needed));
+    churn += full.capacity();
+    renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
     byte[] name = entry.name(next.apex()).wire();
     Node found = new Node();
     next.seek(name, 0, name.length, hash, found);
     return found.slot;
   }
 
-  private List<Shard> repacked(Shard shard, int nextEntryBytes) {
+  private void renew(Shard shard, Room spare, int nextEntryBytes, Place place) {
+    Shard compacted = shard.compacted(spare, nextEntryBytes, place);
+    replace(
+        shard,
+        compacted != null ? List.of(compacted) : repacked(shard, spare, nextEntryBytes, place));
+  }
+
+  private List<Shard> repacked(Shard shard, Room spare, int nextEntryBytes, Place place) {
     return next.image(shard).split().stream()
-        .map(image -> image.toShard(room, nextEntryBytes))
+        .map(image -> image.toShard(spare, nextEntryBytes, place))
         .toList();
   }
 

@@ -11,7 +11,10 @@ import org.xbill.DNS.Type;
 
 /** A version of a zone, read from a {@link Table}. Any thread may read it. */
 final class TableZone implements Zone {
-  private final Table table;
+  /** It may be swapped for one with the same entries, which lie elsewhere. */
+  private volatile Table table;
+
+  private final Name apex;
   private final Contents.Summary summary;
   private final ZoneInfo info;
   private final Head head;
@@ -20,11 +23,12 @@ final class TableZone implements Zone {
   /** A builder's contents, which the first editor to install them may go on changing. */
   private @Nullable Contents unclaimed;
 
-  /** The name of the file that this version's shards were last saved in, if they had their own. */
-  volatile @Nullable String savedAs;
+  /** The file that this version's shards were last saved in, if they had their own. */
+  volatile SavedZones.@Nullable OwnFile savedAs;
 
   TableZone(Table table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {
     this.table = table;
+    this.apex = table.apex();
     this.summary = summary;
     this.info = info;
     this.head = head;
@@ -46,13 +50,17 @@ final class TableZone implements Zone {
     return table;
   }
 
+  void moved(Table same) {
+    table = same;
+  }
+
   Contents.Summary summary() {
     return summary;
   }
 
   @Override
   public Name apex() {
-    return table.apex();
+    return apex;
   }
 
   @Override

@@ -63,6 +63,12 @@ public interface ZoneEditor {
   void setConfirmedAt(String origin, long time);
 
   /**
+   * Does a little of the work of giving back memory after a burst of changes. No snapshot's
+   * contents change, but a revision may be closed. Call it ten times a second.
+   */
+  void tidy();
+
+  /**
    * Captures the present state quickly. The task, on any thread, writes it durably to a new file,
    * and large zones to files beside it.
    *

@@ -53,6 +53,7 @@ public final class ZoneTables implements ZoneEditor {
 
   private final Map<Name, Held> held = new HashMap<>();
   private final Set<Name> changed = new LinkedHashSet<>();
+  private final Map<Name, Tidier> untidy = new HashMap<>();
   private final Node scratch = new Node();
   private NameTrie<TableZone> zones = new NameTrie<>();
   private NameTrie<Claim> claims = new NameTrie<>();
@@ -105,7 +106,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void installPartial(Name apex, ZoneInfo info, Head head) {
-    add(apex, new Held(Contents.empty(apex, false, ShardImage.Room.SERVING), info, head, null));
+    add(apex, new Held(Contents.empty(apex, false, ShardImage.Room.BUSY), info, head, null));
   }
 
   @Override
@@ -113,6 +114,7 @@ public final class ZoneTables implements ZoneEditor {
     Held old = held.remove(apex);
     if (old != null) {
       old.unrevised().writer().retire();
+      untidy.remove(apex);
       changed.add(apex);
       snapshot = null;
     }
@@ -193,6 +195,24 @@ public final class ZoneTables implements ZoneEditor {
     }
   }
 
+  @Override
+  public void tidy() {
+    untidy.entrySet().removeIf(entry -> tidy(entry.getKey(), entry.getValue()));
+  }
+
+  /** Returns whether the zone is now tidy. */
+  private boolean tidy(Name apex, Tidier tidier) {
+    Held zone = requireNonNull(held.get(apex));
+    if (changed.contains(apex) || (zone.revision != null && zone.revision.hasChanges())) {
+      return false;
+    }
+    TableWriter writer = zone.unrevised().writer();
+    if (tidier.turn()) {
+      requireNonNull(zones.get(apex.wire(), 0, apex.length())).moved(writer.freeze());
+    }
+    return !Tidier.mayBeDue(writer);
+  }
+
   private TableZones freeze() {
     if (snapshot == null) {
       // Removing one by one costs nothing for the room that a large batch left in the set.
@@ -200,6 +220,9 @@ public final class ZoneTables implements ZoneEditor {
         Name apex = apexes.next();
         listener.accept(apex);
         Held zone = held.get(apex);
+        if (zone != null && Tidier.mayBeDue(zone.contents.writer())) {
+          untidy.computeIfAbsent(apex, _ -> new Tidier(zone.contents.writer()));
+        }
         zones = zones.with(apex, zone == null ? null : zone.freeze());
       }
       confirmationsShared = true;

@@ -84,6 +84,7 @@ final class ApplyBenchmark {
       Draft draft = ledger.draft(APEX);
       draft.applyEncoded(DeltaCodec.open(segments.sized()), transactions);
       ledger.commit(draft);
+      zones.snapshot();
       times.add(System.nanoTime() - start);
     }
     long[] nanos = times.build().sorted().toArray();

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,40 @@ class ZoneTablesTest {
         model = next;
       }
       System.gc();
+    }
+    assertHolds(zone(tables), model);
+  }
+
+  @Test
+  void aCalmTableIsTidiedUnderItsSnapshotAndItsCheckpointStillLoads() throws IOException {
+    Random random = new Random(4);
+    Map<Name, List<Rr>> model = new HashMap<>(Map.of(APEX, List.of(NS)));
+    for (int step = 0; step < 200_000; step++) {
+      Name name = randomName(random);
+      model.compute(
+          name,
+          (_, _) -> random.nextInt(40) == 0 ? null : List.of(opaque(name, random.nextInt(300), 1)));
+      tables.put(APEX, name, model.getOrDefault(name, List.of()));
+    }
+    Zones snapshot = tables.snapshot();
+    TableZone zone = (TableZone) zone(tables);
+    LongSupplier bytes =
+        () -> zone.table().layout().shards().stream().mapToLong(Shard::capacity).sum();
+    long before = bytes.getAsLong();
+    for (int turn = 0; turn < 50; turn++) {
+      tables.tidy();
+    }
+    assertThat(bytes.getAsLong()).isLessThan(before * 9 / 10);
+    assertThat(tables.snapshot()).isSameAs(snapshot);
+    try (FileSystem files = Jimfs.newFileSystem()) {
+      Runnable save = tables.save(files.getPath("zones"));
+      model.keySet().stream()
+          .filter(name -> !name.equals(APEX))
+          .forEach(name -> tables.put(APEX, name, List.of()));
+      System.gc();
+      assertHolds(zone, model);
+      save.run();
+      tables.load(files.getPath("zones"));
     }
     assertHolds(zone(tables), model);
   }
