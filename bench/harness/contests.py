@@ -24,10 +24,15 @@ def _layout(options: Namespace) -> Layout:
     return Layout.of(options.cpus, options.cores, options.threads or steady.THREADS)
 
 
-def _island(system: str, options: Namespace, workload: Workload, home: Path) -> Lab | Peers:
+def _island(
+    system: str, options: Namespace, workload: Workload, home: Path, at_origin: bool = False
+) -> Lab | Peers:
+    """The island that is measured gets the nodes' processors."""
+    layout = _layout(options)
     if system == OURS:
-        return Lab(options, workload, _layout(options), home)
-    return Peers(system, workload, _layout(options).nodes, home)
+        swapped = Layout(layout.origin, layout.load, layout.nodes, layout.rest)
+        return Lab(options, workload, swapped if at_origin else layout, home)
+    return Peers(system, workload, layout.nodes, home)
 
 
 def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
@@ -128,7 +133,7 @@ def updates(system: str, options: Namespace, workload: Workload) -> Figures:
             yield f"earth.\nadd {name} {ttl} A 10.{address}\nsend"
 
     file = workload.derived_text("updates.txt", lines)
-    with command.folder(options) as home, _island(system, options, workload, home) as island:
+    with command.folder(options) as home, _island(system, options, workload, home, True) as island:
         server, key = island.servers()[0], []
         if isinstance(island, Lab):
             server, key = island.with_role("leader", "earth"), ["-y", island.endpoints["tsig"]]
