@@ -6,15 +6,26 @@ import interisland.codec.MalformedException;
 import interisland.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Copies one checkpoint from a peer into scratch, a chunk at a time. The raft loop owns it. */
+/**
+ * Copies one checkpoint from a peer into scratch, several chunks at a time. The raft loop owns it.
+ */
 final class CheckpointFetch {
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /** The most chunks that are asked for and not yet written. */
+  static final int WINDOW_CHUNKS = 8;
+
   private static final int MAX_SILENT_TICKS = 20;
+  private static final String SILENT = "it stopped sending";
 
   private final Member source;
   private final Message.Fetch request;
@@ -24,7 +35,11 @@ final class CheckpointFetch {
   private final Consumer<Checkpoint> copied;
   private final Consumer<String> failed;
   private @Nullable Manifest manifest;
-  private Message.@Nullable Read wanted;
+  private final Set<Message.Read> awaited = new LinkedHashSet<>();
+  private int nextFile;
+  private long nextOffset;
+  private int working;
+  private @Nullable String failure;
   private int silentTicks;
 
   /**
@@ -54,30 +69,22 @@ final class CheckpointFetch {
     }
     manifest = offer.manifest();
     if (manifest.bytes() > around.disk().freeBytes()) {
-      failed.accept("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
+      fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
     } else {
-      ask(manifest, 0, 0);
+      silentTicks = 0;
+      advance(manifest);
     }
   }
 
   void received(Message.Chunk chunk) {
     Message.Read read = chunk.of();
     Manifest contents = manifest;
-    if (contents == null || !read.equals(wanted)) {
+    if (contents == null || !awaited.remove(read)) {
       return;
     }
-    wanted = null;
-    Manifest.File file = contents.files().get(read.file());
-    long next = read.offset() + chunk.bytes().length;
-    inBackground(
-        () -> append(folder.resolve(file.path()), chunk.bytes()),
-        () -> {
-          if (next < file.size()) {
-            ask(contents, read.file(), next);
-          } else {
-            ask(contents, read.file() + 1, 0);
-          }
-        });
+    silentTicks = 0;
+    Path file = folder.resolve(contents.files().get(read.file()).path());
+    inBackground(() -> write(file, read.offset(), chunk.bytes()), () -> advance(contents));
   }
 
   /** Asks again, or gives up on a source that is gone. */
@@ -87,56 +94,82 @@ final class CheckpointFetch {
       if (source.equals(peers.claimedLeader()) || ++silentTicks < 3) {
         peers.send(source, request);
       } else {
-        giveUp();
+        fail(SILENT);
       }
-    } else if (wanted != null && ++silentTicks > MAX_SILENT_TICKS) {
-      giveUp();
-    } else if (wanted != null && silentTicks > 1) {
-      peers.send(source, wanted);
+    } else if (!awaited.isEmpty() && ++silentTicks > MAX_SILENT_TICKS) {
+      fail(SILENT);
+    } else if (silentTicks > 1) {
+      awaited.forEach(read -> peers.send(source, read));
     }
   }
 
-  private void giveUp() {
-    failed.accept("it stopped sending");
-  }
-
-  private void ask(Manifest contents, int file, long offset) {
-    silentTicks = 0;
-    if (file < contents.files().size()) {
-      wanted = new Message.Read(request.transfer(), file, offset);
-      peers.send(source, wanted);
-    } else {
+  private void advance(Manifest contents) {
+    while (nextFile < contents.files().size() && awaited.size() + working < WINDOW_CHUNKS) {
+      Message.Read read = new Message.Read(request.transfer(), nextFile, nextOffset);
+      awaited.add(read);
+      peers.send(source, read);
+      nextOffset += CHUNK_BYTES;
+      if (nextOffset >= contents.files().get(nextFile).size()) {
+        nextFile++;
+        nextOffset = 0;
+      }
+    }
+    if (awaited.isEmpty() && working == 0) {
       Checkpoint copy = new Checkpoint(folder, contents);
       inBackground(() -> copy.adopt(around.disk()), () -> copied.accept(copy));
     }
   }
 
+  private void fail(String why) {
+    failure = why;
+    awaited.clear();
+    if (working == 0) {
+      failed.accept(why);
+    }
+  }
+
   private void inBackground(Runnable work, Runnable then) {
+    working++;
     around
         .background()
         .execute(
             () -> {
               try {
                 work.run();
-                around.raft().execute(then);
+                worked(then);
               } catch (UncheckedIOException | MalformedException e) {
-                around
-                    .raft()
-                    .execute(
-                        () -> {
-                          if (e instanceof MalformedException) {
-                            peers.send(source, new Message.Unsound(request.transfer()));
-                          }
-                          failed.accept(String.valueOf(e.getMessage()));
-                        });
+                worked(
+                    () -> {
+                      if (e instanceof MalformedException) {
+                        peers.send(source, new Message.Unsound(request.transfer()));
+                      }
+                      fail(String.valueOf(e.getMessage()));
+                    });
               }
             });
   }
 
-  private static void append(Path file, byte[] bytes) {
-    try {
-      Folders.create(requireNonNull(file.getParent()));
-      Files.write(file, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  private void worked(Runnable then) {
+    around
+        .raft()
+        .execute(
+            () -> {
+              working--;
+              if (failure == null) {
+                then.run();
+              } else {
+                fail(failure);
+              }
+            });
+  }
+
+  private static void write(Path file, long offset, byte[] bytes) {
+    Folders.create(requireNonNull(file.getParent()));
+    try (FileChannel out =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+        out.write(rest, offset + rest.position());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves checkpoints to peers that fetch them, one each at a time. The raft loop owns it. */
 final class CheckpointSender {
-  private static final int CHUNK_BYTES = 512 << 10;
-
   /** The pin outlasts the transfer, which keeps the log that the receiver will need next. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -28,7 +26,7 @@ final class CheckpointSender {
     final long id;
     @Nullable PinnedCheckpoint pin;
     long usedNanos;
-    boolean reading;
+    int reading;
 
     Transfer(long id) {
       this.id = id;
@@ -86,7 +84,7 @@ final class CheckpointSender {
     Transfer transfer = use(from, read.transfer());
     if (transfer == null
         || transfer.pin == null
-        || transfer.reading
+        || transfer.reading >= CheckpointFetch.WINDOW_CHUNKS
         || read.file() >= transfer.pin.manifest().files().size()) {
       return;
     }
@@ -95,20 +93,21 @@ final class CheckpointSender {
       return;
     }
     Path path = transfer.pin.folder().resolve(file.path());
-    transfer.reading = true;
+    transfer.reading++;
+    int length = (int) Math.min(CheckpointFetch.CHUNK_BYTES, file.size() - read.offset());
     around
         .background()
         .execute(
             () -> {
               try (InputStream in = Files.newInputStream(path)) {
-                byte[] bytes = new byte[(int) Math.min(CHUNK_BYTES, file.size() - read.offset())];
+                byte[] bytes = new byte[length];
                 in.skipNBytes(read.offset());
                 new DataInputStream(in).readFully(bytes);
                 around
                     .raft()
                     .execute(
                         () -> {
-                          transfer.reading = false;
+                          transfer.reading--;
                           peers.send(from, new Message.Chunk(read, bytes));
                         });
               } catch (IOException e) {
