@@ -14,8 +14,14 @@ import tools.jackson.databind.JsonNode;
 /** {@code interisland keys}. */
 @Command(
     name = "keys",
-    description = "Show or rotate the key by which other parties know this one.",
-    subcommands = {KeyCommands.Show.class, KeyCommands.Rotate.class, KeyCommands.Retire.class})
+    description =
+        "Show or rotate the key by which other parties know this one, or those of its gateways.",
+    subcommands = {
+      KeyCommands.Show.class,
+      KeyCommands.Rotate.class,
+      KeyCommands.Retire.class,
+      RenewPeersCommand.class
+    })
 final class KeyCommands {
   private KeyCommands() {}
 

@@ -67,7 +67,8 @@ public final class Fence implements Views {
 
   /**
    * Lets the node count in rounds and answer, with the last view published as its floor. Call it on
-   * the state loop once a Raft read, begun after this process started, has ended.
+   * the state loop once a Raft read, begun after this process started, has ended. Call it again to
+   * change the secret.
    *
    * @param secret known to the island's nodes alone
    * @param founding differs between any two histories of log positions that share the secret

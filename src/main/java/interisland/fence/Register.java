@@ -97,11 +97,11 @@ final class Register {
 
   synchronized void join(byte[] islandKey) {
     View view = latest();
+    key = islandKey;
     if (offer != null) {
       raise(view.position());
       return;
     }
-    key = islandKey;
     floor = view.position();
     sealed = view.position();
     views.put(view.position(), view);

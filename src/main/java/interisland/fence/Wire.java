@@ -15,6 +15,7 @@ final class Wire {
   private static final Message.Kind[] KINDS = Message.Kind.values();
 
   private final Register register;
+  private byte[] key = {};
   private @Nullable Mac mac;
 
   Wire(Register register) {
@@ -55,8 +56,10 @@ final class Wire {
   }
 
   private byte[] tag(byte[] bytes, int length) {
-    if (mac == null) {
-      mac = Sha256.newHmac(register.key());
+    byte[] current = register.key();
+    if (mac == null || !Arrays.equals(current, key)) {
+      key = current;
+      mac = Sha256.newHmac(current);
     }
     mac.update(bytes, 0, length);
     return Arrays.copyOf(mac.doFinal(), TAG_BYTES);

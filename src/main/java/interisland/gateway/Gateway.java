@@ -28,6 +28,7 @@ import interisland.upstream.Refresher;
 import interisland.zone.ZoneTables;
 import java.security.SecureRandom;
 import java.time.Clock;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -70,11 +71,15 @@ public final class Gateway {
   private final Answerer answerer;
   private final Refresher refresher;
 
+  /** The state loop owns it. */
+  private byte[] secret;
+
   public Gateway(
       Identity identity, Surroundings around, Ports ports, CheckpointPolicy checkpoints) {
     this.identity = identity;
     this.around = around;
     this.ports = ports;
+    secret = identity.secret();
     cluster = new ClusterNode(identity.self(), identity.seeds(), around, checkpoints);
     fence = new Fence(identity.self().name(), ports.fenceLoop(), ports.fenceNetwork(), fork());
     var borrowed =
@@ -127,10 +132,28 @@ public final class Gateway {
                     .state()
                     .execute(
                         () -> {
-                          fence.join(identity.secret(), identity.island() + " " + state.epoch());
+                          joinFence();
                           state.start();
                           island.partials().start();
                         }));
+  }
+
+  /** From now on, only gateways with this secret count in its read fence. Any thread may call. */
+  public void useSecret(byte[] next) {
+    around
+        .state()
+        .execute(
+            () -> {
+              boolean changed = !Arrays.equals(secret, next);
+              secret = next;
+              if (changed && cluster.joined().isDone()) {
+                joinFence();
+              }
+            });
+  }
+
+  private void joinFence() {
+    fence.join(secret, identity.island() + " " + island.state().epoch());
   }
 
   /** Lets the gateway reach the primaries, secondaries and resolvers that its operator names. */

@@ -95,7 +95,10 @@ public final class GatewayProcess {
               config,
               alarms,
               next -> {
-                own.access().use(next.gateway().orElseThrow().access());
+                GatewayConfig changed = next.gateway().orElseThrow();
+                peers.use(changed.peerTls());
+                gateway.useSecret(changed.islandSecret());
+                own.access().use(changed.access());
                 linkLoop.execute(() -> wire.use(next.neighbours()));
               });
       while (true) {

@@ -2,6 +2,7 @@ package interisland.peer;
 
 import interisland.health.Alarms;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
@@ -25,7 +26,7 @@ final class Outbound {
   private static final int MAX_QUEUED_MESSAGES = 4096;
   private static final int SHORT_BYTES = 16 << 10;
   private static final int RETRY_MS = 100;
-  private static final int REJECTED_RETRY_MS = 2000;
+  private static final int REJECTED_RETRY_MS = 1000;
 
   /** Unused for between one and two of these, it ends before the peer would give up on it. */
   private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 3;
@@ -128,6 +129,9 @@ final class Outbound {
                 + e.getMessage()
                 + "); give both nodes the island's peer credentials");
         return REJECTED_RETRY_MS;
+      }
+      if (e instanceof ConnectException) {
+        alarms.clear(ALARM, address);
       }
       return RETRY_MS;
     }

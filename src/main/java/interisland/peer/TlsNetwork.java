@@ -36,18 +36,20 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private static final int MAX_HANDSHAKES = 16;
   private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
 
-  private final SSLContext tls;
   private final Alarms alarms;
   private final ServerSocket listener;
   private final Map<String, Outbound> outbound = new ConcurrentHashMap<>();
   private final Set<Socket> inbound = ConcurrentHashMap.newKeySet();
   private final Deque<Socket> handshaking = new ConcurrentLinkedDeque<>();
+  private PeerCredentials credentials;
+  private volatile SSLContext tls;
   private volatile @Nullable Thread acceptor;
 
   /** Binds the peer port at once. */
   public TlsNetwork(InetSocketAddress listen, PeerCredentials credentials, Alarms alarms)
       throws IOException {
     this.tls = credentials.context();
+    this.credentials = credentials;
     this.alarms = alarms;
     listener = new ServerSocket();
     try {
@@ -63,13 +65,25 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     return listener.getLocalPort();
   }
 
+  /**
+   * Takes other credentials, and ends every connection that was made under the last. Unusable ones
+   * are refused as INVALID, and change nothing.
+   */
+  public synchronized void use(PeerCredentials next) {
+    if (!next.equals(credentials)) {
+      tls = next.context();
+      credentials = next;
+      disconnect();
+    }
+  }
+
   @Override
   public void listen(Consumer<byte[]> receiver) {
     acceptor = Thread.ofPlatform().name("peer-accept").daemon().start(() -> accept(receiver));
   }
 
   @Override
-  public void send(String address, byte[] message) {
+  public synchronized void send(String address, byte[] message) {
     if (listener.isClosed()) {
       return;
     }
@@ -85,6 +99,10 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   public void close() {
     discard(listener);
     awaitAcceptor();
+    disconnect();
+  }
+
+  private void disconnect() {
     outbound.values().forEach(Outbound::close);
     inbound.forEach(TlsNetwork::discard);
   }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tomlj.MutableTomlTable;
+import org.tomlj.Toml;
 
 /**
  * An island or relay with fresh keys.
@@ -35,17 +36,7 @@ public record NewParty(Party entry, String secrets) {
       String name, long number, List<Name> suffixes, Credentials operator, SecureRandom random) {
     PartyKey key = PartyKey.generate(Curves.REAL, random);
     MutableTomlTable top = secrets(key);
-    top.set(
-            "island_secret",
-            Base64.getEncoder()
-                .encodeToString(Credentials.bytes(random, Secrets.ISLAND_SECRET_BYTES)))
-        .setCommentAbove(
-            "island_secret", "Authenticates the read fence, and makes tickets unguessable.");
-    PeerCredentials peer = PeerCredentials.generate(name);
-    top.getOrCreateTable("peer_tls")
-        .set("certificate", peer.certificate())
-        .set("key", peer.privateKey());
-    top.setCommentAbove("peer_tls", "How the island's nodes know each other.");
+    setPeerSecrets(top, name, random);
     List<String> rights = Arrays.stream(Right.values()).map(Right::toString).toList();
     top.getOrCreateTable(List.of("tokens", operator.holder()))
         .set("secret", operator.token())
@@ -73,13 +64,46 @@ public record NewParty(Party entry, String secrets) {
         Stream.concat(before.partyKeys().stream(), Stream.of(key))
             .map(PartyKey::privateText)
             .toList();
+    replace(file, secrets(key).set("party_keys", all).toToml());
+    return key.publicKey();
+  }
+
+  /** Renews what an island's gateways know each other by, and keeps the rest of the file. */
+  public static void renewPeerSecrets(Path file, SecureRandom random) throws IOException {
+    if (Secrets.read(file).island().isEmpty()) {
+      throw new Refusal(Refusal.Reason.INVALID, file + " has no island_secret: it is a relay's");
+    }
+    MutableTomlTable top = Toml.parse(file);
+    if (top.contains("peer_tls.trusted")) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          file + " trusts certificates of your own: replace them and island_secret by hand");
+    }
+    setPeerSecrets(top, "island", random);
+    replace(file, top.toToml());
+  }
+
+  private static void setPeerSecrets(MutableTomlTable top, String name, SecureRandom random) {
+    top.set(
+            "island_secret",
+            Base64.getEncoder()
+                .encodeToString(Credentials.bytes(random, Secrets.ISLAND_SECRET_BYTES)))
+        .setCommentAbove(
+            "island_secret", "Authenticates the read fence, and makes tickets unguessable.");
+    PeerCredentials peer = PeerCredentials.generate(name);
+    top.getOrCreateTable("peer_tls")
+        .set("certificate", peer.certificate())
+        .set("key", peer.privateKey());
+    top.setCommentAbove("peer_tls", "How the island's nodes know each other.");
+  }
+
+  /** A node must not use a key that a power cut could take from it. */
+  private static void replace(Path file, String text) throws IOException {
     UserPrincipal owner = Files.getOwner(file);
-    PrivateFiles.replace(file, secrets(key).set("party_keys", all).toToml());
+    PrivateFiles.replace(file, text);
     Files.setOwner(file, owner);
-    // The relay must not announce a key that a power cut could take from it.
     Folders.sync(file);
     Folders.sync(file.toAbsolutePath().resolveSibling("."));
-    return key.publicKey();
   }
 
   private static Party entry(
