@@ -151,7 +151,7 @@ final class Backlog {
     long crates = 0;
     for (int before = 0; before <= priority; before++) {
       Lane lane = Lane.shared(before, way.custodian, topology.self());
-      crates += count(lane) + (astray.get(lane) instanceof Ranges lost ? lost.size() : 0);
+      crates += count(lane) + astray.getOrDefault(lane, new Ranges()).size();
     }
     return Math.max(0, ownRoom(destination, priority, way.window, now) - crates * Parcel.MAX_BYTES);
   }
