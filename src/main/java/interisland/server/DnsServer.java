@@ -1,7 +1,7 @@
 package interisland.server;
 
 import interisland.fence.FencePort;
-import interisland.udp.UdpSocket;
+import interisland.udp.SharedPort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,10 +38,9 @@ public final class DnsServer implements AutoCloseable {
         new DnsServer(new TcpListener(address, answerer, limits), address.getAddress());
     OtherWork otherWork = new OtherWork();
     try {
-      for (int i = 1; i <= workers; i++) {
-        server.workers.add(
-            new UdpWorker(
-                "dns-" + i, UdpSocket.bind(server.address, true), answerer, port, otherWork));
+      for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {
+        String name = "dns-" + (server.workers.size() + 1);
+        server.workers.add(new UdpWorker(name, share, answerer, port, otherWork));
       }
     } catch (IOException e) {
       server.close();

@@ -9,6 +9,7 @@ import interisland.udp.Batch;
 import interisland.udp.Clocks;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
+import interisland.udp.SharedPort;
 import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
 import java.io.IOException;
@@ -53,6 +54,7 @@ final class UdpWorker implements AutoCloseable {
 
   private final Answerer answerer;
   private final UdpSocket socket;
+  private final UdpSocket outlet;
   private final UdpSocket probeSocket;
   private final Poller poller;
   private final Rounds rounds;
@@ -80,11 +82,13 @@ final class UdpWorker implements AutoCloseable {
       Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
   private final int[] slots = new int[BATCH_SLOTS];
 
-  UdpWorker(String name, UdpSocket socket, Answerer answerer, FencePort port, OtherWork otherWork)
+  UdpWorker(
+      String name, SharedPort.Share share, Answerer answerer, FencePort port, OtherWork otherWork)
       throws IOException {
     this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
-    this.socket = socket;
+    this.socket = share.requests();
+    this.outlet = share.replies();
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
     this.respondent = answerer.newRespondent();
@@ -171,7 +175,7 @@ final class UdpWorker implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
-    socket.sendReplies(batch);
+    outlet.sendReplies(batch);
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
@@ -190,7 +194,7 @@ final class UdpWorker implements AutoCloseable {
       } else if (batch.isCut(slot)) {
         askForTcp(batch, slot);
       } else if (kind != Query.Kind.PLAIN) {
-        answerer.handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)));
+        answerer.handle(batch.copy(slot), new LateReplies(outlet, batch.envelope(slot)));
       } else if (behind) {
         handOver(batch, slot, query);
       } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
@@ -219,7 +223,7 @@ final class UdpWorker implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
   private void miss(Batch batch, int slot, Query query) {
-    LateReplies replies = new LateReplies(socket, batch.envelope(slot));
+    LateReplies replies = new LateReplies(outlet, batch.envelope(slot));
     CompletableFuture<byte[]> reply = answerer.misses.answer(query, replies.client(), respondent);
     if (reply == null) {
       reply(batch, slot);
@@ -235,7 +239,7 @@ final class UdpWorker implements AutoCloseable {
   private void handOver(Batch batch, int slot, Query query) {
     if (answerer.fence.mayAnswer() && handedOver.tryAcquire()) {
       answerer
-          .handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)))
+          .handle(batch.copy(slot), new LateReplies(outlet, batch.envelope(slot)))
           .whenComplete((_, _) -> handedOver.release());
     } else {
       respondent.notCurrent(query);
@@ -263,6 +267,7 @@ final class UdpWorker implements AutoCloseable {
   @Override
   public void close() {
     socket.closeAfter(thread);
+    outlet.closeAfter(null);
     probeSocket.closeAfter(null);
   }
 

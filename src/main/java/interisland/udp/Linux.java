@@ -25,8 +25,11 @@ final class Linux {
   static final int SO_SNDBUF = 7;
   static final int SO_RCVBUF = 8;
   static final int SO_REUSEPORT = 15;
+  static final int SO_ATTACH_REUSEPORT_CBPF = 51;
   static final int IPPROTO_IP = 0;
   static final int IP_PKTINFO = 8;
+  static final int IP_MTU_DISCOVER = 10;
+  static final int IP_PMTUDISC_PROBE = 3;
   static final int IPPROTO_IPV6 = 41;
   static final int IPV6_V6ONLY = 26;
   static final int IPV6_RECVPKTINFO = 49;

@@ -68,7 +68,7 @@ public final class UdpSocket {
     }
   }
 
-  private static void set(int socket, int level, int option, int value) throws IOException {
+  static void set(int socket, int level, int option, int value) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       Linux.call(
           "setsockopt",

@@ -1,0 +1,66 @@
+package interisland.udp;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One UDP port, divided evenly between threads whoever the senders are. */
+public final class SharedPort {
+  // Classic BPF, as little-endian struct sock_filter: an operation, and a constant above it.
+  private static final long LOAD_RANDOM = 0xfffff038L << Integer.SIZE | 0x20;
+  private static final long REMAINDER = 0x94;
+  private static final long RETURN = 0x16;
+
+  /**
+   * One thread's sockets. Replies have their own, so that sending does not share memory with the
+   * processors that deliver requests. They are never fragmented, so keep them under 1,280 bytes.
+   */
+  public record Share(UdpSocket requests, UdpSocket replies) {}
+
+  private SharedPort() {}
+
+  public static List<Share> bind(InetSocketAddress address, int threads) throws IOException {
+    List<UdpSocket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 2 * threads) {
+        UdpSocket socket = UdpSocket.bind(address, true);
+        sockets.add(socket);
+        UdpSocket.set(
+            socket.descriptor, Linux.IPPROTO_IP, Linux.IP_MTU_DISCOVER, Linux.IP_PMTUDISC_PROBE);
+        if (sockets.size() == threads) {
+          dealToFirst(threads, socket);
+        }
+      }
+    } catch (IOException e) {
+      sockets.forEach(socket -> socket.closeAfter(null));
+      throw e;
+    }
+    List<Share> shares = new ArrayList<>();
+    for (int i = 0; i < threads; i++) {
+      shares.add(new Share(sockets.get(i), sockets.get(threads + i)));
+    }
+    return shares;
+  }
+
+  /** Has the kernel give each datagram to a random one of the port's first so many sockets. */
+  private static void dealToFirst(int count, UdpSocket any) throws IOException {
+    long[] steps = {LOAD_RANDOM, (long) count << Integer.SIZE | REMAINDER, RETURN};
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment program =
+          arena.allocateFrom(
+              JAVA_LONG, steps.length, arena.allocateFrom(JAVA_LONG, steps).address());
+      Linux.call(
+          "setsockopt",
+          any.descriptor,
+          Linux.SOL_SOCKET,
+          Linux.SO_ATTACH_REUSEPORT_CBPF,
+          program.address(),
+          (int) program.byteSize());
+    }
+  }
+}
