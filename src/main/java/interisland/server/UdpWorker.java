@@ -39,7 +39,7 @@ final class UdpWorker implements AutoCloseable {
   private static final int BATCH_SLOTS = 256;
 
   /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
-  private static final int MAX_WAITING_BATCHES = 16;
+  private static final int MAX_WAITING_BATCHES = 6;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
   static final int MAX_HANDED_OVER = 512;
