@@ -71,7 +71,8 @@ export function showZones(status) {
     .sort((a, b) => used(b) - used(a));
   const age = (zone) => {
     if (zone.age_s === null || (zone.origin === status.island && zone.age_s === 0)) {
-      return text("faint", zone.age_s === null ? "nothing held yet" : "ours");
+      const absent = zone.whole ? "withheld" : "nothing held yet";
+      return text("faint", zone.age_s === null ? absent : "ours");
     }
     const words = `${duration(zone.age_s)} of ${duration(zone.stale_after_s)}`;
     return text(

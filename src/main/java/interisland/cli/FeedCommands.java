@@ -1,8 +1,6 @@
 package interisland.cli;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,20 +9,11 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands about feeds and tickets. */
 final class FeedCommands {
-  static final String PATTERN =
-      "earth. is that zone, '*.earth.' every zone below it, and '*.' all.";
 
   private FeedCommands() {}
 
   /** Changes the subscriptions, and shows them. */
-  abstract static class Choose extends Order {
-    @Parameters(arity = "1..*", paramLabel = "PATTERN", description = PATTERN)
-    private List<String> patterns = new ArrayList<>();
-
-    JsonNode choose(String call) throws IOException {
-      return post(call, "patterns", String.join(",", patterns));
-    }
-
+  abstract static class Choose extends PatternOrder {
     @Override
     String describe(JsonNode result) {
       return "Subscriptions: " + list(result.path("patterns"));

@@ -4,11 +4,11 @@ import interisland.config.NodeConfig;
 import interisland.node.Founder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,19 +64,13 @@ final class FormCommand implements Callable<Integer> {
   }
 
   private String others(NodeConfig config, long formed) {
-    String commands =
-        config.gateway().orElseThrow().members().stream()
-            .filter(member -> epoch == null && !member.name().equals(config.node()))
-            .map(
-                member ->
-                    "\n  interisland form %s --epoch %d%s"
-                        .formatted(
-                            file.resolveSibling(member.name() + ".toml"),
-                            formed,
-                            leap != null ? " --leap " + leap : rebuilt ? " --rebuilt" : ""))
-            .collect(Collectors.joining());
-    return commands.isEmpty()
+    String options = leap != null ? " --leap " + leap : rebuilt ? " --rebuilt" : "";
+    return epoch != null
         ? ""
-        : "\nForm each of the others on its own machine, from the same zone files:" + commands;
+        : NewEpoch.forOthers(
+            List.of(config),
+            file,
+            "Form each of the others on its own machine, from the same zone files:",
+            other -> "form " + other + " --epoch " + formed + options);
   }
 }

@@ -6,7 +6,6 @@ import interisland.consensus.Member;
 import interisland.recovery.RecoveryRoutes;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,13 +33,19 @@ final class MemberCommand {
         reply.path("node").asString(),
         cluster.path("condition").asString().toLowerCase(Locale.ROOT));
     states.put(cluster.path("leader").asString(""), "leader");
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("MEMBER", "ADDRESS", "STATE")));
-    for (JsonNode voter : cluster.path("voters")) {
-      String name = voter.path("name").asString();
-      rows.add(
-          List.of(name, voter.path("address").asString(), states.getOrDefault(name, "unknown")));
-    }
-    output.result(reply, () -> Output.table(rows));
+    output.result(
+        reply,
+        () ->
+            Output.table(
+                cluster.path("voters"),
+                voter ->
+                    List.of(
+                        voter.path("name").asString(),
+                        voter.path("address").asString(),
+                        states.getOrDefault(voter.path("name").asString(), "unknown")),
+                "MEMBER",
+                "ADDRESS",
+                "STATE"));
   }
 
   @Command(description = "Make a node a member. Start it first, with an empty data folder.")

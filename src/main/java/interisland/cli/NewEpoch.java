@@ -6,16 +6,18 @@ import interisland.dns.Serials;
 import interisland.gateway.Restoration;
 import interisland.health.Refusal;
 import interisland.recovery.StoppedNode;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options and the report that {@code restore} and {@code salvage} share. */
+/** What {@code restore}, {@code salvage} and {@code form} share. */
 final class NewEpoch {
   private static final int SHOWN_ZONES = 20;
 
@@ -50,6 +52,22 @@ final class NewEpoch {
     if (leap != null && (leap < 1 || leap > Serials.MAX_LEAP)) {
       throw new Refusal(Refusal.Reason.INVALID, "--leap must be from 1 to " + Serials.MAX_LEAP);
     }
+  }
+
+  /**
+   * After a lead, the command for each of an island's other gateways, whose configs are named as
+   * {@code init} names them. Empty if there are none.
+   */
+  static String forOthers(
+      List<NodeConfig> done, Path config, String lead, Function<Path, String> command) {
+    return done.getFirst().gateway().orElseThrow().members().stream()
+        .filter(member -> done.stream().noneMatch(each -> each.node().equals(member.name())))
+        .map(
+            member ->
+                "\n  interisland " + command.apply(config.resolveSibling(member.name() + ".toml")))
+        .reduce(String::concat)
+        .map(commands -> "\n" + lead + commands)
+        .orElse("");
   }
 
   /** These options as they were given. */

@@ -22,6 +22,10 @@ abstract class Order implements Callable<Integer> {
   public Integer call() throws IOException {
     JsonNode result = send();
     output.result(result, () -> describe(result));
+    return exitStatus(result);
+  }
+
+  int exitStatus(JsonNode result) {
     return 0;
   }
 

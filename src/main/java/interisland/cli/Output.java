@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.Json;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Where a command prints: its result to standard output, as text or JSON, and notes to the error
@@ -31,6 +34,16 @@ final class Output {
 
   void note(String text) {
     requireNonNull(spec).commandLine().getErr().println(text);
+  }
+
+  /** A heading, and a row for each item of an array. */
+  static String table(JsonNode items, Function<JsonNode, List<String>> row, String... heading) {
+    return table(Stream.concat(Stream.of(List.of(heading)), items.valueStream().map(row)).toList());
+  }
+
+  /** A field for a table's cell. */
+  static String cell(JsonNode item, String field) {
+    return item.hasNonNull(field) ? item.path(field).asString() : "-";
   }
 
   /** Rows of cells, with each column as wide as its widest. */

@@ -69,19 +69,21 @@ final class PartyCommands {
 
     @Override
     String describe(JsonNode parties) {
-      List<List<String>> rows =
-          new ArrayList<>(List.of(List.of("PARTY", "NUMBER", "KIND", "KEYS", "SUFFIXES")));
-      for (JsonNode party : parties) {
-        rows.add(
-            List.of(
-                party.path("name").asString(),
-                party.path("number").asString(),
-                party.path("kind").asString().toLowerCase(Locale.ROOT)
-                    + (party.path("authority").asBoolean() ? ", authority" : ""),
-                Integer.toString(party.path("keys").size()),
-                list(party.path("suffixes"))));
-      }
-      return Output.table(rows);
+      return Output.table(
+          parties,
+          party ->
+              List.of(
+                  party.path("name").asString(),
+                  party.path("number").asString(),
+                  party.path("kind").asString().toLowerCase(Locale.ROOT)
+                      + (party.path("authority").asBoolean() ? ", authority" : ""),
+                  Integer.toString(party.path("keys").size()),
+                  list(party.path("suffixes"))),
+          "PARTY",
+          "NUMBER",
+          "KIND",
+          "KEYS",
+          "SUFFIXES");
     }
   }
 

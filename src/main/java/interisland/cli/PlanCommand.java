@@ -6,7 +6,6 @@ import interisland.client.Wording;
 import interisland.codec.Json;
 import interisland.config.FederationFile;
 import interisland.config.PlanFile;
-import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.plan.Contact;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,7 +31,7 @@ import tools.jackson.databind.JsonNode;
     name = "plan",
     description =
         "Show the coming contacts, when a bundle would arrive, and how long the backlog needs.",
-    subcommands = PlanCommand.Replace.class)
+    subcommands = ReplacePlanCommand.class)
 final class PlanCommand extends Order {
   static final String START =
       "What relative times in an ION or HDTN plan count from: 2031-05-04T09:00:00Z.";
@@ -136,7 +134,7 @@ final class PlanCommand extends Order {
         new Routes(contacts), self, now, Duration.ofDays(days).toMillis(), limit, backlogs);
   }
 
-  private static List<Contact> read(
+  static List<Contact> read(
       Path source, @Nullable List<Party> parties, @Nullable Instant start, Output output) {
     PlanFile plan =
         PlanFile.read(
@@ -148,46 +146,57 @@ final class PlanCommand extends Order {
   @Override
   String describe(JsonNode outlook) {
     Instant now = Instant.parse(outlook.path("time").asString());
-    List<List<String>> contacts =
-        new ArrayList<>(
-            List.of(List.of("FROM", "TO", "START", "OPENS", "LASTS", "RATE", "LIGHT TIME")));
-    for (JsonNode each : outlook.path("contacts")) {
-      Instant opens = Instant.parse(each.path("start").asString());
-      contacts.add(
-          List.of(
-              each.path("from").asString(),
-              each.path("to").asString(),
-              seconds(opens),
-              each.path("open").asBoolean() ? "open" : "in " + after(now, each.path("start")),
-              after(opens, each.path("end")),
-              "%,d bit/s".formatted(each.path("bits_per_s").asLong()),
-              Wording.span(each.path("delay_s").asDouble())));
-    }
-    List<List<String>> ways =
-        new ArrayList<>(
-            List.of(
-                List.of(
-                    "TO", "VIA", "LEAVES IN", "ARRIVES IN", "ANSWER IN", "BACKLOG", "DRAINED IN")));
-    for (JsonNode each : outlook.path("destinations")) {
-      long backlog = each.path("backlog_bytes").asLong();
-      ways.add(
-          List.of(
-              each.path("party").asString(),
-              each.path("via").isEmpty() ? "-" : list(each.path("via")),
-              after(now, each.path("leaves_at")),
-              after(now, each.path("arrives_at")),
-              after(now, each.path("answer_at")),
-              "%,d bytes".formatted(backlog),
-              backlog == 0 ? "-" : after(now, each.path("drained_at"))));
-    }
+    JsonNode contacts = outlook.path("contacts");
     return "%s at %s\n\n%s\n\n%s"
         .formatted(
             outlook.path("party").asString(),
             seconds(now),
-            contacts.size() > 1
-                ? Output.table(contacts)
-                : "No contact in the next " + days + " days.",
-            Output.table(ways));
+            contacts.isEmpty()
+                ? "No contact in the next " + Wording.count(days, "day") + "."
+                : Output.table(
+                    contacts,
+                    each -> contact(each, now),
+                    "FROM",
+                    "TO",
+                    "START",
+                    "OPENS",
+                    "LASTS",
+                    "RATE",
+                    "LIGHT TIME"),
+            Output.table(
+                outlook.path("destinations"),
+                each -> way(each, now),
+                "TO",
+                "VIA",
+                "LEAVES IN",
+                "ARRIVES IN",
+                "ANSWER IN",
+                "BACKLOG",
+                "DRAINED IN"));
+  }
+
+  private static List<String> contact(JsonNode each, Instant now) {
+    Instant opens = Instant.parse(each.path("start").asString());
+    return List.of(
+        each.path("from").asString(),
+        each.path("to").asString(),
+        seconds(opens),
+        each.path("open").asBoolean() ? "open" : "in " + after(now, each.path("start")),
+        after(opens, each.path("end")),
+        "%,d bit/s".formatted(each.path("bits_per_s").asLong()),
+        Wording.span(each.path("delay_s").asDouble()));
+  }
+
+  private static List<String> way(JsonNode each, Instant now) {
+    long backlog = each.path("backlog_bytes").asLong();
+    return List.of(
+        each.path("party").asString(),
+        each.path("via").isEmpty() ? "-" : list(each.path("via")),
+        after(now, each.path("leaves_at")),
+        after(now, each.path("arrives_at")),
+        after(now, each.path("answer_at")),
+        "%,d bytes".formatted(backlog),
+        backlog == 0 ? "-" : after(now, each.path("drained_at")));
   }
 
   private static String seconds(Instant time) {
@@ -198,45 +207,5 @@ final class PlanCommand extends Order {
     return time.isString()
         ? Wording.span(Duration.between(since, Instant.parse(time.asString())).toMillis() / 1000.0)
         : "never";
-  }
-
-  @Command(name = "replace", description = "Replace the contact plan, for the whole federation.")
-  static final class Replace extends PartyCommands.Change {
-    @Parameters(
-        paramLabel = "FILE",
-        description = "A plan: ours (*.toml), HDTN's (*.json) or ION's.")
-    private Path file = Path.of("");
-
-    @Option(names = "--start", paramLabel = "TIME", description = START)
-    private @Nullable Instant start;
-
-    @Option(
-        names = "--force",
-        description = "Take a plan that leaves a party with no way to or from here.")
-    private boolean force;
-
-    @Override
-    JsonNode send() throws IOException {
-      List<Party> parties = PartyCommands.federation(this).parties();
-      List<Contact> contacts = read(file, parties, start, output);
-      JsonNode status = target.authorized().get("/v1/status").body();
-      String self = status.path("island").asString();
-      long now = Instant.parse(status.path("time").asString()).toEpochMilli();
-      Routes routes = new Routes(contacts);
-      List<String> cutOff =
-          parties.stream()
-              .filter(party -> party.kind() != Party.Kind.AGENT)
-              .map(Party::name)
-              .filter(party -> routes.roundTrip(self, party, now).isEmpty())
-              .toList();
-      if (!cutOff.isEmpty() && !force) {
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            "%s has no contacts to come that lead from %s to %s and back, so they would not learn of it. Use --force if that is meant"
-                .formatted(file, self, String.join(", ", cutOff)));
-      }
-      done = "The plan of " + contacts.size() + " contacts is in force";
-      return change(new Federation(List.of(), contacts), "plan");
-    }
   }
 }

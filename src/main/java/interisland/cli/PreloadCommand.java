@@ -41,8 +41,6 @@ final class PreloadCommand extends Order {
       description = "Wait this long for all to be held.")
   private long waitS;
 
-  private int status;
-
   @Override
   JsonNode send() throws IOException {
     List<String> pending = read();
@@ -57,15 +55,16 @@ final class PreloadCommand extends Order {
       output.note("Waiting for " + pending.size() + " of " + total + " names");
       LockSupport.parkNanos(POLL.toNanos());
     }
-    status = !refused.isEmpty() ? Main.FAILED : pending.isEmpty() ? 0 : Main.PENDING;
+
     return Json.MAPPER.valueToTree(
         new Tally(total - pending.size() - refused.size(), pending, refused));
   }
 
   @Override
-  public Integer call() throws IOException {
-    var _ = super.call();
-    return status;
+  int exitStatus(JsonNode tally) {
+    return !tally.path("refused").isEmpty()
+        ? Main.FAILED
+        : tally.path("pending").isEmpty() ? 0 : Main.PENDING;
   }
 
   /** Returns those that are still pending. */

@@ -1,8 +1,6 @@
 package interisland.cli;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,17 +27,19 @@ final class ResolverCommand {
   abstract static class Listing extends Order {
     @Override
     String describe(JsonNode result) {
-      List<List<String>> rows =
-          new ArrayList<>(
-              List.of(
-                  List.of("ZONE", "RESOLVER", "SERIAL", "NAMES", "LIMIT", "FAILING", "TROUBLE")));
-      for (JsonNode row : result.path("resolvers")) {
-        rows.add(
-            Stream.of("zone", "address", "serial", "names", "max_names", "failing", "trouble")
-                .map(field -> UpstreamCommands.text(row, field))
-                .toList());
-      }
-      return Output.table(rows);
+      return Output.table(
+          result.path("resolvers"),
+          row ->
+              Stream.of("zone", "address", "serial", "names", "max_names", "failing", "trouble")
+                  .map(field -> Output.cell(row, field))
+                  .toList(),
+          "ZONE",
+          "RESOLVER",
+          "SERIAL",
+          "NAMES",
+          "LIMIT",
+          "FAILING",
+          "TROUBLE");
     }
   }
 
@@ -48,7 +48,7 @@ final class ResolverCommand {
     @Parameters(index = "0", paramLabel = "ZONE", description = ZONE)
     private String zone = "";
 
-    @Parameters(index = "1", paramLabel = "ADDRESS", description = UpstreamCommands.ADDRESS)
+    @Parameters(index = "1", paramLabel = "ADDRESS", description = KeyedOrder.ADDRESS)
     private String address = "";
 
     @Option(

@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,22 +94,13 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private String others(List<NodeConfig> done, long begun) {
-    List<String> names = done.stream().map(NodeConfig::node).toList();
-    String commands =
-        done.getFirst().gateway().orElseThrow().members().stream()
-            .filter(member -> epoch == null && !names.contains(member.name()))
-            .map(
-                member ->
-                    "\n  interisland restore %s %s --epoch %d%s%s"
-                        .formatted(
-                            backup,
-                            files.getFirst().resolveSibling(member.name() + ".toml"),
-                            begun,
-                            newEpoch.options(),
-                            replace ? " --replace" : ""))
-            .collect(Collectors.joining());
-    return commands.isEmpty()
+    String options = newEpoch.options() + (replace ? " --replace" : "");
+    return epoch != null
         ? ""
-        : "\nRestore each of the others on its own machine, from the same file:" + commands;
+        : NewEpoch.forOthers(
+            done,
+            files.getFirst(),
+            "Restore each of the others on its own machine, from the same file:",
+            other -> "restore " + backup + " " + other + " --epoch " + begun + options);
   }
 }

@@ -99,14 +99,17 @@ final class StatusCommand implements Callable<Integer> {
 
   /** The other members, as a node that was asked alone sees them. */
   private static List<List<String>> peers(JsonNode cluster) {
-    List<List<String>> rows = new ArrayList<>();
-    for (JsonNode peer : cluster.path("peers")) {
-      rows.add(
-          List.of(
-              peer.path("member").path("name").asString(),
-              MemberCommand.state(peer, cluster).replace("running", "follower")));
-    }
-    return rows;
+    String led = cluster.hasNonNull("leader") ? "follower" : "running";
+    return cluster
+        .path("peers")
+        .valueStream()
+        .filter(peer -> cluster.path("voters").valueStream().anyMatch(peer.path("member")::equals))
+        .map(
+            peer ->
+                List.of(
+                    peer.path("member").path("name").asString(),
+                    MemberCommand.state(peer, cluster).replace("running", led)))
+        .toList();
   }
 
   private static String summary(JsonNode node) {
@@ -118,12 +121,12 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String zones(JsonNode node) {
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("ZONE", "SERIAL", "AGE")));
-    for (JsonNode zone : node.path("zones")) {
-      rows.add(
-          List.of(
-              zone.path("zone").asString(), zone.path("serial").asString("-"), Wording.age(zone)));
-    }
-    return Output.table(rows);
+    return Output.table(
+        node.path("zones"),
+        zone ->
+            List.of(zone.path("zone").asString(), Output.cell(zone, "serial"), Wording.age(zone)),
+        "ZONE",
+        "SERIAL",
+        "AGE");
   }
 }

@@ -8,9 +8,7 @@ import interisland.zonefile.ZoneFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -170,13 +168,10 @@ final class ZoneCommands {
       name = "rewind",
       description =
           "Show a zone that is held back for its serial, though clients may have seen a later one.")
-  static final class Rewind extends Order {
-    @Parameters(arity = "1..*", paramLabel = "PATTERN", description = FeedCommands.PATTERN)
-    private List<String> patterns = new ArrayList<>();
-
+  static final class Rewind extends PatternOrder {
     @Override
     JsonNode send() throws IOException {
-      return post("rewind", "patterns", String.join(",", patterns));
+      return choose("rewind");
     }
 
     @Override
