@@ -59,8 +59,8 @@ class LabIT {
           () -> {
             lab.lab().skipTo(lab.lab().seconds() + 30);
             assertThat(lab.dig("tharsis-1", "far.earth.", "+short")).isEqualTo("10.1.1.1\n");
-            assertThat(lab.lab().seconds()).isGreaterThan(1320);
           });
+      assertThat(lab.lab().seconds()).as("no sooner than light").isGreaterThan(1320);
       lab.command("lab", "skip", "--to", 86_400).ok();
       assertThat(lab.dig("tharsis-1", "far.earth.")).contains("EDE: 3 ", "10.1.1.1");
       lab.lab().kill("tharsis-1");
