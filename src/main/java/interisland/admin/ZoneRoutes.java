@@ -20,6 +20,7 @@ import interisland.ownzone.OwnZoneCommand;
 import interisland.ownzone.OwnZones;
 import interisland.ownzone.ZoneDifference;
 import interisland.shown.Rewind;
+import interisland.state.View;
 import interisland.state.Views;
 import interisland.update.Transaction;
 import interisland.update.Updater;
@@ -106,7 +107,9 @@ public final class ZoneRoutes implements RouteGroup {
     boolean dryRun = call.flag("dry_run");
     Zone file = ZoneUpload.read(call, apex);
     for (int attempt = 1; ; attempt++) {
-      Zone held = OwnZones.require(Call.await(views.read()).zones(), apex, island.state().island());
+      // The update that refused the last attempt may not be shown yet.
+      View view = Call.await(views.readAtLeast(views.latest().position()));
+      Zone held = OwnZones.require(view.zones(), apex, island.state().island());
       if (!held.whole()) {
         throw new Refusal(
             Refusal.Reason.FORBIDDEN,
