@@ -4,13 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
- * A first-in, first-out queue under one prefix of a store. It reads by key and never scans, so the
- * tombstones of taken items cost it nothing. It caches its two ends: keep one object for a prefix,
- * and make a new one after the store was replaced. The store's writer owns it.
+ * A first-in, first-out queue under one prefix of a store. It reads only between its two ends, so
+ * the tombstones of taken items cost it nothing. It caches those ends and its next items: keep one
+ * object for a prefix, and make a new one after the store was replaced. The store's writer owns it.
  */
 public final class StoredQueue {
+  /** One scan costs as much as several reads, so only a queue this long is read ahead. */
+  private static final int AHEAD_ITEMS = 128;
+
+  private static final int AHEAD_BYTES = 16 << 10;
+
+  private final Deque<byte[]> ahead = new ArrayDeque<>(0);
   private final Store store;
   private final byte[] prefix;
   private long head;
@@ -43,15 +51,31 @@ public final class StoredQueue {
 
   /** The oldest item, of a queue that has one. */
   public byte[] first() {
-    return requireNonNull(store.get(key(head)), "the queue is empty");
+    if (ahead.isEmpty() && size() >= AHEAD_ITEMS) {
+      int[] room = {AHEAD_BYTES};
+      store.scan(
+          key(head),
+          key(head + AHEAD_ITEMS),
+          (_, item) -> {
+            ahead.add(item);
+            room[0] -= item.length;
+            return room[0] > 0;
+          });
+    }
+    return ahead.isEmpty()
+        ? requireNonNull(store.get(key(head)), "the queue is empty")
+        : ahead.element();
   }
 
   public void replaceFirst(byte[] item) {
     store.put(key(head), item);
+    ahead.poll();
+    ahead.push(item);
   }
 
   public void dropFirst() {
     store.delete(key(head++));
+    ahead.poll();
     saveEnds();
   }
 
@@ -64,6 +88,7 @@ public final class StoredQueue {
   public void clear() {
     if (!isEmpty()) {
       store.deletePrefix(prefix);
+      ahead.clear();
       head = 0;
       tail = 0;
     }

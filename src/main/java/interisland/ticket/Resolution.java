@@ -12,7 +12,9 @@ import interisland.store.Page;
 import interisland.store.Store;
 import interisland.store.StoredQueue;
 import interisland.zone.Zones;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,21 +27,33 @@ final class Resolution {
   /** How many tickets and wakes one command looks at. */
   private static final int SLICE = 256;
 
+  private static final long RECENT_MS = Duration.ofDays(1).toMillis();
+
   /**
    * Tickets to look at.
    *
    * @param from where to go on in the waiting table; empty at the start
+   * @param at the mission time of the arrival, or 0 if it was stored without one
    */
-  private record Wake(Name name, Arrival arrival, byte[] from) {
+  private record Wake(Name name, Arrival arrival, byte[] from, long at) {
     @SuppressWarnings("EnumOrdinal") // the order is the format
     static Wake read(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
-      return new Wake(Name.fromWire(in.sized()), Arrival.values()[in.u8()], in.sized());
+      return new Wake(
+          Name.fromWire(in.sized()),
+          Arrival.values()[in.u8()],
+          in.sized(),
+          in.remaining() > 0 ? in.varint() : 0);
     }
 
     @SuppressWarnings("EnumOrdinal") // the order is the format
     byte[] toBytes() {
-      return new ByteWriter().sized(name.wire()).u8(arrival.ordinal()).sized(from).toBytes();
+      return new ByteWriter()
+          .sized(name.wire())
+          .u8(arrival.ordinal())
+          .sized(from)
+          .varint(at)
+          .toBytes();
     }
   }
 
@@ -65,13 +79,13 @@ final class Resolution {
 
   void wake(Name name, Arrival arrival) {
     if (book.open() > 0) {
-      names.add(new Wake(name, arrival, new byte[0]).toBytes());
+      names.add(new Wake(name, arrival, new byte[0], replica.time()).toBytes());
     }
   }
 
   void wakeWithin(Name apex) {
     if (book.open() > 0) {
-      subtrees.add(new Wake(apex, Arrival.OTHER, new byte[0]).toBytes());
+      subtrees.add(new Wake(apex, Arrival.OTHER, new byte[0], replica.time()).toBytes());
     }
   }
 
@@ -93,7 +107,7 @@ final class Resolution {
       if (next == null) {
         queue.dropFirst();
       } else {
-        queue.replaceFirst(new Wake(wake.name, wake.arrival, next).toBytes());
+        queue.replaceFirst(new Wake(wake.name, wake.arrival, next, wake.at).toBytes());
       }
       Map<Question, Fate> fates = new HashMap<>();
       for (Page.Row row : page.rows()) {
@@ -128,7 +142,16 @@ final class Resolution {
         return new Fate(answer.last(), false);
       }
     }
-    partials.pin(answer);
+    if (!isPinnedByItsReply(answer, wake)) {
+      partials.pin(answer);
+    }
     return new Fate(null, false);
+  }
+
+  /** A reply counts as a use of its name, so for a while a pin would only cost a read. */
+  private boolean isPinnedByItsReply(Answer answer, Wake wake) {
+    return wake.arrival == Arrival.REPLY
+        && replica.time() - wake.at < RECENT_MS
+        && answer.chain().equals(List.of(wake.name));
   }
 }
