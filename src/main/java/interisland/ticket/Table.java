@@ -26,7 +26,9 @@ enum Table {
   /** A queue of names whose waiting tickets need a look. */
   NAME_WAKES,
   /** The same for whole subtrees. */
-  ZONE_WAKES;
+  ZONE_WAKES,
+  /** Address, to how many of its tickets went to the inboxes of secrets. */
+  ANSWERED_TO_SECRETS;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -9,6 +9,7 @@ import interisland.store.Page;
 import interisland.store.Store;
 import interisland.store.StoredQueue;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class TicketBook {
   private final StoredQueue answered;
   private final Tallies openByAddress;
   private final Tallies inboxSizes;
+  private final Tallies answeredToSecrets;
   private long issued;
   private long open;
 
@@ -33,6 +35,7 @@ final class TicketBook {
     answered = new StoredQueue(store, Table.ANSWERED.key().toBytes());
     openByAddress = new Tallies(store, Table.OPEN);
     inboxSizes = new Tallies(store, Table.INBOX_SIZES);
+    answeredToSecrets = new Tallies(store, Table.ANSWERED_TO_SECRETS);
     byte[] totals = store.get(TOTALS);
     if (totals != null) {
       ByteReader in = new ByteReader(totals);
@@ -51,6 +54,11 @@ final class TicketBook {
 
   long openAt(byte[] address) {
     return openByAddress.get(address);
+  }
+
+  /** How many tickets an address was ever given, for whichever inbox. */
+  long issuedTo(byte[] address) {
+    return openAt(address) + inboxSize(address) + answeredToSecrets.get(address);
   }
 
   /** The last seq of an inbox. */
@@ -112,6 +120,9 @@ final class TicketBook {
         new Ticket(number, ticket.epoch(), application, ticket.awaited(), seq, homeless).toBytes());
     setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
     openByAddress.add(application.address(), -1);
+    if (!Arrays.equals(application.inbox(), application.address())) {
+      answeredToSecrets.add(application.address(), 1);
+    }
     answered.add(new ByteWriter().varint(now).varint(number).toBytes());
   }
 

@@ -38,6 +38,11 @@ public final class Tickets implements Subject<TicketCommand> {
 
   public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
 
+  /** The last tenth of the names is for addresses that have had less than a hundredth of it. */
+  private static final int RESERVE_DIVISOR = 10;
+
+  private static final int RESERVE_SHARES = 100;
+
   private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = Table.SETTINGS.key().toBytes();
 
@@ -186,12 +191,9 @@ public final class Tickets implements Subject<TicketCommand> {
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
       }
-      if (missed
-          && partials.names() >= nameLimit
-          && !partials.isComing(answer.last(), question.type())) {
-        return denied(
-            Refusal.Reason.TOO_MANY,
-            "this island holds or awaits its limit of " + nameLimit + " names on demand");
+      String full = missed ? whyNoFurtherName(application.address()) : null;
+      if (full != null && !partials.isComing(answer.last(), question.type())) {
+        return denied(Refusal.Reason.TOO_MANY, full);
       }
       ticket = book.add(application, replica.epoch(), answer.last());
       if (!missed) {
@@ -207,6 +209,18 @@ public final class Tickets implements Subject<TicketCommand> {
       repeats.note(application, new TicketDesk.Pending(id, partials.expectedAt(fetch)));
     }
     return new TicketCommand.Granted(id, fetch);
+  }
+
+  /** Null if there is room. Junk stays for weeks, so one host's must not take the last of it. */
+  private @Nullable String whyNoFurtherName(byte[] address) {
+    long room = nameLimit - partials.names();
+    if (room <= 0) {
+      return "this island holds or awaits its limit of " + nameLimit + " names on demand";
+    }
+    long reserve = nameLimit / RESERVE_DIVISOR;
+    return room <= reserve && book().issuedTo(address) >= reserve / RESERVE_SHARES
+        ? "this island is near its limit of names on demand, and keeps the rest for other addresses"
+        : null;
   }
 
   private static Issued denied(Refusal.Reason reason, String message) {

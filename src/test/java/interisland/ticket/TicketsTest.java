@@ -271,6 +271,25 @@ class TicketsTest {
   }
 
   @Test
+  void oneAddressCannotTakeTheLastNamesWhateverSecretsItUses() {
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.SetNameLimit(2000)));
+    for (int i = 0; i < 1800; i++) {
+      mars.ask(new Requester(host(1).address(), "secret " + i), "junk" + i + ".earth", false);
+    }
+    world.settle();
+    assertThat(mars.tickets.open()).isZero();
+    assertThatThrownBy(() -> mars.ask("more.earth")).hasMessageContaining("other addresses");
+
+    mars.ask(host(2), "a.earth", false);
+    world.settle();
+    mars.ask(host(2), "b.earth", false);
+    assertThatThrownBy(() -> mars.ask(host(2), "c.earth", false))
+        .hasMessageContaining("other addresses");
+    assertThat(mars.ask("b.earth")).as("an awaited name costs no more").isNotEmpty();
+    assertThat(mars.ask(host(3), "c.earth", false)).isNotEmpty();
+  }
+
+  @Test
   void aSecretHasAnInboxOfItsOwn() {
     String id = mars.ask(new Requester(host(1).address(), "10.0.0.2"), "www.earth", false);
     world.settle();
