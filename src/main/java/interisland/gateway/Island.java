@@ -31,7 +31,8 @@ public record Island(
   /** Subjects are added in the order in which they must reload and finish a log entry. */
   static Island assemble(IslandState state, Curves curves) {
     Directory directory = state.add(new Directory(state, curves));
-    Ledger ledger = new StoredLedger(state.store(), state.zones());
+    StoredLedger ledger = new StoredLedger(state.store(), state.zones());
+    state.keep(() -> {}, ledger::reload);
     PostOffice post =
         state.add(
             new PostOffice(state, directory::federation, directory::routes, directory::keyring));

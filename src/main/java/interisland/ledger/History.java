@@ -10,9 +10,13 @@ import interisland.dns.Serials;
 import interisland.store.Keyspace;
 import interisland.store.Store;
 import interisland.zone.Head;
+import interisland.zone.Zone;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,72 +64,36 @@ final class History {
 
   record Piece(long sequence, int index, byte[] stored) {}
 
-  /**
-   * What is kept of one zone. Bytes count from the start of its history.
-   *
-   * @param regular whether every serial has been one more than the last
-   * @param staged how many pieces of the next transaction there are
-   */
-  private record Extent(long oldest, long oldestBytes, long bytes, boolean regular, int staged) {
-    byte[] encode() {
-      return new ByteWriter()
-          .varint(oldest)
-          .varint(oldestBytes)
-          .varint(bytes)
-          .u8(regular ? 1 : 0)
-          .varint(staged)
-          .toBytes();
-    }
-  }
-
-  private record Header(
-      Head before,
-      long last,
-      long bytesBefore,
-      long bytesAfter,
-      int serialAfter,
-      Rr soaBefore,
-      int pieces) {
-    byte[] encode() {
-      ByteWriter out =
-          new ByteWriter()
-              .varint(before.epoch())
-              .varint(before.sequence())
-              .sized(before.chain())
-              .sized(before.digest());
-      soaBefore.write(out.varint(last).varint(bytesBefore).varint(bytesAfter).u32(serialAfter));
-      return out.varint(pieces).toBytes();
-    }
-
-    static Header decode(byte[] bytes) {
-      ByteReader in = new ByteReader(bytes);
-      return new Header(
-          new Head(in.varint(), in.varint(), in.sized(), in.sized()),
-          in.varint(),
-          in.varint(),
-          in.varint(),
-          in.u32(),
-          Rr.read(in),
-          lastCount(in));
-    }
-  }
-
   private final Store store;
+  private final Function<Name, Zone> zones;
 
-  History(Store store) {
+  /** Those that have been read, so that a commit reads nothing and writes one key. */
+  private final Map<Name, Extent> extents = new HashMap<>();
+
+  /** The function gives the zone at the end of its history. */
+  History(Store store, Function<Name, Zone> zones) {
     this.store = store;
+    this.zones = zones;
+  }
+
+  void reload() {
+    extents.clear();
   }
 
   void start(Name apex, long sequence) {
     remove(apex);
-    store.put(key(EXTENTS, apex).toBytes(), new Extent(sequence, 0, 0, true, 0).encode());
+    Extent extent = new Extent();
+    extent.oldest = sequence;
+    save(apex, extent);
   }
 
   void remove(Name apex) {
+    extents.remove(apex);
     byte[] key = key(EXTENTS, apex).toBytes();
-    if (store.get(key) != null) {
-      Extent extent = extent(apex);
-      if (extent.bytes() > 0 || extent.staged() > 0) {
+    byte[] stored = store.get(key);
+    if (stored != null) {
+      Extent extent = Extent.decode(stored);
+      if (extent.bytes > 0 || extent.staged > 0) {
         store.deletePrefix(key(PIECES, apex).toBytes());
         store.deletePrefix(key(HEADERS, apex).toBytes());
         store.deletePrefix(key(BLOCKS, apex).toBytes());
@@ -140,35 +108,39 @@ final class History {
    */
   void append(Name apex, long sequence, Steps steps) {
     Extent extent = extent(apex);
-    deletePieces(apex, sequence + 1, steps.storedPieces(), extent.staged());
+    deletePieces(apex, sequence + 1, steps.storedPieces(), extent.staged);
     for (Piece piece : steps.takePieces()) {
       store.put(pieceKey(apex, piece.sequence(), piece.index()), piece.stored());
     }
-    long bytes = extent.bytes();
-    boolean regular = extent.regular();
+    boolean changed = extent.staged != steps.openPieces();
+    extent.staged = steps.openPieces();
     for (Block block : steps.blocks()) {
+      boolean small = block.steps().length <= Header.MAX_STEPS_BYTES;
+      if (!small) {
+        store.put(key(BLOCKS, apex, block.last()), block.steps());
+      }
       Header header =
           new Header(
               block.before(),
               block.last(),
-              bytes,
-              bytes + block.bytes(),
+              extent.bytes,
+              extent.bytes + block.bytes(),
               block.serialAfter(),
               block.soaBefore(),
-              block.pieces());
-      store.put(key(BLOCKS, apex, block.last()), block.steps());
+              block.pieces(),
+              small ? block.steps() : new byte[0]);
       store.put(key(HEADERS, apex, block.last()), header.encode());
-      bytes = header.bytesAfter();
-      regular &= block.regular();
+      changed |= extent.bytes == 0 || (extent.regular && !block.regular());
+      extent.bytes = header.bytesAfter();
+      extent.regular &= block.regular();
     }
-    store.put(
-        key(EXTENTS, apex).toBytes(),
-        new Extent(extent.oldest(), extent.oldestBytes(), bytes, regular, steps.openPieces())
-            .encode());
+    if (changed) {
+      save(apex, extent);
+    }
   }
 
   int staged(Name apex) {
-    return extent(apex).staged();
+    return extent(apex).staged;
   }
 
   @Nullable Step piece(Name apex, long sequence, int index) {
@@ -178,7 +150,7 @@ final class History {
 
   /** The steps with the edits of the block that ends at a sequence. Pieces are read one by one. */
   Stream<Step> steps(Name apex, long last) {
-    Header header = Header.decode(requireNonNull(store.get(key(HEADERS, apex, last))));
+    Header header = header(apex, last);
     return header.pieces() == 0
         ? steps(apex, header).stream()
         : IntStream.range(0, header.pieces())
@@ -186,7 +158,7 @@ final class History {
   }
 
   long oldest(Name apex) {
-    return extent(apex).oldest();
+    return extent(apex).oldest;
   }
 
   List<Step> after(Name apex, long sequence, int maxBytes) {
@@ -236,21 +208,21 @@ final class History {
     if (header == null) {
       return 0;
     }
-    return extent(apex).bytes()
+    return extent(apex).bytes
         - header.bytesBefore()
         - prefix(apex, header, sequence).stream().mapToLong(step -> step.stored().length).sum();
   }
 
   OptionalLong sequenceOf(Name apex, int serial, long headSequence, int headSerial) {
     Extent extent = extent(apex);
-    if (extent.regular() || serial == headSerial) {
+    if (extent.regular || serial == headSerial) {
       long sequence = headSequence - Integer.toUnsignedLong(headSerial - serial);
-      return sequence >= extent.oldest() ? OptionalLong.of(sequence) : OptionalLong.empty();
+      return sequence >= extent.oldest ? OptionalLong.of(sequence) : OptionalLong.empty();
     }
     long[] found = {-1};
     headers(
         apex,
-        extent.oldest(),
+        extent.oldest,
         header -> {
           int first = Serials.of(header.soaBefore());
           if (Integer.compareUnsigned(serial - first, header.serialAfter() - first) < 0) {
@@ -265,16 +237,21 @@ final class History {
     return found[0] < 0 ? OptionalLong.empty() : OptionalLong.of(found[0]);
   }
 
-  void release(Name apex, long sequence, long names) {
+  void release(Name apex, long sequence) {
     Extent extent = extent(apex);
-    long keepFrom = extent.bytes() - Math.max(RECENT_BYTES, names * RECENT_BYTES_A_NAME);
-    if (keepFrom <= extent.oldestBytes()) {
+    long kept = extent.bytes - extent.oldestBytes;
+    if (kept <= RECENT_BYTES || sequence <= extent.oldest) {
+      return;
+    }
+    long keepFrom =
+        extent.bytes - Math.max(RECENT_BYTES, zones.apply(apex).size() * RECENT_BYTES_A_NAME);
+    if (keepFrom <= extent.oldestBytes) {
       return;
     }
     List<Header> gone = new ArrayList<>();
     headers(
         apex,
-        extent.oldest(),
+        extent.oldest,
         header ->
             header.last() <= sequence
                 && header.bytesAfter() <= keepFrom
@@ -282,19 +259,15 @@ final class History {
                 && gone.size() < MAX_BLOCKS_A_RELEASE);
     for (Header header : gone) {
       store.delete(key(HEADERS, apex, header.last()));
-      store.delete(key(BLOCKS, apex, header.last()));
+      if (header.steps().length == 0) {
+        store.delete(key(BLOCKS, apex, header.last()));
+      }
       deletePieces(apex, header.last(), 0, header.pieces());
     }
     if (!gone.isEmpty()) {
-      store.put(
-          key(EXTENTS, apex).toBytes(),
-          new Extent(
-                  gone.getLast().last(),
-                  gone.getLast().bytesAfter(),
-                  extent.bytes(),
-                  extent.regular(),
-                  extent.staged())
-              .encode());
+      extent.oldest = gone.getLast().last();
+      extent.oldestBytes = gone.getLast().bytesAfter();
+      save(apex, extent);
     }
   }
 
@@ -318,7 +291,11 @@ final class History {
   }
 
   private List<Step> steps(Name apex, Header header) {
-    ByteReader in = new ByteReader(requireNonNull(store.get(key(BLOCKS, apex, header.last()))));
+    ByteReader in =
+        new ByteReader(
+            header.steps().length > 0
+                ? header.steps()
+                : requireNonNull(store.get(key(BLOCKS, apex, header.last()))));
     List<Step> steps = new ArrayList<>();
     Rr soa = header.soaBefore();
     for (long sequence = header.before().sequence() + 1; in.remaining() > 0; sequence++) {
@@ -329,17 +306,27 @@ final class History {
   }
 
   private Extent extent(Name apex) {
-    byte[] bytes = store.get(key(EXTENTS, apex).toBytes());
-    if (bytes == null) {
-      throw new IllegalArgumentException(apex + " has no history");
-    }
-    ByteReader in = new ByteReader(bytes);
-    return new Extent(in.varint(), in.varint(), in.varint(), in.u8() == 1, lastCount(in));
+    return extents.computeIfAbsent(apex, this::load);
   }
 
-  /** A count that ends a value, and is 0 if the value ends before it. */
-  private static int lastCount(ByteReader in) {
-    return in.remaining() == 0 ? 0 : in.count(Integer.MAX_VALUE);
+  private Extent load(Name apex) {
+    byte[] stored = store.get(key(EXTENTS, apex).toBytes());
+    if (stored == null) {
+      throw new IllegalArgumentException(apex + " has no history");
+    }
+    Extent extent = Extent.decode(stored);
+    if (extent.bytes > 0) {
+      extent.bytes = header(apex, zones.apply(apex).head().sequence()).bytesAfter();
+    }
+    return extent;
+  }
+
+  private void save(Name apex, Extent extent) {
+    store.put(key(EXTENTS, apex).toBytes(), extent.encode());
+  }
+
+  private Header header(Name apex, long last) {
+    return Header.decode(requireNonNull(store.get(key(HEADERS, apex, last))));
   }
 
   private void deletePieces(Name apex, long sequence, int from, int to) {

@@ -35,7 +35,13 @@ public final class StoredLedger implements Ledger {
 
   public StoredLedger(Store store, ZoneEditor zones) {
     this.zones = zones;
-    this.history = new History(store);
+    this.history = new History(store, this::whole);
+  }
+
+  /** Forgets what it has read, after the store and the zones were replaced. */
+  public void reload() {
+    history.reload();
+    staged.clear();
   }
 
   @Override
@@ -111,16 +117,17 @@ public final class StoredLedger implements Ledger {
   public void commit(Draft draft) {
     Steps steps = ((TableDraft) draft).steps();
     Revision revision = ((TableDraft) draft).revision();
-    if (steps.openPieces() > 0) {
-      throw new IllegalStateException("a transaction of " + revision.apex() + " has not ended");
+    if (steps.openPieces() > 0 || !revision.isOpen()) {
+      throw new IllegalStateException(
+          "a draft of " + revision.apex() + " is unfinished or overtaken");
     }
     if (steps.blocks().isEmpty()) {
       return;
     }
     Name apex = revision.apex();
+    history.append(apex, revision.head().sequence(), steps);
     zones.commit(revision, steps.soa(), steps.head());
     staged.remove(apex);
-    history.append(apex, revision.head().sequence(), steps);
     Owners owners =
         limit ->
             steps.blocks().stream()
@@ -178,7 +185,7 @@ public final class StoredLedger implements Ledger {
 
   @Override
   public void release(Name apex, long throughSequence) {
-    history.release(apex, throughSequence, whole(apex).size());
+    history.release(apex, throughSequence);
   }
 
   private TableDraft open(Name apex) {

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestQueue {
   /** About 2,000 edits, which hold the state loop for some milliseconds. */
-  static final int COMMAND_BYTES = 96 << 10;
+  private static final int COMMAND_BYTES = 96 << 10;
+
+  /** What each zone adds to the work of a command, in bytes of edits. */
+  private static final int ZONE_BYTES = 100;
 
   static final int MAX_WAITING = 100_000;
   private static final int MAX_IN_FLIGHT = 2;
@@ -42,6 +45,11 @@ final class RequestQueue {
   RequestQueue(Replica replica, Supplier<@Nullable Name> busyZone) {
     this.busyZone = busyZone;
     this.replica = replica;
+  }
+
+  /** Whether requests of this size, to so many zones, are enough for one command. */
+  static boolean fillsCommand(long bytes, int zones) {
+    return bytes + (long) zones * ZONE_BYTES >= COMMAND_BYTES;
   }
 
   static Refusal diskFull() {
@@ -74,11 +82,13 @@ final class RequestQueue {
       if (inFlight == MAX_IN_FLIGHT || waiting.isEmpty()) {
         return;
       }
-      for (long bytes = 0; bytes < COMMAND_BYTES && !waiting.isEmpty(); ) {
+      Set<Name> zones = new HashSet<>();
+      for (long bytes = 0; !fillsCommand(bytes, zones.size()) && !waiting.isEmpty(); ) {
         Waiting next = waiting.remove();
         if (!hold(next)) {
           batch.add(next);
           bytes += next.request().length;
+          zones.addAll(next.zones());
         }
       }
       if (batch.isEmpty()) {

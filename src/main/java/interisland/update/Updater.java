@@ -52,7 +52,7 @@ public final class Updater {
     Set<Name> zones = new HashSet<>();
     for (Transaction transaction : transactions) {
       boolean large = transaction.bytes() > Pieces.BYTES;
-      if (large || batch.size() >= RequestQueue.COMMAND_BYTES) {
+      if (large || RequestQueue.fillsCommand(batch.size(), zones.size())) {
         close(batch, zones, requests);
       }
       if (large) {

@@ -3,7 +3,6 @@ package interisland.zone;
 import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +20,8 @@ final class NameTrie<V> {
 
   private sealed interface Part<V> {}
 
-  private record Branch<V>(List<@Nullable Part<V>> children) implements Part<V> {}
+  @SuppressWarnings("ArrayRecordComponent") // a list would cost each level another cache miss
+  private record Branch<V>(@Nullable Part<V>[] children) implements Part<V> {}
 
   /** The names of one hash, in order. */
   private record Leaf<V>(Name name, V value, @Nullable Leaf<V> next) implements Part<V> {}
@@ -47,7 +47,7 @@ final class NameTrie<V> {
     long hash = Name.hash(name, from, to - from);
     Part<V> part = root;
     for (int shift = 0; part instanceof Branch<V> branch; shift += BITS) {
-      part = branch.children().get(index(hash, shift));
+      part = branch.children()[index(hash, shift)];
     }
     for (Leaf<V> leaf = (Leaf<V>) part; leaf != null; leaf = leaf.next()) {
       if (Arrays.equals(leaf.name().wire(), 0, leaf.name().length(), name, from, to)) {
@@ -70,20 +70,25 @@ final class NameTrie<V> {
   }
 
   private @Nullable Part<V> with(@Nullable Part<V> part, int shift, Name name, @Nullable V value) {
-    List<@Nullable Part<V>> children;
+    @Nullable Part<V>[] children;
     if (part instanceof Branch<V> branch) {
-      children = new ArrayList<>(branch.children());
+      children = branch.children().clone();
     } else if (part instanceof Leaf<V> leaf && leaf.name().hash() != name.hash()) {
-      children = new ArrayList<>(Collections.<@Nullable Part<V>>nCopies(1 << BITS, null));
-      children.set(index(leaf.name().hash(), shift), leaf);
+      children = noChildren();
+      children[index(leaf.name().hash(), shift)] = leaf;
     } else {
       return chain((Leaf<V>) part, name, value);
     }
     int index = index(name.hash(), shift);
-    children.set(index, with(children.get(index), shift + BITS, name, value));
-    return value == null && children.stream().allMatch(Objects::isNull)
+    children[index] = with(children[index], shift + BITS, name, value);
+    return value == null && Arrays.stream(children).allMatch(Objects::isNull)
         ? null
         : new Branch<>(children);
+  }
+
+  @SuppressWarnings("unchecked") // it is empty
+  private @Nullable Part<V>[] noChildren() {
+    return (Part<V>[]) new Part<?>[1 << BITS];
   }
 
   private @Nullable Leaf<V> chain(@Nullable Leaf<V> leaf, Name name, @Nullable V value) {

@@ -271,6 +271,25 @@ class StoredLedgerTest {
   }
 
   @Test
+  void aLedgerThatStartsAgainFindsItsHistoryAsItWas() {
+    RandomEdits model = new RandomEdits(6, 0);
+    Island steady = new Island(model);
+    Island restarted = new Island(model);
+    for (int i = 0; i < 12; i++) {
+      Delta delta = model.next(i % 3 == 0 ? 100 : 2, i == 7 ? 10 : 1);
+      steady.commit(delta);
+      restarted.commit(delta);
+      restarted.ledger = new StoredLedger(restarted.store, restarted.zones);
+      assertThat(restarted.ledger.historyBytes(APEX, 0))
+          .isEqualTo(
+              steady.ledger.history(APEX, 0, 1 << 20).stream()
+                  .mapToLong(step -> step.stored().length)
+                  .sum());
+      assertThat(restarted.ledger.sequenceOf(APEX, 1)).hasValue(1);
+    }
+  }
+
+  @Test
   void onlyHistoryThatWasReleasedGoes() {
     RandomEdits model = new RandomEdits(5, 0);
     Island island = new Island(model);
