@@ -16,7 +16,7 @@ None of the rejected options was built.
 | **after each log entry, the new view against the last** | chosen: it sees what clients see, whoever made the change |
 
 `SerialGuard` hears which apexes changed. A row is stored only while an apex shows nothing, so a zone in service costs
-two trie lookups an entry and no write. A bar is a bit of its own: the feeds rewrite "withheld" at every heartbeat, and
+a few trie lookups an entry and no write. A bar is a bit of its own: the feeds rewrite "withheld" at every heartbeat, and
 would have lifted it.
 
 ## Not within one history
