@@ -102,9 +102,14 @@ public final class Custody {
     return store.get(key(PARCELS, lane).u64(index).toBytes());
   }
 
-  /** Sorts crates by the plan at this time, round the neighbours last reported silent. */
+  /** The neighbours that the sender last reported silent. */
+  public Set<String> silent() {
+    return Set.copyOf(silent);
+  }
+
+  /** Sorts crates by the plan at this time, round the silent. */
   public Sorter sorter(Topology topology, long time) {
-    return new Sorter(topology, Set.copyOf(silent), time);
+    return new Sorter(topology, silent(), time);
   }
 
   void apply(Progress progress) {

@@ -71,6 +71,14 @@ public final class Routes {
     return there.isPresent() ? arrival(to, from, there.getAsLong()) : there;
   }
 
+  /** The same, round these parties both ways. Where there is no way round, it is by the plan. */
+  public OptionalLong roundTrip(String from, String to, long time, Set<String> avoid) {
+    return route(from, to, time, 0, avoid)
+        .flatMap(there -> route(to, from, there.arrivalMs(), 0, avoid))
+        .map(back -> OptionalLong.of(back.arrivalMs()))
+        .orElseGet(() -> roundTrip(from, to, time));
+  }
+
   /**
    * Whom a party takes an origin's feed from: the nearest party on its way to the origin that can
    * serve feeds, or else the origin. It follows the links' typical latency, not the time, so it

@@ -9,12 +9,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one channel's pieces are sent again from their source. Custodians repair their own
  * hops, so this is for what a custodian lost. The wait starts once the pieces have left our custody
- * and lasts a round trip by the plan. Only the leader has one, on the state loop.
+ * and lasts a round trip by the plan, round our silent neighbours. Only the leader has one, on the
+ * state loop.
  */
 final class Reminder {
   private static final long MARGIN_MS = 10_000;
@@ -44,7 +46,11 @@ final class Reminder {
     }
   }
 
-  private record Trip(Routes routes, long start, OptionalLong end) {}
+  private record Trip(Routes routes, Set<String> silent, long start, OptionalLong end) {
+    boolean isBy(Routes plan, Set<String> avoided) {
+      return routes.equals(plan) && silent.equals(avoided);
+    }
+  }
 
   private final String island;
   private final Post.Channel channel;
@@ -75,7 +81,7 @@ final class Reminder {
       checkInherited(them, custody, routes, clock);
       while (toResend.isEmpty()
           && !away.isEmpty()
-          && isOverdue(away.getFirst(), streams, routes, clock)) {
+          && isOverdue(away.getFirst(), streams, routes, custody.silent(), clock)) {
         giveUp(away.removeFirst(), them);
       }
     }
@@ -98,13 +104,15 @@ final class Reminder {
     long since = streams.stalledSince;
     if (streams.unacknowledged.isEmpty() || (inherited != null && inherited.start != since)) {
       inherited = null;
-    } else if (!begun || (inherited != null && !inherited.routes.equals(routes))) {
-      OptionalLong once = routes.roundTrip(lane.previous(), island, since + 2 * margin(clock));
+    } else if (!begun || (inherited != null && !inherited.isBy(routes, custody.silent()))) {
+      Set<String> silent = custody.silent();
+      long slack = 2 * margin(clock);
+      OptionalLong once = routes.roundTrip(lane.previous(), island, since + slack, silent);
       OptionalLong twice =
           once.isEmpty()
               ? once
-              : routes.roundTrip(lane.previous(), island, once.getAsLong() + 2 * margin(clock));
-      inherited = new Trip(routes, since, twice);
+              : routes.roundTrip(lane.previous(), island, once.getAsLong() + slack, silent);
+      inherited = new Trip(routes, silent, since, twice);
     }
     begun = true;
     boolean stillHere = custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1);
@@ -167,7 +175,11 @@ final class Reminder {
   }
 
   private boolean isOverdue(
-      Batch batch, Correspondent.Streams streams, Routes routes, MissionClock clock) {
+      Batch batch,
+      Correspondent.Streams streams,
+      Routes routes,
+      Set<String> silent,
+      MissionClock clock) {
     // Unless later pieces have got there, these may just be queued behind those last acknowledged.
     boolean overtaken =
         streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
@@ -177,8 +189,9 @@ final class Reminder {
     if (latest < start) {
       return false;
     }
-    if (trip == null || trip.start != start || !trip.routes.equals(routes)) {
-      trip = new Trip(routes, start, routes.roundTrip(lane.previous(), island, start));
+    if (trip == null || trip.start != start || !trip.isBy(routes, silent)) {
+      trip =
+          new Trip(routes, silent, start, routes.roundTrip(lane.previous(), island, start, silent));
     }
     return trip.end.stream().anyMatch(end -> end + Dispatcher.receiptPause(end - start) < latest);
   }

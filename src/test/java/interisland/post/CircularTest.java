@@ -42,12 +42,12 @@ class CircularTest {
     final Orbiter r;
     final List<Island> outposts;
 
-    Fan(int count, Hours toR, Noise noise) {
+    Fan(int count, Hours toR, Hours fromS, Noise noise) {
       names = IntStream.range(0, count).mapToObj(i -> "o" + i).toList();
       space.link("hub", "r", toR, RATE, 10, noise).link("hub", "s", ALWAYS, RATE, 50, noise);
       for (String name : names) {
         space.islands(name).link("r", name, ALWAYS, RATE, 10, noise);
-        space.link("s", name, ALWAYS, RATE, 50, noise);
+        space.link("s", name, fromS, RATE, 50, noise);
       }
       space.publish();
       hub = new Island(space, "hub", 3, 1);
@@ -58,7 +58,7 @@ class CircularTest {
     }
 
     Fan(int count) {
-      this(count, ALWAYS, Noise.NONE);
+      this(count, ALWAYS, ALWAYS, Noise.NONE);
     }
 
     void write(int letters, int size) {
@@ -100,7 +100,7 @@ class CircularTest {
   void thirtyIslandsCostALinkLittleMoreThanOne() {
     List<Long> bytes = new ArrayList<>();
     for (int count : List.of(1, 30)) {
-      Fan fan = new Fan(count, ALWAYS, loss(0.02, 1));
+      Fan fan = new Fan(count, ALWAYS, ALWAYS, loss(0.02, 1));
       fan.write(20, SIZE);
       fan.allRead(20, 30 * SECOND);
       fan.space.run(MINUTE);
@@ -137,8 +137,17 @@ class CircularTest {
   }
 
   @Test
+  void nothingIsSentAgainWhileItTakesTheSlowWayRoundADeadRelay() {
+    Fan fan = new Fan(10, ALWAYS, new Hours(10 * MINUTE, DAY, 0), Noise.NONE);
+    fan.r.kill();
+    fan.write(10, SIZE);
+    fan.allRead(10, 11 * MINUTE);
+    assertThat(fan.bytesTo("s")).isLessThan(15 * SIZE);
+  }
+
+  @Test
   void cratesThatMissTheirContactTakeAnother() {
-    Fan fan = new Fan(10, new Hours(0, 3 * SECOND, DAY), Noise.NONE);
+    Fan fan = new Fan(10, new Hours(0, 3 * SECOND, DAY), ALWAYS, Noise.NONE);
     fan.write(20, SIZE);
     fan.space.run(10 * SECOND);
     assertThat(fan.bytesTo("r")).isGreaterThan(3 * SIZE);
