@@ -186,6 +186,9 @@ final class Reminder {
     long margin = margin(clock);
     long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, progressAt)) + margin;
     long latest = clock.now() - margin - batch.backoff;
+    if (clock.now() - margin < progressAt && overtaken) {
+      return false; // the gap has only just shown, and the last hop may be repairing it
+    }
     if (latest < start) {
       return false;
     }
