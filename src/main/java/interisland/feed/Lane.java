@@ -2,7 +2,9 @@ package interisland.feed;
 
 import interisland.post.Post;
 
-/** The two ordered streams of a session. Whatever would keep small zones waiting goes as bulk. */
+/**
+ * The two ordered streams of a session. Large copies go as bulk, so that no zone waits for them.
+ */
 enum Lane {
   QUICK(Post.Channel.DELTA, 0),
   BULK(Post.Channel.COPY, 1);

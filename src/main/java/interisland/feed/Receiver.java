@@ -87,11 +87,9 @@ final class Receiver {
   private static boolean isForDelistedZone(Feed feed, Message message) {
     Stream<Long> ids =
         switch (message) {
-          case Message.Bulletin _ -> Stream.empty();
+          case Message.Bulletin _, Message.Segment _, Message.Piece _, Message.LastStep _ ->
+              Stream.empty();
           case Message.Part part -> Stream.of(part.id());
-          case Message.Piece piece -> Stream.of(piece.id());
-          case Message.LastStep last -> Message.items(last.segment().groups()).map(Message.Run::id);
-          case Message.Segment segment -> Message.items(segment.groups()).map(Message.Run::id);
           case Message.CopyEnds ends -> Message.items(ends.groups()).map(end -> end.last().id());
         };
     return ids.anyMatch(id -> feed.catalog.get(id) == null);

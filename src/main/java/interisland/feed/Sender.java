@@ -204,13 +204,13 @@ final class Sender {
       if (spot.piece() < stretch.steps().getFirst().pieces()) {
         return piece(feed, zone, id, spot);
       }
-      if (large || bytes > 2 * SEGMENT_BYTES) {
-        return write(feed, Lane.BULK, List.of(stretch));
+      if (large) {
+        return write(feed, List.of(stretch));
       }
       stretches.add(stretch);
       room -= bytes + ZONE_BYTES;
     }
-    return stretches.isEmpty() ? null : write(feed, Lane.QUICK, stretches);
+    return stretches.isEmpty() ? null : write(feed, stretches);
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */
@@ -234,10 +234,11 @@ final class Sender {
         new byte[0]);
   }
 
+  /** In the bulk lane, a relay would hold it back behind the very segments that wait for it. */
   private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot) {
     Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
     return new Pipeline.Plan(
-        Lane.BULK,
+        Lane.QUICK,
         feed.state.version,
         List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
         piece.stored().length / USUAL_COMPRESSION,
@@ -248,7 +249,7 @@ final class Sender {
     return stretch.steps().stream().mapToLong(step -> step.stored().length).sum();
   }
 
-  private Pipeline.Plan write(Feed feed, Lane lane, List<Stretch> stretches) {
+  private Pipeline.Plan write(Feed feed, List<Stretch> stretches) {
     List<FeedCommand.Move> moves = new ArrayList<>();
     Proofs<Stretch> proofs = new Proofs<>(feed.seals);
     for (Stretch stretch : stretches) {
@@ -264,7 +265,7 @@ final class Sender {
     long epoch = feed.epoch();
     long bytes = stretches.stream().mapToLong(Sender::bytes).sum() / USUAL_COMPRESSION;
     return new Pipeline.Plan(
-        lane,
+        Lane.QUICK,
         feed.state.version,
         moves,
         bytes,

@@ -3,8 +3,12 @@ package interisland.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.feed.Archipelago.Island;
+import interisland.ledger.Draft;
 import interisland.post.Post;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -12,7 +16,9 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeliveryTest {
@@ -87,8 +93,44 @@ class DeliveryTest {
         });
     assertThat(seen).containsExactly(middle, earth.zone("earth").head());
     assertThat(sea.network.sent)
-        .filteredOn(letter -> letter.channel() == Post.Channel.COPY)
-        .hasSizeGreaterThan(2);
+        .as("its pieces have the priority of the transactions that follow it")
+        .filteredOn(letter -> letter.bytes().length > 100_000)
+        .hasSizeGreaterThan(10)
+        .allMatch(letter -> letter.channel() == Post.Channel.DELTA);
+  }
+
+  @Test
+  void joinsTheLettersOfOneNamesHugeEditAndLetsOtherZonesPassALargeTransaction() {
+    earth.add("small.earth", 1);
+    sea.awaitEqual("small.earth", earth, mars);
+    sea.awaitEqual("earth", earth, mars);
+    Random random = new Random(1);
+    List<Rr> adds =
+        Stream.generate(() -> new Rr(Name.of("big.earth"), 731, 60, new byte[60_000]))
+            .limit(50)
+            .toList();
+    adds.forEach(record -> random.nextBytes(record.data()));
+    earth.replica.entry(
+        () -> {
+          Draft draft = earth.ledger.draft(Name.of("earth"));
+          draft.apply(
+              new Delta(Serials.with(draft.soa(), Serials.of(draft.soa()) + 1), List.of(), adds));
+          earth.ledger.commit(draft);
+        });
+    sea.awaitEqual("earth", earth, mars);
+    assertThat(mars.zone("earth").at(Name.of("big.earth"))).hasSize(50);
+
+    long before = mars.zone("earth").head().sequence();
+    earth.edit("earth", 1, 12_000, 250);
+    earth.edit("small.earth");
+    List<Zones> views = new ArrayList<>();
+    mars.watch(views::add);
+    sea.awaitEqual("earth", earth, mars);
+    assertThat(views)
+        .anyMatch(
+            zones ->
+                zones.get(Name.of("small.earth")).head().sequence() == 1
+                    && zones.get(Name.of("earth")).head().sequence() == before);
   }
 
   @Test

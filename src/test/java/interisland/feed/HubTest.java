@@ -10,6 +10,7 @@ import interisland.post.Post;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,13 +48,13 @@ class HubTest {
     earth.edit("earth", 2, 12_000, 250);
     earth.edit("earth", 3, 1, 4);
     for (Island island : List.of(hub, ceres)) {
-      assertThat(
-              sea.scheduler.runUntil(
-                  () -> island.ledger.piece(Name.of("earth"), 4, 1) != null, 60_000))
-          .isTrue();
+      BooleanSupplier partWay = () -> island.ledger.piece(Name.of("earth"), 4, 1) != null;
+      sea.network.open = (_, to) -> !to.equals(island.name) || !partWay.getAsBoolean();
+      assertThat(sea.scheduler.runUntil(partWay, 60_000)).isTrue();
       assertThat(island.zone("earth").head().sequence()).isEqualTo(3);
       List.of(earth, hub, ceres).forEach(Island::restart);
     }
+    sea.network.open = (_, _) -> true;
     sea.awaitEqual("earth", earth, hub, ceres);
     assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
     assertThat(ceres.alarms()).isEmpty();
