@@ -21,6 +21,7 @@ import interisland.zonefile.RecordText;
 import interisland.zonefile.ZoneFiles;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -287,6 +288,43 @@ class WorldTest {
     world.run(10_000);
 
     assertThat(earth.alarms().active()).isEmpty();
+  }
+
+  @Test
+  void aBacklogThatWaitsAtARelayShowsSteadilyPastALargeTransaction() {
+    Hours later = new Hours(30 * World.MINUTE, World.DAY, 0, Contact.FOR_EVER);
+    World world =
+        start(
+            islands(1, true)
+                .relay("orbiter")
+                .link("earth", "orbiter", Hours.ALWAYS, 1_000_000, 1000, Noise.NONE)
+                .link("orbiter", "tharsis", later, 8000, 10, Noise.NONE));
+    Random random = new Random(1);
+    for (int serial = 0; serial < 40; serial++) {
+      List<Rr> adds =
+          random
+              .longs(serial == 1 ? 12_000 : 1000)
+              .mapToObj(name -> RecordText.parse("n%x.earth. 300 A 10.0.0.1".formatted(name)))
+              .toList();
+      world.await(
+          first(world, "earth")
+              .gateway()
+              .updater()
+              .apply(List.of(new Transaction(EARTH, List.of(), adds))));
+    }
+    long[] shownAt = new long[2];
+    for (int i = 0; i < 2; i++) {
+      long sequence = i == 0 ? 2 : 40;
+      assertThat(
+              world.runUntil(
+                  () ->
+                      requireNonNull(replica(first(world, "tharsis"))).head().sequence()
+                          >= sequence,
+                  120_000))
+          .isTrue();
+      shownAt[i] = world.now() - World.START - later.start();
+    }
+    assertThat(shownAt[0]).as("it is a quarter of the backlog").isLessThan(shownAt[1] / 2);
   }
 
   private static Blueprint islands(int nodes, boolean whole) {
