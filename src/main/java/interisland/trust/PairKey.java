@@ -22,6 +22,9 @@ final class PairKey {
   static final int SIV_BYTES = 16;
   static final int TAG_BYTES = 8;
 
+  /** Looking one up costs several times what a parcel's encryption does. */
+  private static final ThreadLocal<Cipher> CIPHERS = ThreadLocal.withInitial(PairKey::newCipher);
+
   private final SecretKeySpec cipherKey;
   // Prototypes: only ever cloned, which saves setting up the key for each datagram.
   private final Mac sivMac;
@@ -65,9 +68,17 @@ final class PairKey {
 
   static byte[] crypt(SecretKeySpec key, byte[] counter, byte[] input, int offset) {
     try {
-      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      Cipher cipher = CIPHERS.get();
       cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(counter));
       return cipher.doFinal(input, offset, input.length - offset);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Cipher newCipher() {
+    try {
+      return Cipher.getInstance("AES/CTR/NoPadding");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
