@@ -2,11 +2,12 @@
 """Sends a workload's whole backlog as ONE transaction through a lab of 3 + 3 nodes.
 
 Reports how long tickets waited meanwhile, the elections and the memory, and checks the result by
-IXFR. Give the heap with INTERISLAND_JAVA_OPTIONS.
+IXFR.
 """
 import argparse
 import http.client
 import json
+import os
 import re
 import subprocess
 import threading
@@ -89,16 +90,17 @@ class Lab:
     def __init__(self, folder):
         self.folder = folder
 
-    def run(self, *words):
+    def run(self, *words, env=None):
         command = [HOME / "bin/interisland", "lab", *words, "--dir", self.folder]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=env)
 
     def endpoints(self):
         return json.loads((self.folder / "endpoints.json").read_text())
 
-    def crash(self, name):
+    def crash(self, name, heap=None):
         self.run("kill", name)
-        self.run("start", name)
+        flags = {"INTERISLAND_JAVA_OPTIONS": "-Xmx" + heap} if heap else {}
+        self.run("start", name, env=os.environ | flags)
 
     def elections(self, node):
         return (self.folder / node["name"] / "node.log").read_text().count(" leads in term ")
@@ -132,6 +134,8 @@ def transfer(lab, node, since):
 
 
 def measure(lab, options):
+    for node in lab.endpoints()["nodes"][1:] if options.heap else []:
+        lab.crash(node["name"], options.heap)
     nodes = lab.endpoints()["nodes"]
     first = serial(nodes[0])
     body, edits = (None, 0) if options.copy else merged(options.data, options.edits)
@@ -174,6 +178,7 @@ def main():
     parser.add_argument("--edits", type=int, default=2_400_000)
     parser.add_argument("--kill", action="append", default=[], metavar="NODE@SECONDS")
     parser.add_argument("--copy", action="store_true", help="time a full copy instead")
+    parser.add_argument("--heap", help="of every node but the one that is sent it, such as 96m")
     parser.add_argument("--ixfr", action="store_true")
     options = parser.parse_args()
     options.dir.mkdir(parents=True, exist_ok=True)
