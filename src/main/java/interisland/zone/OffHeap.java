@@ -91,7 +91,7 @@ final class OffHeap {
    */
   static synchronized void retire(long bytes) {
     retiredBytes += bytes;
-    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 2);
+    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 4);
     if (retiredBytes - leastRetiredSinceCollection > allowance) {
       collectSoon();
     }

@@ -44,6 +44,7 @@ final class Shard {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int VERSION_BACK = 12;
   private static final int REPLACED_BACK = 4;
+  private static final int CACHE_LINE_BYTES = 64;
 
   final int depth;
   final int prefix;
@@ -62,6 +63,10 @@ final class Shard {
   private int deletedEntries;
 
   private long lastVersion = -1;
+
+  /** Keeps the compiler from dropping the reads that fetch memory. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
 
   /** Copies a block that {@link ShardImage#pack} or {@link #save} made. */
   Shard(byte[] block, int length, OffHeap.Place place) {
@@ -96,6 +101,12 @@ final class Shard {
    * Writes the index and the entries of a version after a block's header, and returns their end.
    */
   private int copyTo(long block, int blockMask, long version) {
+    // The appended entries are met in no order, so fetch them first in one sweep.
+    int sum = 0;
+    for (int offset = packedEnd, last = end; offset < last; offset += CACHE_LINE_BYTES) {
+      sum += ALL.get(JAVA_BYTE, address + offset);
+    }
+    fetched = sum;
     int at = HEADER_BYTES + slots * Integer.BYTES;
     // Entries lie in the order of their slots after one compaction, so most move in long runs.
     int runEnd = 0;
