@@ -8,6 +8,7 @@ import interisland.health.Refusal;
 import interisland.partial.Partials;
 import interisland.state.Replica;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,11 @@ public final class BatchingDesk implements TicketDesk {
   static final int MAX_QUEUED = 16_384;
 
   private static final int MAX_BATCH = 1024;
-  private static final int MAX_BATCH_PER_ADDRESS = 256;
+
+  /**
+   * About 5 ms of the state loop, which is all that one address can put ahead of another's miss.
+   */
+  private static final int MAX_PROPOSED_PER_ADDRESS = 256;
 
   /** As many as the log sends at once. More would only wait there, out of turn. */
   private static final int MAX_IN_FLIGHT = 2;
@@ -48,7 +53,7 @@ public final class BatchingDesk implements TicketDesk {
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
   // The state loop owns these.
-  private final Turns<InetAddress, Waiting> turns = new Turns<>();
+  private final Turns<InetAddress, Waiting> turns = new Turns<>(MAX_PROPOSED_PER_ADDRESS);
   private final Pace pace;
   private int inFlight;
   private boolean pausing;
@@ -102,22 +107,38 @@ public final class BatchingDesk implements TicketDesk {
       for (Waiting next; (next = arrived.poll()) != null; ) {
         turns.add(next.address, next);
       }
-      if (turns.isEmpty()) {
+      List<Waiting> batch = nextBatch();
+      if (batch.isEmpty()) {
         return;
       }
-      List<Waiting> batch = turns.take(MAX_BATCH, MAX_BATCH_PER_ADDRESS);
-      queued.addAndGet(-batch.size());
       ByteWriter out = new ByteWriter();
       batch.forEach(waiting -> waiting.application.write(out));
       inFlight++;
       int pauseMs = pace.pauseMs(batch.size(), replica.loop().nanos());
-      if (pauseMs > 0 && turns.isEmpty()) {
+      if (pauseMs > 0 && !turns.hasNext()) {
         pause(pauseMs);
       }
       replica
           .propose(new TicketCommand.Issue(out.toBytes(), replica.log().diskNearlyFull()))
           .whenComplete((results, failure) -> finish(batch, results, failure));
     }
+  }
+
+  /** A crowd's repeats may have become known while they waited. */
+  private List<Waiting> nextBatch() {
+    List<Waiting> batch = new ArrayList<>();
+    while (batch.size() < MAX_BATCH && turns.hasNext()) {
+      Waiting next = turns.take();
+      queued.decrementAndGet();
+      Pending known = repeats.find(next.application);
+      if (known == null) {
+        batch.add(next);
+      } else {
+        turns.done(next.address);
+        next.result.complete(known);
+      }
+    }
+    return batch;
   }
 
   private void pause(int millis) {
@@ -138,6 +159,7 @@ public final class BatchingDesk implements TicketDesk {
       @Nullable List<TicketCommand.Issued> results,
       @Nullable Throwable failure) {
     inFlight--;
+    batch.forEach(waiting -> turns.done(waiting.address));
     propose();
     Map<Partials.Fetch, OptionalLong> times = new HashMap<>();
     for (int i = 0; i < batch.size(); i++) {

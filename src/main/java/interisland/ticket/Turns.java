@@ -1,37 +1,62 @@
 package interisland.ticket;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
 
-/** A queue for each owner, served in turn, so that a long one delays no other. */
+/**
+ * A queue for each owner, served in turn, so that a long one delays no other. An owner loses its
+ * turns while it has its limit of items taken and not yet {@link #done}.
+ */
 final class Turns<K, V> {
-  private final SequencedMap<K, Deque<V>> queues = new LinkedHashMap<>();
+  private final class Lane {
+    final Deque<V> items = new ArrayDeque<>(1);
+    int taken;
+    boolean inLine;
 
-  void add(K owner, V item) {
-    queues.computeIfAbsent(owner, _ -> new ArrayDeque<>(1)).add(item);
-  }
-
-  boolean isEmpty() {
-    return queues.isEmpty();
-  }
-
-  /** Takes one item of each owner, round after round, up to a number of items or of rounds. */
-  List<V> take(int maxItems, int maxRounds) {
-    List<V> taken = new ArrayList<>();
-    for (int round = 0; round < maxRounds && taken.size() < maxItems && !isEmpty(); round++) {
-      for (int left = Math.min(queues.size(), maxItems - taken.size()); left > 0; left--) {
-        Map.Entry<K, Deque<V>> next = queues.pollFirstEntry();
-        taken.add(next.getValue().remove());
-        if (!next.getValue().isEmpty()) {
-          queues.put(next.getKey(), next.getValue());
-        }
+    void joinLine() {
+      if (!inLine && !items.isEmpty() && taken < maxTaken) {
+        inLine = true;
+        line.add(this);
       }
     }
-    return taken;
+  }
+
+  private final int maxTaken;
+  private final Map<K, Lane> lanes = new HashMap<>();
+  private final Deque<Lane> line = new ArrayDeque<>();
+
+  Turns(int maxTaken) {
+    this.maxTaken = maxTaken;
+  }
+
+  void add(K owner, V item) {
+    Lane lane = lanes.computeIfAbsent(owner, _ -> new Lane());
+    lane.items.add(item);
+    lane.joinLine();
+  }
+
+  boolean hasNext() {
+    return !line.isEmpty();
+  }
+
+  V take() {
+    Lane lane = line.remove();
+    V item = lane.items.remove();
+    lane.taken++;
+    lane.inLine = false;
+    lane.joinLine();
+    return item;
+  }
+
+  void done(K owner) {
+    Lane lane = Objects.requireNonNull(lanes.get(owner));
+    if (--lane.taken == 0 && lane.items.isEmpty()) {
+      lanes.remove(owner);
+    } else {
+      lane.joinLine();
+    }
   }
 }
