@@ -249,6 +249,25 @@ class PostTest {
   }
 
   @Test
+  void aLossBehindALongQueueIsLeftToItsHop() {
+    Space space = new Space(1, 1).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, 100 * RATE, 0, CLEAN);
+    space.link("r", "b", ALWAYS, RATE / 20, 0, CLEAN).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Orbiter(space, "r");
+    a.write("b", Channel.DELTA, 2, 1_000_000);
+    space.run(MINUTE);
+    long before = space.direction("a", "r").bytes;
+
+    AtomicInteger seen = new AtomicInteger();
+    space.direction("r", "b").drop = () -> seen.incrementAndGet() <= 20;
+
+    arrives(space, b, "a", 2, 4 * MINUTE);
+    assertThat(space.direction("a", "r").bytes - before).isLessThan(300_000);
+  }
+
+  @Test
   void aRelayWithAFullDiskLeavesParcelsWithTheirSender() {
     Space space = new Space(1, 1).islands("a", "b").relays("r");
     space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
