@@ -1,11 +1,17 @@
 package interisland.ledger;
 
+import interisland.delta.Edit;
 import interisland.delta.ScriptReader;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.zone.Records;
+import interisland.zone.Zone;
 import interisland.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Where a large transaction is cut, and how large it may be. */
 public final class Pieces {
@@ -17,10 +23,62 @@ public final class Pieces {
   /** One name's edits stay together, so this bounds a piece. */
   private static final long MAX_OWNER_BYTES = 2L * ZoneRules.MAX_OWNER_BYTES;
 
+  /** All of a transaction's edits to some names. */
+  public record Part(List<Rr> deletes, List<Rr> adds) {}
+
+  private record Item(Rr record, boolean add) {}
+
   private Pieces() {}
 
+  /**
+   * Cuts edits into parts that each suit a command, and keeps the order of each name's. Any thread
+   * may call.
+   *
+   * @param recent some version of the zone, which serves only to make the pieces compress well
+   */
+  public static List<Part> cut(List<Rr> deletes, List<Rr> adds, @Nullable Zone recent) {
+    List<Item> items =
+        Edit.sorted(
+            Stream.concat(
+                    deletes.stream().map(record -> new Item(record, false)),
+                    adds.stream().map(record -> new Item(record, true)))
+                .toList(),
+            item -> item.record().owner(),
+            item -> recent != null && recent.exists(item.record().owner()));
+    List<Part> parts = new ArrayList<>();
+    long partBytes = BYTES;
+    long ownerBytes = 0;
+    Name owner = null;
+    for (Item item : items) {
+      Rr record = item.record();
+      if (!record.owner().equals(owner)) {
+        owner = record.owner();
+        ownerBytes = 0;
+        if (partBytes >= BYTES) {
+          parts.add(new Part(new ArrayList<>(), new ArrayList<>()));
+          partBytes = 0;
+        }
+      }
+      ownerBytes += bytes(record);
+      partBytes += bytes(record);
+      checkOwner(record.owner(), ownerBytes);
+      (item.add() ? parts.getLast().adds() : parts.getLast().deletes()).add(record);
+    }
+    return parts;
+  }
+
+  public static long bytes(List<Rr> deletes, List<Rr> adds) {
+    long bytes = 0;
+    for (List<Rr> records : List.of(deletes, adds)) {
+      for (Rr record : records) {
+        bytes += bytes(record);
+      }
+    }
+    return bytes;
+  }
+
   /** What a record counts for: its owner, its data and eight bytes. */
-  public static int bytes(Rr record) {
+  static int bytes(Rr record) {
     return record.owner().length() + record.data().length + Records.HEADER_BYTES;
   }
 
@@ -33,7 +91,7 @@ public final class Pieces {
     }
   }
 
-  public static void checkOwner(Name owner, long bytes) {
+  static void checkOwner(Name owner, long bytes) {
     if (bytes > MAX_OWNER_BYTES) {
       throw new Refusal(
           Refusal.Reason.TOO_LARGE,

@@ -1,17 +1,18 @@
 package interisland.update;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.codec.ByteWriter;
-import interisland.delta.Edit;
-import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.ledger.Pieces;
 import interisland.state.Replica;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -19,54 +20,23 @@ import org.xbill.DNS.Type;
 final class LargeUpload {
   private static final long POLL_MS = 50;
 
-  private record Item(Rr record, boolean add) {}
-
   private final Replica replica;
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
   /** Transactions that share no name. The last has only the SOAs. */
   private final List<Transaction> parts = new ArrayList<>();
 
-  /**
-   * Cuts the transaction up, on the caller's thread, or refuses it as too large.
-   *
-   * @param recent some version of the zone, which serves only to make the parts compress well
-   */
+  /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
   LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent) {
     this.replica = replica;
-    List<Item> items =
-        Edit.sorted(
-            Stream.concat(
-                    whole.deletes().stream().map(record -> new Item(record, false)),
-                    whole.adds().stream().map(record -> new Item(record, true)))
-                .toList(),
-            item -> item.record().owner(),
-            item -> recent != null && recent.exists(item.record().owner()));
-    Transaction last = emptyPart(whole);
-    long partBytes = Pieces.BYTES;
-    long ownerBytes = 0;
-    Name owner = null;
-    for (Item item : items) {
-      Rr record = item.record();
-      if (!record.owner().equals(owner)) {
-        owner = record.owner();
-        ownerBytes = 0;
-        if (partBytes >= Pieces.BYTES) {
-          parts.add(emptyPart(whole));
-          partBytes = 0;
-        }
-      }
-      ownerBytes += Pieces.bytes(record);
-      partBytes += Pieces.bytes(record);
-      Pieces.checkOwner(record.owner(), ownerBytes);
-      Transaction part = record.type() == Type.SOA ? last : parts.getLast();
-      (item.add() ? part.adds() : part.deletes()).add(record);
+    Map<Boolean, List<Rr>> soas =
+        whole.adds().stream()
+            .collect(Collectors.partitioningBy(record -> record.type() == Type.SOA));
+    for (Pieces.Part part : Pieces.cut(whole.deletes(), requireNonNull(soas.get(false)), recent)) {
+      parts.add(new Transaction(whole.zone(), part.deletes(), part.adds(), whole.base()));
     }
-    parts.add(last);
-  }
-
-  private static Transaction emptyPart(Transaction whole) {
-    return new Transaction(whole.zone(), new ArrayList<>(), new ArrayList<>(), whole.base());
+    parts.add(
+        new Transaction(whole.zone(), List.of(), requireNonNull(soas.get(true)), whole.base()));
   }
 
   /** Gives an {@link Applied}. */

@@ -31,13 +31,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
 
   /** Its size, as {@link Pieces#bytes} counts. */
   long bytes() {
-    long bytes = 0;
-    for (List<Rr> records : List.of(deletes, adds)) {
-      for (Rr record : records) {
-        bytes += Pieces.bytes(record);
-      }
-    }
-    return bytes;
+    return Pieces.bytes(deletes, adds);
   }
 
   /** Gathers its edits, which are yet to be applied. */

@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
+import interisland.ledger.Pieces;
 import interisland.ownzone.ZoneDifference;
 import interisland.state.Replica;
 import interisland.upstream.TransferReader.Deltas;
@@ -19,6 +20,7 @@ import interisland.upstream.TransferReader.Whole;
 import interisland.zone.Zone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -172,9 +174,9 @@ final class Check {
                 && !Serials.isNewer(
                     Serials.of(requireNonNull(theirs.soa())),
                     Serials.of(requireNonNull(ours.soa()))));
-    return inBackground(() -> afresh ? install(theirs) : replace(requireNonNull(ours), theirs))
-        .thenCompose(replica::propose)
-        .thenApply(_ -> false);
+    return inBackground(
+            () -> afresh ? List.of(install(theirs)) : replace(requireNonNull(ours), theirs))
+        .thenCompose(this::proposeInTurn);
   }
 
   private UpstreamCommand install(Zone theirs) {
@@ -183,38 +185,64 @@ final class Check {
     return new UpstreamCommand.Install(source, parts, beganAt);
   }
 
-  private UpstreamCommand replace(Zone ours, Zone theirs) {
+  private List<UpstreamCommand> replace(Zone ours, Zone theirs) {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, false);
-    ByteWriter encoded = new ByteWriter();
     if (same && delta.isPresent()) {
       throw new Behind(Trouble.DIFFERENT);
     }
-    delta.ifPresent(change -> change.write(encoded));
-    return new UpstreamCommand.Advance(source, Serials.of(soa), encoded.toBytes(), beganAt);
+    return delta.isPresent()
+        ? commands(Serials.of(soa), List.of(delta.get()), ours)
+        : List.of(advance(Serials.of(soa), List.of(), true));
   }
 
-  /** Commits a few deltas at a time, so that other commands pass between them. */
   private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
-    return inBackground(
-            () -> {
-              Deque<UpstreamCommand> commands = new ArrayDeque<>();
-              int serial = from;
-              for (int next = 0; next < deltas.size(); serial = deltas.get(next - 1).serial()) {
-                ByteWriter encoded = new ByteWriter();
-                for (int edits = 0; edits < EDITS_A_COMMAND && next < deltas.size(); next++) {
-                  Delta delta = deltas.get(next);
-                  delta.write(encoded);
-                  edits += 1 + delta.deletes().size() + delta.adds().size();
-                }
-                commands.add(
-                    new UpstreamCommand.Advance(
-                        source, serial, encoded.toBytes(), next == deltas.size() ? beganAt : 0));
-              }
-              return commands;
-            })
-        .thenCompose(this::proposeInTurn);
+    Zone ours = upstream.zones.get(apex);
+    return inBackground(() -> commands(from, deltas, ours)).thenCompose(this::proposeInTurn);
+  }
+
+  /** A few deltas, or a part of one, to a command, so that other commands pass between them. */
+  private List<UpstreamCommand> commands(int from, List<Delta> deltas, @Nullable Zone ours) {
+    List<UpstreamCommand> commands = new ArrayList<>();
+    for (int first = 0, next = 0; first < deltas.size(); first = next) {
+      int serial = first == 0 ? from : deltas.get(first - 1).serial();
+      if (isLarge(deltas.get(first))) {
+        commands.addAll(parts(serial, deltas.get(next++), next == deltas.size(), ours));
+        continue;
+      }
+      for (int edits = 0;
+          edits < EDITS_A_COMMAND && next < deltas.size() && !isLarge(deltas.get(next));
+          next++) {
+        edits += 1 + deltas.get(next).deletes().size() + deltas.get(next).adds().size();
+      }
+      commands.add(advance(serial, deltas.subList(first, next), next == deltas.size()));
+    }
+    return commands;
+  }
+
+  private static boolean isLarge(Delta delta) {
+    return Pieces.bytes(delta.deletes(), delta.adds()) > Pieces.BYTES;
+  }
+
+  private List<UpstreamCommand> parts(
+      int serial, Delta delta, boolean current, @Nullable Zone ours) {
+    List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
+    List<UpstreamCommand> commands = new ArrayList<>();
+    for (Pieces.Part part : parts) {
+      boolean last = commands.size() == parts.size() - 1;
+      List<Delta> some = List.of(new Delta(delta.soa(), part.deletes(), part.adds()));
+      commands.add(
+          new UpstreamCommand.Part(
+              advance(serial, some, last && current), beganAt, commands.size(), last));
+    }
+    return commands;
+  }
+
+  private UpstreamCommand.Advance advance(int serial, List<Delta> deltas, boolean current) {
+    ByteWriter encoded = new ByteWriter();
+    deltas.forEach(delta -> delta.write(encoded));
+    return new UpstreamCommand.Advance(source, serial, encoded.toBytes(), current ? beganAt : 0);
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
@@ -253,7 +281,7 @@ final class Check {
     return proposeInTurn(commands);
   }
 
-  private CompletableFuture<Boolean> proposeInTurn(Deque<UpstreamCommand> commands) {
+  private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {
     CompletableFuture<?> done = completedFuture(false);
     for (UpstreamCommand command : commands) {
       done = done.thenComposeAsync(_ -> replica.propose(command), replica.loop());

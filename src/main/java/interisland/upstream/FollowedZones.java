@@ -21,6 +21,7 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * serial back without an operator's leave (P2). The state loop owns it.
  */
 final class FollowedZones {
+  /** The large delta whose first parts the ledger has staged, as so many pieces. */
+  private record Staged(long series, int parts, int pieces) {}
+
   private final Replica replica;
   private final Ledger ledger;
   private final Endings endings;
@@ -39,23 +43,28 @@ final class FollowedZones {
   /** Zones whose next copy is taken whatever its serial. */
   private final Rows<Name, Boolean> rewound;
 
+  private final Rows<Name, Staged> staged;
+
   FollowedZones(
       Replica replica,
       Ledger ledger,
       Consumer<Name> infoChanged,
       ByteWriter uncheckedPrefix,
-      ByteWriter rewoundPrefix) {
+      ByteWriter rewoundPrefix,
+      ByteWriter stagedPrefix) {
     this.replica = replica;
     this.ledger = ledger;
     this.infoChanged = infoChanged;
     endings = new Endings(replica, ledger);
     unchecked = new Rows<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
     rewound = new Rows<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
+    staged = new Rows<>(replica.store(), stagedPrefix, Name.class, Staged.class);
   }
 
   void reload() {
     unchecked.reload();
     rewound.reload();
+    staged.reload();
   }
 
   /** The island's own whole zone at an apex. */
@@ -145,11 +154,36 @@ final class FollowedZones {
 
   /** Returns the serial that the zone has reached. */
   int advance(Advance advance) {
-    Name apex = advance.source().apex();
-    Draft draft = ledger.draft(apex);
-    if (get(apex) == null || Serials.of(draft.soa()) != advance.serial()) {
+    return commit(advance, following(advance, ledger::draft));
+  }
+
+  int advance(UpstreamCommand.Part part) {
+    Name apex = part.advance().source().apex();
+    Draft draft = following(part.advance(), part.index() == 0 ? ledger::draft : ledger::resume);
+    if (part.index() > 0
+        && !new Staged(part.series(), part.index(), draft.pieces()).equals(staged.get(apex))) {
       throw overtaken();
     }
+    if (part.last()) {
+      return commit(part.advance(), draft);
+    }
+    Delta delta = Delta.read(new ByteReader(part.advance().deltas()));
+    draft.applyPiece(delta.deletes(), delta.adds());
+    ledger.stage(draft);
+    staged.put(apex, new Staged(part.series(), part.index() + 1, draft.pieces()));
+    return Serials.of(draft.soa());
+  }
+
+  private Draft following(Advance advance, Function<Name, Draft> drafting) {
+    Zone zone = get(advance.source().apex());
+    if (zone == null || Serials.of(requireNonNull(zone.soa())) != advance.serial()) {
+      throw overtaken();
+    }
+    return drafting.apply(zone.apex());
+  }
+
+  private int commit(Advance advance, Draft draft) {
+    Name apex = advance.source().apex();
     for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
       draft.apply(Delta.read(in));
     }
@@ -189,6 +223,10 @@ final class FollowedZones {
   private void settle(Name apex) {
     unchecked.put(apex, null);
     rewound.put(apex, null);
+    if (staged.get(apex) != null) {
+      staged.put(apex, null);
+      ledger.unstage(apex);
+    }
   }
 
   private void setInfo(Source source, long confirmedAt, boolean behind) {

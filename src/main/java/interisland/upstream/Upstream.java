@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
 
     Store store = replica.store();
     sources = new Rows<>(store, keyspace().key(0), Name.class, Source.class);
-    zones = new FollowedZones(replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5));
+    zones =
+        new FollowedZones(
+            replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5), keyspace().key(6));
     catalogs = new Catalogs(replica, keyspace().key(2));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
@@ -170,7 +173,8 @@ public final class Upstream implements Subject<UpstreamCommand> {
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
       case Install install -> install(install);
-      case Advance advance -> advance(advance);
+      case Advance advance -> advance(advance, () -> zones.advance(advance));
+      case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case Enrol enrol -> enrol(enrol);
       case Catalogued done -> {
         requireCurrent(done.catalog());
@@ -258,9 +262,9 @@ public final class Upstream implements Subject<UpstreamCommand> {
     troubles.set(source, null);
   }
 
-  private void advance(Advance advance) {
+  private void advance(Advance advance, IntSupplier change) {
     requireCurrent(advance.source());
-    int serial = zones.advance(advance);
+    int serial = change.getAsInt();
     if (advance.confirmedAt() != 0) {
       confirm(new Confirmed(advance.source().apex(), serial, advance.confirmedAt()));
     }

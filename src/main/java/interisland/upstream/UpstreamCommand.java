@@ -44,6 +44,14 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   record Advance(Source source, int serial, byte[] deltas, long confirmedAt)
       implements UpstreamCommand {}
 
+  /**
+   * One of the parts of a large delta. All but the last are staged as pieces.
+   *
+   * @param advance one delta, with the SOA of the whole and the edits of some names
+   * @param series tells these parts from those that another leader may be sending
+   */
+  record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
+
   /** Some of a catalog's changes, removals first. */
   record Enrol(Source catalog, List<Name> removed, List<Source> added) implements UpstreamCommand {}
 

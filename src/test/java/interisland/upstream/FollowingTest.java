@@ -5,6 +5,7 @@ import static interisland.upstream.Rig.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.codec.ByteWriter;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -87,6 +88,44 @@ class FollowingTest {
     rig.notifyOf("earth.");
     assertThat(rig.ledger.history(EARTH, 0, 1 << 20).stream().map(step -> Serials.of(step.soa())))
         .isEqualTo(IntStream.range(0, 1000).mapToObj(i -> 17 + 7 * i).toList());
+  }
+
+  @Test
+  void aLargeDeltaGoesInPartsAndStaysOneSerial() {
+    begin(1);
+    List<Object> stream = new ArrayList<>(List.of(4, 1, 2, A, 2, A, 3));
+    IntStream.range(0, 20_000).forEach(i -> stream.add("h" + i + ".earth. 60 IN A 10.0.0.1"));
+    stream.addAll(List.of(3, 4, B, 4));
+    rig.serve("earth.", 4);
+    rig.transfers.put(Type.IXFR, records(stream.toArray()));
+    rig.notifyOf("earth.");
+    assertThat(rig.serial()).isEqualTo(4);
+    assertThat(rig.earth().head().sequence()).isEqualTo(3);
+    assertThat(rig.earth().size()).isEqualTo(20_002);
+    assertThat(rig.ledger.history(EARTH, 1, 1).getFirst().pieces()).isGreaterThan(2);
+    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+  }
+
+  @Test
+  void thePartsOfTwoLeadersDeltasAreNeverMixed() {
+    begin(1);
+    Source source = rig.upstream.sources().iterator().next();
+    rig.replica.await(rig.replica.state.propose(part(source, 1, 0, A)));
+    rig.replica.await(rig.replica.state.propose(part(source, 2, 0, A2)));
+    var late = rig.replica.state.propose(part(source, 1, 1, A3));
+    rig.replica.await(rig.replica.state.propose(part(source, 2, 1, B)));
+    assertThat(late).isCompletedExceptionally();
+    assertThat(rig.serial()).isEqualTo(2);
+    assertThat(at("a.earth.")).isEqualTo(records(A2));
+    assertThat(at("b.earth.")).isEqualTo(records(B));
+  }
+
+  /** One of two parts. */
+  private static UpstreamCommand part(Source source, long series, int index, String add) {
+    ByteWriter delta = new ByteWriter();
+    new Delta(Rig.soa(EARTH, 2), List.of(), records(add)).write(delta);
+    return new UpstreamCommand.Part(
+        new UpstreamCommand.Advance(source, 1, delta.toBytes(), 0), series, index, index == 1);
   }
 
   @Test
