@@ -1,8 +1,7 @@
 package interisland.server;
 
 /**
- * When a lookup worker takes its next batch, and whether that batch is still worth answering. It
- * affects only speed, never what an answer says. One thread owns it.
+ * When a lookup worker takes its next batch. One thread owns it.
  *
  * <p>A round of the fence costs as much as dozens of lookups, so queries are left to gather between
  * rounds. That slows a client which waits for replies before it asks more, so long gaps are kept
@@ -18,18 +17,9 @@ final class Pace {
   private static final long BUSY_NANOS = 500_000;
   private static final long BUSY_NANOS_PER_QUERY = 5_000;
 
-  /**
-   * A client asks another node after 20 ms. A queue that stays longer than that is answered twice,
-   * which keeps it long.
-   */
-  static final long MAX_AGE_NANOS = 12_000_000;
-
-  /** A socket's worth. So a burst that the socket could hold is answered whole, however slowly. */
-  static final int BURST_QUERIES = 4096;
-
   private long takenAt;
   private long gapNanos;
-  private int takenSinceEmpty;
+  private boolean backlog;
 
   Pace(long now) {
     takenAt = now;
@@ -37,7 +27,7 @@ final class Pace {
 
   /** Zero or less if the next batch may be taken now. */
   long nanosToGather(long now, boolean roundUnderWay) {
-    boolean overlaps = roundUnderWay && takenSinceEmpty == 0;
+    boolean overlaps = roundUnderWay && !backlog;
     return takenAt - now + (overlaps ? Math.max(gapNanos, MAX_CALM_NANOS) : gapNanos);
   }
 
@@ -48,16 +38,11 @@ final class Pace {
    * @param busy whether other work needs the processors
    */
   void took(int queries, boolean full, boolean busy, long now) {
-    takenSinceEmpty = full ? Math.min(takenSinceEmpty + queries, BURST_QUERIES + 1) : 0;
+    backlog = full;
     if (queries > 0) {
       takenAt = now;
       long calm = Math.min(MAX_CALM_NANOS, (queries - 1) * CALM_NANOS_PER_QUERY);
       gapNanos = full ? 0 : busy ? BUSY_NANOS + queries * BUSY_NANOS_PER_QUERY : calm;
     }
-  }
-
-  /** Whether the last batch is to be dropped, if all of it is older than {@link #MAX_AGE_NANOS}. */
-  boolean isOverloaded() {
-    return takenSinceEmpty > BURST_QUERIES;
   }
 }

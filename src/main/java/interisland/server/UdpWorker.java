@@ -6,7 +6,6 @@ import interisland.fence.Rounds;
 import interisland.lookup.Query;
 import interisland.state.View;
 import interisland.udp.Batch;
-import interisland.udp.Clocks;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
 import interisland.udp.SharedPort;
@@ -72,7 +71,7 @@ final class UdpWorker implements AutoCloseable {
   private int settled;
   private Batch open = newBatch();
 
-  private final Clocks clocks = new Clocks();
+  private final Shedding shedding;
   private final OtherWork.Gauge otherWork;
   private final Pace pace = new Pace(System.nanoTime());
 
@@ -88,6 +87,7 @@ final class UdpWorker implements AutoCloseable {
     this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
     this.socket = share.requests();
+    this.shedding = new Shedding(socket);
     this.outlet = share.replies();
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
@@ -150,7 +150,7 @@ final class UdpWorker implements AutoCloseable {
   private void receive(long now) {
     socket.receive(open);
     pace.took(open.size(), open.isFull(), otherWork.isHeavy(now), now);
-    if (pace.isOverloaded() && clocks.sinceLastArrival(socket) > Pace.MAX_AGE_NANOS) {
+    if (shedding.drops(open, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {

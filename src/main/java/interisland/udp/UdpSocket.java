@@ -94,6 +94,15 @@ public final class UdpSocket {
     batch.receive(descriptor, Linux.MSG_WAITFORONE);
   }
 
+  /** Has the kernel drop what arrives while about 700 small datagrams wait, or ends that. */
+  public void keepQueueShort(boolean wanted) {
+    try {
+      set(descriptor, Linux.SOL_SOCKET, Linux.SO_RCVBUF, wanted ? BUFFER_BYTES / 6 : BUFFER_BYTES);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Sends a batch's replies, and empties it. */
   public void sendReplies(Batch batch) {
     batch.send(descriptor);
