@@ -22,6 +22,7 @@ import org.xbill.DNS.Type;
 final class Hosts {
   final Site site;
   final Answers answers;
+  final Bars bars;
   final Availability availability;
   final TicketHolders holders;
   long timed;
@@ -39,6 +40,7 @@ final class Hosts {
     random = site.world.random;
     own = model.zones.stream().filter(zone -> zone.origin.equals(site.name())).toList();
     answers = new Answers(site, model, referee, clockErrorMs);
+    bars = new Bars(site, model, referee);
     availability = new Availability(site);
     holders = new TicketHolders(site, answers, referee);
   }

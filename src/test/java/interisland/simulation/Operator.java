@@ -186,7 +186,8 @@ final class Operator {
 
   /**
    * Adopts each new epoch that an island says is on offer. The workload's jumps of serials outrun a
-   * restore's leap, so it also accepts a serial that has come round to be older.
+   * restore's leap, so it also accepts a serial that has come round to be older. {@link Bars} sees
+   * that there was cause.
    */
   private void adopt() {
     for (Site site : restores == 0 ? List.<Site>of() : world.sites()) {
@@ -198,6 +199,7 @@ final class Operator {
                 if (leader.alarms().active().stream()
                     .anyMatch(alarm -> alarm.kind().equals("older-serial"))) {
                   trial.referee.note(leader + " rewinds");
+                  trial.hosts(site).bars.rewound = true;
                   order(leader, new Rewind(List.of(ZonePattern.ALL)));
                 }
                 for (FeedStatus.Origin origin : island.feeds().status().origins()) {

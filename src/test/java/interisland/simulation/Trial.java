@@ -60,7 +60,11 @@ final class Trial {
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
     }
-    world.starting = histories::watch;
+    world.starting =
+        machine -> {
+          histories.watch(machine);
+          hosts(machine.site).bars.watch(machine);
+        };
     histories.saved =
         (site, version) -> {
           hosts(site).answers.saved(version);
