@@ -29,6 +29,7 @@ Sequences mislead across a fork, so an adopted fork's copy arrives barred, and i
 
 The simulation's workload jumps serials by up to 2^31, and restores by a leap of 100 million. Two of its quick seeds (25 and 124) stalled
 at once under the guard: a replica had been going to an older serial there, unseen by an invariant that orders by epoch. Its operator now rewinds.
+That alone would have hidden a bar with no cause, so `Bars` judges each one by the model. Both seeds pass it at `60c3a50`.
 
 ## Withhold, or keep the old version
 
