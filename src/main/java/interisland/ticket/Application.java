@@ -2,6 +2,7 @@ package interisland.ticket;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A requester's question, on its way through the log to become a ticket. */
@@ -10,6 +11,12 @@ record Application(byte[] inbox, byte[] address, Question question) {
     byte[] inbox = in.sized();
     byte[] address = in.sized();
     return new Application(inbox, address.length == 0 ? inbox : address, Question.read(in));
+  }
+
+  /** Stands for the inbox and question. A hash map copes with texts that were made to collide. */
+  String key() {
+    return new String(
+        question.write(new ByteWriter().sized(inbox)).toBytes(), StandardCharsets.ISO_8859_1);
   }
 
   ByteWriter write(ByteWriter out) {

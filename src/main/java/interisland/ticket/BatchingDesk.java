@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,12 +44,19 @@ public final class BatchingDesk implements TicketDesk {
   private static final int FULL_DISK_PATIENCE_MS = 1000;
 
   private record Waiting(
-      InetAddress address, Application application, CompletableFuture<Pending> result) {}
+      InetAddress address,
+      Application application,
+      String key,
+      CompletableFuture<Pending> result) {}
 
   private final Replica replica;
   private final Repeats repeats;
   private final Partials partials;
   private final Queue<Waiting> arrived = new ConcurrentLinkedQueue<>();
+
+  /** The misses that are queued or proposed. A client's retries join them, as in an election. */
+  private final Map<String, CompletableFuture<Pending>> underWay = new ConcurrentHashMap<>();
+
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
@@ -71,7 +79,8 @@ public final class BatchingDesk implements TicketDesk {
     Question question = new Question(name, type, confirm);
     Application application =
         new Application(requester.inbox(), requester.address().getAddress(), question);
-    Pending known = repeats.find(application);
+    String key = application.key();
+    Pending known = repeats.find(key);
     if (known != null) {
       return CompletableFuture.completedFuture(known);
     }
@@ -81,7 +90,12 @@ public final class BatchingDesk implements TicketDesk {
           new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
     }
     CompletableFuture<Pending> result = new CompletableFuture<>();
-    arrived.add(new Waiting(requester.address(), application, result));
+    CompletableFuture<Pending> earlier = confirm ? null : underWay.putIfAbsent(key, result);
+    if (earlier != null) {
+      queued.decrementAndGet();
+      return earlier;
+    }
+    arrived.add(new Waiting(requester.address(), application, key, result));
     if (scheduled.compareAndSet(false, true)) {
       replica.loop().execute(this::propose);
     }
@@ -130,15 +144,20 @@ public final class BatchingDesk implements TicketDesk {
     while (batch.size() < MAX_BATCH && turns.hasNext()) {
       Waiting next = turns.take();
       queued.decrementAndGet();
-      Pending known = repeats.find(next.application);
+      Pending known = repeats.find(next.key);
       if (known == null) {
         batch.add(next);
       } else {
-        turns.done(next.address);
+        release(next);
         next.result.complete(known);
       }
     }
     return batch;
+  }
+
+  private void release(Waiting waiting) {
+    underWay.remove(waiting.key);
+    turns.done(waiting.address);
   }
 
   private void pause(int millis) {
@@ -159,7 +178,7 @@ public final class BatchingDesk implements TicketDesk {
       @Nullable List<TicketCommand.Issued> results,
       @Nullable Throwable failure) {
     inFlight--;
-    batch.forEach(waiting -> turns.done(waiting.address));
+    batch.forEach(this::release);
     propose();
     Map<Partials.Fetch, OptionalLong> times = new HashMap<>();
     for (int i = 0; i < batch.size(); i++) {

@@ -1,8 +1,5 @@
 package interisland.ticket;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import interisland.codec.ByteWriter;
 import interisland.state.Replica;
 import interisland.ticket.TicketDesk.Pending;
 import java.util.ArrayDeque;
@@ -39,13 +36,14 @@ final class Repeats {
     this.replica = replica;
   }
 
-  @Nullable Pending find(Application application) {
-    Known found = known.isEmpty() ? null : known.get(key(application));
+  /** By {@link Application#key}. */
+  @Nullable Pending find(String key) {
+    Known found = known.get(key);
     return found != null && found.holdsAt(replica.clock().now()) ? found.ticket : null;
   }
 
   void note(Application application, Pending ticket) {
-    Known entry = new Known(key(application), ticket, replica.clock().now());
+    Known entry = new Known(application.key(), ticket, replica.clock().now());
     known.put(entry.key, entry);
     oldestFirst.add(entry);
     if (oldestFirst.size() > MAX_KEPT) {
@@ -59,7 +57,7 @@ final class Repeats {
   /** The ticket is answered. */
   void forget(Application application) {
     if (!known.isEmpty()) {
-      known.remove(key(application));
+      known.remove(application.key());
     }
   }
 
@@ -82,11 +80,5 @@ final class Repeats {
   private void dropOldest() {
     Known oldest = oldestFirst.remove();
     known.remove(oldest.key, oldest);
-  }
-
-  /** Text, as a hash map copes with texts that were made to collide. */
-  private static String key(Application application) {
-    ByteWriter key = application.question().write(new ByteWriter().sized(application.inbox()));
-    return new String(key.toBytes(), ISO_8859_1);
   }
 }

@@ -205,7 +205,8 @@ public final class Tickets implements Subject<TicketCommand> {
     Partials.Fetch fetch =
         missed ? partials.want(answer.last(), question.type(), confirming) : null;
     String id = book.ids.id(ticket);
-    if (repeated && fetch != null) {
+    // A node that lags could give an answered ticket to one who wants a fresh confirmation.
+    if (repeated && fetch != null && !question.confirm()) {
       repeats.note(application, new TicketDesk.Pending(id, partials.expectedAt(fetch)));
     }
     return new TicketCommand.Granted(id, fetch);
@@ -218,7 +219,7 @@ public final class Tickets implements Subject<TicketCommand> {
       return "this island holds or awaits its limit of " + nameLimit + " names on demand";
     }
     long reserve = nameLimit / RESERVE_DIVISOR;
-    return room <= reserve && book().issuedTo(address) >= reserve / RESERVE_SHARES
+    return room <= reserve && book().issuedTo(address) >= Math.ceilDiv(reserve, RESERVE_SHARES)
         ? "this island is near its limit of names on demand, and keeps the rest for other addresses"
         : null;
   }

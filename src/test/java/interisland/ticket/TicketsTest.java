@@ -148,6 +148,24 @@ class TicketsTest {
   }
 
   @Test
+  void retriesOfAMissThatWaitsTakeNoRoomInTheQueue() {
+    world.link(false);
+    var retries =
+        IntStream.range(0, 2 * BatchingDesk.MAX_QUEUED)
+            .mapToObj(i -> mars.desk.issue(host(i % 2), Name.of("www.earth"), Type.A, false))
+            .toList();
+    assertThat(retries.stream().map(retry -> mars.replica.await(retry).id()).distinct()).hasSize(2);
+  }
+
+  @Test
+  void aSmallLimitOnNamesHasAReserveToo() {
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.SetNameLimit(10)));
+    IntStream.range(0, 9).forEach(i -> mars.ask("junk" + i + ".earth"));
+    assertThatThrownBy(() -> mars.ask("more.earth")).hasMessageContaining("other addresses");
+    assertThat(mars.ask(host(2), "more.earth", false)).isNotEmpty();
+  }
+
+  @Test
   void aRepeatsExpectedTimeFollowsTheClock() {
     world.link(false);
     mars.ask("www.earth");
