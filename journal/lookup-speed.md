@@ -1,7 +1,7 @@
 # Lookup speed
 
 Current figures are in [docs/performance-lookups.md](../docs/performance-lookups.md). The goal of twice
-Knot's and NSD's rate was not reached.
+Knot's and NSD's rate for each core was not reached.
 
 ## Where the time goes
 
@@ -62,9 +62,50 @@ any lease could gain: little at saturation, but two thirds of the CPU at 20,000 
 - **That a load thread sends 100,000 a second.** Two worst days at 400,000 with four threads measured
   only the generator. At 200,000 with four it fell behind again, with retries outnumbering lookups.
 
-## Left to find
+## The generator's share
 
-Whether the island or the generator gave way first at 200,000 a second: run it with `--threads 12`.
-Collector pauses in a drain averaged 3 to 8 ms in most nodes, which could explain a held name's
-p99 of 4.7 ms; no other collector was tried. A miss allocates and crosses three threads even when it
-will be refused or repeats a question, and a flood of them slows every lookup.
+28% of a saturated node's samples were in one unlock under `sock_def_readable`: waking the client. The layout had
+quietly left the generator asleep in `epoll`, since it polls only when a core is left over for everything else. A
+polling generator also kept its sockets in the epoll set, and now does not (`9f926c9`). This changes the method, not
+the product, and helps every server alike. CPU µs a lookup at saturation, one core a node, three runs each:
+
+| | Interisland | Knot | NSD | C echo |
+|---|---|---|---|---|
+| the generator sleeps | 6.2-7.5 | 9.4-9.5 | 9.0-10.8 | 5.5-5.8 |
+| it polls, with no epoll | 4.7-4.9 | 6.1-7.1 | 6.9-7.6 | 3.6-3.7 |
+
+So the better peer costs under twice what an echo does, and **no server on UDP sockets can be twice as fast here**.
+Java's part of a lookup is 0.43 µs alone and about 0.7 µs in a node, a third of it cache misses.
+
+## The kernel's share
+
+Tried first in a C echo, and then in the product (`69dc5f1`). CPU µs a lookup, median (range):
+
+| | C echo, 3 runs | Interisland, 5 runs |
+|---|---|---|
+| one socket a worker | 3.53 (3.40-3.58) | 4.69 (4.61-4.84) |
+| no fragments, so no IP ID | 3.43 (3.43-3.50) | 4.74 (4.28-4.89) |
+| a second socket for replies | 3.51 (3.41-3.53) | |
+| both (chosen) | 3.37 (3.25-3.49) | 4.36 (4.27-4.70) |
+
+Neither shows alone. The second socket must receive nothing, which takes a three-step filter on the port. That filter
+deals queries at random, and so also lets one client socket use every worker. Replies are at most 1,260 bytes with
+their headers, so forbidding fragments loses none on a path that could carry IPv6.
+
+Two faster ways were left alone. UDP segmentation would send several replies to one client socket as one packet:
+a benchmark's few sockets would gain much, and 30,000 hosts nothing. `AF_XDP` needs privileges and goes round the
+firewall, and Knot has it too, so the fair comparison would move with it.
+
+## TCP
+
+`dnsperf -m tcp` against one server of two cores, at a quarter of the size. Lookups a second, two runs each:
+
+| connections, outstanding | Interisland | Knot | NSD |
+|---|---|---|---|
+| 8, 400 | 200,000 (cold), 335,000 | 68,000, 73,000 | 83,000, 84,000 |
+| 100, 100 | 75,000, 100,000 | 99,000, 111,000 | 74,000, 77,000 |
+| 1, 1 | 3,200, 3,400 | 9,500, 10,000 | 10,400, 11,300 |
+
+One question at a time takes 0.3 ms, against 0.1: a round of the fence, and a wake-up for each of five threads. It was left so.
+
+What limits the worst day is in [overload.md](overload.md).

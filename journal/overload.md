@@ -1,0 +1,69 @@
+# Staying on time near saturation
+
+The goal is the highest rate at which the worst day keeps its p99. The figures here are from single runs at a quarter
+of the size, on two cores a node, with other work on the machine's other cores. Current ones are in
+[docs/performance-lookups.md](../docs/performance-lookups.md).
+
+## The problem
+
+An earlier verdict, that 100,000 lookups a second fail, came from cores that were shared and a generator that was
+too small. On quiet cores the same design held 200,000. At 400,000 it collapsed, and a line a second of each
+thread's CPU beside the client's counts showed three separate causes.
+
+## A node left behind
+
+When the drain began, one node's cold code put it 250 ms behind. The others went on without it, and it refused
+240,000 to 280,000 lookups a second for four seconds. A refusal costs as much as an answer, so it saved nothing, and
+each came back as a retry.
+
+Nobody waits for a replica's delta to show, so hurrying was pointless. Patience is now 3 s, but only while the peer
+keeps building and no read awaits the view (`6a739f0`). Plain 3 s was rejected because an update is acknowledged
+when it is visible. The same run then had no refusal.
+
+## Rounds
+
+Waking a thread costs about 30 µs on these virtual machines, and a round wakes three. CPU µs a lookup, two runs each:
+
+| gap between rounds | 200,000/s | 400,000/s | closed loop, 64 outstanding a worker |
+|---|---|---|---|
+| 25 µs a query, at most 500 µs | 13.1, 13.3 | 6.3, 6.4 | 616,000 and 632,000/s |
+| 110 µs times the root of the batch (`6a739f0`) | 9.3, 9.5 | 5.7, 6.0 | 444,000 and 447,000/s |
+
+The second design used the kernel's stamp of the last arrival to notice a closed loop, whose clients fall silent
+during the gap. That guess was wrong: a closed loop over three nodes looks like steady arrivals to each of them.
+
+A saved wake-up is worth something only if another thread wants the core. So the long gaps now apply only while
+the rest of the process takes over 15% of the cores (`a392160`). Total CPU was not used as the signal, since a
+saturating client would trip it and throttle itself. On two survivors at 480,000 a second with 1% misses, the workers
+and the probes' thread took 106 to 112% of a core, against 123% with short gaps. A flat 1.5 ms was no better.
+
+## A queue that feeds itself
+
+The client asks again after 20 ms. Once a queue is that long every query is answered twice, and the overload outlasts
+its cause. Two cold survivors at 480,000 a second, with one paused for 40 ms every 6 s:
+
+| | late lookups in each 3 s, from the 12th second on |
+|---|---|
+| no shedding, long gaps | 1.4 million, 1.4 million, 1.2 million, 1.1 million, 266,000, 68,000 |
+| no shedding, short gaps | 793,000, 12,000, 2,200, 16,000, 3,700, 11,000 |
+| queries over 12 ms old are dropped | 2,200, 12,000, 2,800, 16,000, 2,900, 14,000 |
+
+A smaller socket buffer would do the same with no code, but would also lose a burst that a stock resolver sends
+once. So nothing is dropped until a socket's worth has been taken without a break.
+
+That was not enough. With twelve load threads, a cold island at 480,000 to 600,000 a second never recovered in six
+runs of six: up to six tries a lookup arrived, and reading them to drop them took the cores. Four load threads had
+hidden this, since they could not send such a storm. Now the first drop also shrinks the socket's buffer, so that the
+kernel drops for free (`6ff1199`). Two cold one-core nodes at 200,000 a second:
+
+| | late in seconds 0-3 | 3-6 | 6-9 |
+|---|---|---|---|
+| read and drop | 464,000 | 329,000 | 54,000 |
+| the kernel drops | 372,000 | 25,000 | 2,100 |
+
+## What did not help
+
+- Pinning each worker to a core, niceness -10 for workers, and -20 for the probes' thread: no difference beyond the
+  noise, in three turns each within one run.
+- Niceness 10 for the compiler and 15 for RocksDB and checkpoints: the one run with it failed, and the one without passed.
+- The workers' priority for the log and the state loop: misses were a little quicker, and a cold start took 3 s longer to settle.
