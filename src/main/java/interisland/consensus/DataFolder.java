@@ -5,6 +5,7 @@ import interisland.store.Disk;
 import interisland.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,7 @@ final class DataFolder {
   }
 
   void checkWritable() {
+    List.of(log, checkpoints, Stamp.folder(disk)).forEach(this::checkPermitted);
     Path probe = Folders.create(scratch).resolve("probe");
     try {
       disk.sync(Files.write(probe, new byte[64 << 10]));
@@ -50,6 +52,20 @@ final class DataFolder {
       throw new UncheckedIOException(disk.root() + ": " + e.getMessage(), e);
     } finally {
       Folders.delete(probe);
+    }
+  }
+
+  private void checkPermitted(Path path) {
+    boolean folder = Files.isDirectory(path);
+    boolean permitted =
+        Files.isReadable(path) && (Files.isWritable(path) || !(folder || path.startsWith(log)));
+    if (!permitted && Files.exists(path)) {
+      throw new UncheckedIOException(
+          path + ": permission denied; give it to the node's user",
+          new AccessDeniedException(path.toString()));
+    }
+    if (folder) {
+      Folders.list(path).forEach(this::checkPermitted);
     }
   }
 

@@ -262,7 +262,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void open() {
-    // Otherwise a quota or a read-only disk would pass for damage.
+    // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
     data.checkWritable();
     DataFolder.Contents contents;
     try {

@@ -1,6 +1,7 @@
 package interisland.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import interisland.health.Alarms;
 import interisland.lab.FreePorts;
@@ -16,10 +17,12 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +142,27 @@ class RealClusterTest {
     assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
     assertThat(Files.exists(data.resolve("set-aside")))
         .isEqualTo(fault.equals("copy") || fault.equals("damaged"));
+  }
+
+  @Test
+  @Timeout(120)
+  void aFileThatMayNotBeReadIsNotTakenForDamage() throws Exception {
+    Path file = folder.resolve("node-0/log/CURRENT");
+    assumeFalse(Files.isReadable(forbid(Files.createFile(folder.resolve("probe")))), "not as root");
+    nodes[0].close();
+    forbid(file);
+    nodes[0] = new Node(0);
+    while (nodes[0].alarms.active().isEmpty()) {
+      Thread.sleep(20);
+    }
+    assertThat(nodes[0].alarms.active().toString()).contains("disk-failed", "permission denied");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    assertAllAgree();
+    assertThat(folder.resolve("node-0/set-aside")).doesNotExist();
+  }
+
+  private static Path forbid(Path file) throws IOException {
+    return Files.setPosixFilePermissions(file, Set.of());
   }
 
   private void write(Node node) throws Exception {
