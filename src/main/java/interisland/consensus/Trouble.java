@@ -9,7 +9,7 @@ enum Trouble {
   DISK_NEARLY_FULL("disk-nearly-full", "it has %s MiB free, and refuses updates and new tickets"),
   UNTRUSTED_FOLDER(
       "untrusted-folder",
-      "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state"),
+      "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If the folder was only moved, and no such majority is left, stop it and run: interisland vouch CONFIG"),
   CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
   NOT_A_MEMBER("not-a-member", "its island has no member of this name at %s; add it, or stop it"),
   PEER_PROTOCOL("peer-protocol", "a peer's message cannot be read: %s");

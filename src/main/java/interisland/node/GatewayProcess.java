@@ -77,7 +77,6 @@ public final class GatewayProcess {
                 Clock.systemUTC(),
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
-    HeapTrim.start();
     gateway.start();
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
