@@ -121,7 +121,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void start() {
     guarded(data::clearScratch);
-    new PeerInbox(self, around, peers, this::guarded, this::handle).listen();
+    new PeerInbox(self, around, peers, this::guarded, this::handle).listen(this::hungUp);
     guarded(this::tick);
     around.raft().repeat(TICK_MS, () -> guarded(this::tick));
   }
@@ -358,6 +358,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     stop(Condition.STOPPED);
     open();
     report();
+  }
+
+  private void hungUp(Member peer) {
+    if (raft != null) {
+      raft.suspect(peer);
+    }
   }
 
   private void handle(Member from, Message message) {

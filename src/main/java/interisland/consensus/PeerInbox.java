@@ -33,11 +33,12 @@ final class PeerInbox {
     this.handler = handler;
   }
 
-  void listen() {
-    around.network().listen(this::queue);
+  void listen(Consumer<Member> hungUp) {
+    around.network().onHangUp(bytes -> queue(bytes, (sender, _) -> hungUp.accept(sender)));
+    around.network().listen(bytes -> queue(bytes, handler));
   }
 
-  private void queue(byte[] bytes) {
+  private void queue(byte[] bytes, BiConsumer<Member, Message> taker) {
     if (queuedBytes.get() < MAX_BYTES) {
       queuedBytes.addAndGet(bytes.length);
       around
@@ -45,16 +46,16 @@ final class PeerInbox {
           .executeHere(
               () -> {
                 queuedBytes.addAndGet(-bytes.length);
-                guard.accept(() -> deliver(bytes));
+                guard.accept(() -> deliver(bytes, taker));
               });
     }
   }
 
-  private void deliver(byte[] bytes) {
+  private void deliver(byte[] bytes, BiConsumer<Member, Message> taker) {
     try {
       Envelope envelope = Envelope.decode(bytes);
       if (peers.admit(envelope)) {
-        handler.accept(envelope.sender(), envelope.message());
+        taker.accept(envelope.sender(), envelope.message());
       }
     } catch (MalformedException e) {
       Trouble.PEER_PROTOCOL.raise(around.alarms(), self, e.getMessage());

@@ -40,6 +40,10 @@ final class RaftClock extends Clock {
     return (long) Math.ceil(raftMillis / speed);
   }
 
+  void skip(long raftMillis) {
+    millis += (double) raftMillis;
+  }
+
   /** Notes how long a sync took. A single slow one changes nothing. */
   void synced(long nanos) {
     syncs = (syncs + 1) % syncNanos.length;

@@ -66,6 +66,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   private static final int MAX_UNCOMMITTED_ENTRIES = 64;
   private static final int MAX_ENTRIES_FROM_DISK = 256;
+  private static final long FIRST_TURN_MS = 3;
+  private static final long TURN_MS = 20;
   private static final long QUIET_NANOS = 50_000_000;
 
   private final LogStore log;
@@ -157,6 +159,32 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   /** Asks a voter to take over as leader. */
   void handOver(Member successor) {
     node.transferLeadership(RaftModels.endpoint(successor));
+  }
+
+  /**
+   * If the peer is the leader, takes its heartbeats for overdue now. The voters stand in turn, so
+   * that they do not split the vote. Those who still hear the leader refuse, as in any pre-vote.
+   */
+  void suspect(Member peer) {
+    if (!peer.equals(leader())) {
+      return;
+    }
+    clock.skip(TimeUnit.SECONDS.toMillis(CONFIG.getLeaderHeartbeatTimeoutSecs()));
+    int turn =
+        voters().stream()
+            .filter(voter -> !voter.equals(peer))
+            .toList()
+            .indexOf(RaftModels.member(state.localEndpoint()));
+    Runnable stand =
+        () -> {
+          if (peer.equals(leader()) && node.isLeaderHeartbeatTimeoutElapsed()) {
+            node.leader(null);
+            node.runPreVote();
+          }
+        };
+    if (turn >= 0) {
+      loop.schedule(FIRST_TURN_MS + turn * TURN_MS, () -> step(stand));
+    }
   }
 
   void receive(Member sender, byte[] bytes) {

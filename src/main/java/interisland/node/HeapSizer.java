@@ -93,7 +93,8 @@ public final class HeapSizer {
 
   private void keepFree(long bytes) {
     long held = oldGeneration.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-    int percent = Math.clamp(100 * bytes / (bytes + held + 1), LEAST_FREE_PERCENT, MOST_FREE_PERCENT);
+    int percent =
+        Math.clamp(100 * bytes / (bytes + held + 1), LEAST_FREE_PERCENT, MOST_FREE_PERCENT);
     if (percent != freePercent) {
       freePercent = percent;
       // The least may never exceed the most.

@@ -12,6 +12,12 @@ public interface PeerNetwork {
   /** Starts to hand over what arrives, on any thread. That peer waits for the receiver. */
   void listen(Consumer<byte[]> receiver);
 
+  /**
+   * Before {@link #listen}: asks to be given, once more, the last message of each connection that
+   * ends. Its sender has probably died. A peer may also die with no such sign.
+   */
+  default void onHangUp(Consumer<byte[]> lastWords) {}
+
   /** Sends a message to {@code host:port} without waiting, or drops it if the peer lags. */
   void send(String address, byte[] message);
 }

@@ -43,6 +43,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private final Deque<Socket> handshaking = new ConcurrentLinkedDeque<>();
   private PeerCredentials credentials;
   private volatile SSLContext tls;
+  private volatile Consumer<byte[]> lastWords = _ -> {};
   private volatile @Nullable Thread acceptor;
 
   /** Binds the peer port at once. */
@@ -75,6 +76,11 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       credentials = next;
       disconnect();
     }
+  }
+
+  @Override
+  public void onHangUp(Consumer<byte[]> lastWords) {
+    this.lastWords = lastWords;
   }
 
   @Override
@@ -144,6 +150,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   }
 
   private void read(Socket socket, Consumer<byte[]> receiver) {
+    byte[] last = null;
     try (socket) {
       socket.setSoTimeout(HANDSHAKE_MS);
       socket.setTcpNoDelay(true);
@@ -162,10 +169,14 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         }
         byte[] message = new byte[length];
         in.readFully(message);
+        last = message;
         receiver.accept(message);
       }
     } catch (IOException e) {
       LOG.debug("connection from {} ended", socket.getRemoteSocketAddress(), e);
+      if (last != null && !listener.isClosed()) {
+        lastWords.accept(last);
+      }
     } finally {
       handshaking.remove(socket);
       inbound.remove(socket);

@@ -44,6 +44,45 @@ class ClusterNodeTest {
   }
 
   @Test
+  void commandsResumeSoonerWhenTheDeadLeadersConnectionsClose() {
+    int prompt = 0;
+    for (int seed = 0; seed < 50; seed++) {
+      SimulatedIsland run = new SimulatedIsland(seed, seed % 2 == 0 ? 3 : 5);
+      run.assertConverges();
+      Node leader = run.leader();
+      List<Node> followers = run.followers();
+      if (seed % 3 == 0) {
+        run.network.cut(leader.member.address(), followers.getFirst().member.address());
+        run.write(leader, 1);
+        run.network.heal();
+      }
+      leader.kill();
+      run.hangUp(leader, followers);
+      long start = run.scheduler.millis();
+      CompletableFuture<Object> result = followers.getLast().propose(100);
+      run.await("seed " + seed, result::isDone, 300);
+      assertThat(result).isCompleted();
+      prompt += run.scheduler.millis() - start <= 50 ? 1 : 0;
+    }
+    assertThat(prompt).as("a few may meet a split vote").isGreaterThanOrEqualTo(45);
+  }
+
+  @Test
+  void oneBrokenConnectionCausesNoElectionAndPreventsNone() {
+    island.assertConverges();
+    Node leader = island.leader();
+    int term = leader.log.status().term();
+    for (Node follower : island.followers()) {
+      island.hangUp(leader, List.of(follower));
+      island.run(1000);
+    }
+    island.assertConverges();
+    assertThat(leader.log.status().term()).isEqualTo(term);
+    leader.kill();
+    island.assertConverges();
+  }
+
+  @Test
   void theLongerLogWinsAgainstALaterTerm() {
     island.assertConverges();
     Node longer = island.leader();

@@ -38,7 +38,9 @@ class LogSimulationTest {
     assertThat(logged.toString(UTF_8)).doesNotContain("ERROR io.microraft");
   }
 
-  /** With costly commands, a node that starts takes checkpoints as shortcuts. */
+  /**
+   * With costly commands, a node that starts takes shortcuts. Those runs also break connections.
+   */
   @ParameterizedTest
   @ValueSource(longs = {0, 20_000_000})
   void keepsItsInvariantsAndRecoversFromEveryFault(long commandNanos) {
@@ -93,7 +95,11 @@ class LogSimulationTest {
     /** Returns the final state's hash. */
     long play() {
       for (int round = 0; round < 40; round++) {
-        strike(any());
+        Node struck = any();
+        strike(struck);
+        if (island.commandNanos > 0 && random.nextBoolean()) {
+          island.hangUp(struck, random.nextBoolean() ? island.nodes : List.of(any()));
+        }
         for (int step = random.nextInt(60); step > 0; step--) {
           load();
           island.run(random.nextInt(30));

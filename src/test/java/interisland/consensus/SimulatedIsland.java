@@ -260,6 +260,10 @@ final class SimulatedIsland {
     }
   }
 
+  void hangUp(Node from, List<Node> to) {
+    to.forEach(other -> network.hangUp(from.member.address(), other.member.address()));
+  }
+
   void run(long millis) {
     scheduler.runFor(millis);
     check();

@@ -17,6 +17,8 @@ public final class MemoryNetwork {
   private final Scheduler.Host wire;
   private final RandomGenerator random;
   private final Map<String, Consumer<byte[]>> receivers = new HashMap<>();
+  private final Map<String, Consumer<byte[]>> lastWords = new HashMap<>();
+  private final Map<Route, byte[]> lastSent = new HashMap<>();
   private final Map<Route, Long> lastArrival = new HashMap<>();
   private final Set<Route> cuts = new HashSet<>();
   private long minDelayNanos = 100_000;
@@ -36,6 +38,11 @@ public final class MemoryNetwork {
       @Override
       public void listen(Consumer<byte[]> receiver) {
         receivers.put(address, receiver);
+      }
+
+      @Override
+      public void onHangUp(Consumer<byte[]> listener) {
+        lastWords.put(address, listener);
       }
 
       @Override
@@ -66,6 +73,14 @@ public final class MemoryNetwork {
     cuts.add(new Route(from, to));
   }
 
+  /** Ends a connection, after what is on its way, whether or not its sender has died. */
+  public void hangUp(String from, String to) {
+    byte[] last = lastSent.remove(new Route(from, to));
+    if (last != null && !isCut(from, to)) {
+      wire.scheduleNanos(maxDelayNanos, () -> lastWords.getOrDefault(to, _ -> {}).accept(last));
+    }
+  }
+
   public void heal() {
     cuts.clear();
   }
@@ -79,6 +94,7 @@ public final class MemoryNetwork {
     if (cuts.contains(route)) {
       return;
     }
+    lastSent.put(route, message);
     Runnable delivery = () -> receivers.getOrDefault(route.to(), _ -> {}).accept(message);
     if (random.nextDouble() >= loss) {
       long arrival =

@@ -83,6 +83,19 @@ class TlsNetworkTest {
   }
 
   @Test
+  void reportsTheLastMessageOfASenderThatIsGone() throws Exception {
+    TlsNetwork receiver = open(OURS);
+    BlockingQueue<byte[]> lastWords = new LinkedBlockingQueue<>();
+    receiver.onHangUp(lastWords::add);
+    TlsNetwork sender = open(OURS);
+    sender.send(address(receiver), new byte[7]);
+    assertThat(received.poll(20, TimeUnit.SECONDS)).hasSize(7);
+    assertThat(lastWords).isEmpty();
+    sender.close();
+    assertThat(lastWords.poll(20, TimeUnit.SECONDS)).hasSize(7);
+  }
+
+  @Test
   void reachesAPeerAgainAfterItRestarts() throws Exception {
     TlsNetwork sender = open(OURS);
     TlsNetwork receiver = open(OURS);
