@@ -49,3 +49,11 @@ work (the generator sent 0.7% of its lookups late): worst-window p99 43 ms, p99.
 19 ms, longest silence 32 ms. None of 1,719,346 lookups was unanswered, wrong or older, and all 20,226
 tickets were answered once. Catch-up took 67.9 s and 17.3 MB from Earth. A node peaked at 578 MiB and
 ended at 430 MiB. The killed node needed 22.9 s to rejoin.
+
+## Runs that seemed stuck before the inbox check
+
+Three full runs in a row were stopped while they waited for the tickets' replies. Nothing was stuck, and the check itself
+takes about 14 s. The harness skipped from 2,100 to 2,779 s, over the arrival of the backlog's receipts at Earth. Earth's
+timers fired before the emulator had delivered them, and it sent all 17 MB again: 34.7 MB on its link. The harness then waited
+in silence for both hops to fall idle, 70 s each. Left alone, that run passed, with 20,226 tickets. Skips now cross each
+multiple of the light time in steps of 20 s (`c3f7d84`).

@@ -7,7 +7,7 @@ polls, and not be hurt by clients that stall.
 
 ## The choice
 
-The JDK's server with a virtual thread for each call adds no library. No other server was built or measured. Its gaps:
+The JDK's server with a virtual thread for each call adds no library. Its gaps:
 
 - Its request timer covers the whole body, so any value that cuts off a stalled client also kills a long upload. We leave it
   off. Each thread that waits for its client has a deadline instead, and an interrupt closes the socket.
@@ -30,3 +30,20 @@ One run each.
 
 We expected Nagle's algorithm to cost 40 ms a request without `nodelay`. It did not: 100 requests took 0.14 s from cold.
 The option stays on for replies of several writes.
+
+## Against a thread for each connection
+
+`bench/interfaces --tests http`, two runs each, one after the other at a load of 31 to 43. The other server is
+`io.github.robaho:httpserver` 1.0.29, which has the same API, so the trial was its jar on the class path.
+
+| lookups/s | one connection | 64 connections | 4,000 records |
+|---|---|---|---|
+| the JDK's | 1,869 and 1,496 | 29,802 and 32,695 | 1,107 and 1,186 |
+| the other | 2,339 and 1,595 | 54,597 and 43,117 | 1,215 and 1,243 |
+
+It saves the dispatcher's hand-over, which shows only with many connections. We kept the JDK's: this port takes the
+operator's tokens, the JDK's parser gets security updates, and our limits rest on its settings. Hosts that need the rate have DNS.
+
+Two of the costs were ours (`e092447`). Every name and record went back through dnsjava to become text, and each lookup
+set a timer, which woke another thread. Without them a large set went from 482 to 1,177 a second, and 64 connections
+from 23,000 to 37,000. One connection did not move.

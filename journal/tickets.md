@@ -16,10 +16,10 @@ durable within 50 ms at p99. IDs must be unguessable, and the same on every node
 One index with random keys remains, from requester and question to the latest ticket. It outlives the answer, because a miss
 seen just before a reply lands would otherwise get a second ticket and a second inbox entry.
 
-An arriving reply only queues its name. The leader then proposes slices of 256 tickets, one at a time. Queues are read by
-key and never scanned, since a scan from the front of a RocksDB table crosses the tombstones of all that was taken.
+An arriving reply only queues its name. The leader then proposes slices of 256 tickets, one at a time. Queues are read from
+their head's key, since a scan from the front of a RocksDB table crosses the tombstones of all that was taken.
 
-## Measured
+## The first measurements
 
 A shared 32-core machine at a load of 20 to 30, so the tails are noisy. Every miss is a new name. One run each unless stated.
 
@@ -42,7 +42,7 @@ Three gateways in a lab, with `dnsperf` offering 20,000 misses a second from one
 The rest were refused, most likely by the DNS server's limit of 2,048 waiting misses an address. With 3 in flight, the
 545,332 drained over a 20 Mbit/s link at 7,000 to 14,000 a second.
 
-**The latency target is not met.** The state loop was 85 to 90% busy at that rate, nearly all of it in single RocksDB calls: a
+The latency target was not met. The state loop was 85 to 90% busy at that rate, nearly all of it in single RocksDB calls: a
 ticket for a new name takes two reads and seven writes. In the profile, reads were about half of the native time, and the two
 that remain are for keys that are almost never there. Things to try: one write batch for a command, one multi-get for its
 reads, a filter on the write buffer, and saving a queue's ends once for each command.
@@ -58,10 +58,59 @@ on an otherwise idle guest, old (`6737bce`) and new in turn. `dnsperf` was not y
 | one call a write | 305,242 to 315,618 | 117 to 183 | 953 to 1,193 |
 | batches | 373,387 to 384,004 | 40 to 56 | 652 to 723 |
 
-It helped, and the target is still far off. We had expected the writes to be most of the cost. Afterwards the
+It helped, and the target was still far off. We had expected the writes to be most of the cost. Afterwards the
 profile showed the two reads of absent keys, through every table's partitioned filter, and a fifth of the node
 in kernel wake-ups for the DNS port and the fence. A filter in memory over all tickets would remove the reads, but
 tickets are meant to cost no memory, so it was not built.
+
+## Looking for a cheaper store
+
+The 35 µs a ticket had been measured on an overloaded machine. On quieter cores the same code took 15 µs alone and 23 µs
+in a node, and issued all but 182 of 402,000 with a p99 of 163 ms. `TicketBenchmark` then compared these, side by side in
+threes. The variants were a few lines each, and were not committed. 3 million tickets for 600,000 names; µs a ticket.
+
+| | issuing: loop | process | answering: loop |
+|---|---|---|---|
+| as it is | 18.4 | 26.7 | 33.9 |
+| whole filters and indexes, all in memory | 12.7 | 20.3 | 30.5 |
+| a write buffer of 24 MiB, not 8 | 21.3 | 26.0 | 39.8 |
+| universal compaction | 19.6 | 25.0 | 38.6 |
+| a first level of 24 MiB, not 64 | 17.4 | 25.1 | 32.8 |
+| a scan flushes only the pending writes in its range | 17.6 | 26.2 | 34.5 |
+
+The other rows were built on top of the last. Only filters in memory help, and by arithmetic they cost about 6 bytes of
+it for each ticket: 600 MB at 100 million. The last row was a wrong guess. Flushes were a fifth of the answering, but as
+the cost of the writes themselves, whenever they are made.
+
+The design that avoids work is one row for each name, holding its request and its first askers: one read and two random
+writes fewer. We measured its bound by leaving those out, which breaks repeats: 10.2 µs against 15.4 for a million new
+names. It needs a new layout, a row shared by two subjects, and the index of repeats written at answering instead. At the
+worst day's 4,000 misses a second it would save 2% of a core, so it was not built.
+
+## The cost was in the entries
+
+On a worst day with 1,000 misses a second, the state loop, Raft and the peers' threads took 30% of a core on each node. The
+tickets were a tenth of that. The rest was the fixed cost of a log entry for nearly every miss: a sync, and wake-ups on
+every node. With the link open, each few names also made a request letter, with its own entry, seal and receipt: 19,000
+names took 2.7 MB of link, receipts for the backlog included.
+
+| rule for a node's next command | result |
+|---|---|
+| at once, up to 8 in flight | p99 163 ms at 20,100/s |
+| at once, up to 2 | 54 and 54 ms; Raft and peers 28% of a core |
+| a pause after a command of several misses (`2ff6f8f`) | 118 and 43 ms; Raft and peers 16%. At 330 misses/s a node, commands held one miss, and it never began |
+| a fixed pause | Not built. At 20,000 lookups/s the 99.9th percentile is a miss that first waited 20 ms for a dead node, so it has no 5 ms to spare |
+| a pause by the rate (`3dc0005`) | Chosen. 32 to 214 ms in six runs |
+
+The spread between runs is wider than the differences between these rules, so the CPU figures are the better evidence.
+
+## Answering
+
+A name cost the state loops 88 µs from its request to its ticket's answer. Reading long queues ahead, and not pinning a name
+that its reply has just pinned, made it 70 (`1faf24f`). What is left is a seek for each name and a random read for each
+ticket. A sweep in ticket order would avoid both, but one slow origin would block it. At 2 Mbit/s the link is slower than
+either, since names cross it uncompressed. A letter is replicated state, so zstd would need every node to compress alike,
+across versions; that is why it is not used there.
 
 ## A limit on names
 
