@@ -24,13 +24,40 @@ final class Staging {
   /** The leader drops an upload that has been silent for this many of its turns, about 15 s. */
   private static final int SILENT_TURNS = 150;
 
+  /**
+   * How long other updates of the zone wait for its next part, as its node may be dead. It doubles
+   * each time that one of them makes the upload start over, so that a slow one still ends.
+   */
+  private static final long HOLD_NANOS = 500_000_000;
+
+  private static final int MAX_DOUBLINGS = 5;
+
   private static final byte[] SLOT = Keyspace.UPDATE.key(0).toBytes();
 
   /**
    * @param from the chain hash of the version that the parts so far were applied to
+   * @param pieces how many they made
    * @param steps counts the upload's commands, which show that its node is alive
    */
-  private record Slot(long id, Name zone, byte[] from, int parts, long steps) {}
+  private record Slot(
+      long id, Name zone, byte[] from, int parts, int pieces, int restarts, long steps) {
+    boolean leadsTo(int part, Draft draft) {
+      return part == parts && draft.pieces() == pieces && Arrays.equals(draft.head().chain(), from);
+    }
+
+    Slot after(int done, Draft draft) {
+      return new Slot(
+          id,
+          zone,
+          draft.head().chain(),
+          done,
+          draft.pieces(),
+          done == 0 ? restarts + 1 : restarts,
+          steps + 1);
+    }
+  }
+
+  private record Hold(Name zone, long untilNanos) {}
 
   private final Replica replica;
   private final Ledger ledger;
@@ -38,7 +65,7 @@ final class Staging {
   private final Chore expiry;
   private @Nullable Slot slot;
   private int silentTurns;
-  private volatile @Nullable Name busyZone;
+  private volatile @Nullable Hold hold;
 
   Staging(Replica replica, Ledger ledger, Consumer<Name> checkUpdatable) {
     this.replica = replica;
@@ -55,7 +82,8 @@ final class Staging {
 
   /** The zone in which any other change would make the work start over. Any thread may call. */
   @Nullable Name busyZone() {
-    return busyZone;
+    Hold now = hold;
+    return now != null && replica.loop().nanos() - now.untilNanos() < 0 ? now.zone() : null;
   }
 
   List<Object> begin(Name zone) {
@@ -63,7 +91,7 @@ final class Staging {
     if (slot != null) {
       return List.of();
     }
-    save(new Slot(replica.position(), zone, new byte[0], 0, 0));
+    save(new Slot(replica.position(), zone, new byte[0], 0, 0, 0, 0));
     return List.of(replica.position());
   }
 
@@ -73,10 +101,9 @@ final class Staging {
     try {
       checkUpdatable.accept(old.zone());
       Draft draft = part.index() == 0 ? ledger.draft(old.zone()) : ledger.resume(old.zone());
-      byte[] from = draft.head().chain();
-      if (part.index() > 0 && !(part.index() == old.parts() && Arrays.equals(from, old.from()))) {
+      if (part.index() > 0 && !old.leadsTo(part.index(), draft)) {
         // Another change to the zone has slipped in, and the pieces are gone.
-        save(new Slot(old.id(), old.zone(), from, 0, old.steps() + 1));
+        save(old.after(0, draft));
         return 0;
       }
       Change change = Transaction.read(new ByteReader(part.bytes())).over(draft);
@@ -88,7 +115,7 @@ final class Staging {
       }
       change.applyAsPiece();
       ledger.stage(draft);
-      save(new Slot(old.id(), old.zone(), from, part.index() + 1, old.steps() + 1));
+      save(old.after(part.index() + 1, draft));
       return part.index() + 1;
     } catch (Refusal refusal) {
       drop(old);
@@ -137,6 +164,10 @@ final class Staging {
   private void take(@Nullable Slot next) {
     slot = next;
     silentTurns = 0;
-    busyZone = next == null ? null : next.zone();
+    long now = replica.loop().nanos();
+    hold =
+        next == null
+            ? null
+            : new Hold(next.zone(), now + (HOLD_NANOS << Math.min(next.restarts(), MAX_DOUBLINGS)));
   }
 }

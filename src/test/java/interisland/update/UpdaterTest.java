@@ -3,6 +3,7 @@ package interisland.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -295,6 +296,38 @@ class UpdaterTest {
 
     assertThat(replica.await(replica.state.propose(new UpdateCommand.Begin(EARTH)))).hasSize(1);
     assertThat(apply(large("b")).serials()).containsEntry(EARTH, 2);
+  }
+
+  @Test
+  void updatesResumeWithinASecondOfTheDeathOfAnUploader() {
+    replica.await(replica.state.propose(new UpdateCommand.Begin(EARTH)));
+    var small = updater.apply(List.of(add(SECOND)));
+    assertThat(scheduler.runUntil(small::isDone, 1000)).isTrue();
+  }
+
+  @Test
+  void aSlowUploadEndsThoughUpdatesKeepComing() {
+    Object id = replica.await(replica.state.propose(new UpdateCommand.Begin(EARTH))).getFirst();
+    Object next = 0;
+    for (int sent = 0; sent < 20 && next instanceof Integer index; sent++) {
+      var _ = updater.apply(List.of(add("small" + sent + ".earth. 1 TXT x")));
+      scheduler.runFor(1500);
+      ByteWriter part = new ByteWriter();
+      add("part" + index + ".earth. 1 TXT x").write(part);
+      var command = new UpdateCommand.Part((Long) id, index, index == 3, part.toBytes());
+      next = replica.await(replica.state.propose(command)).getFirst();
+    }
+    assertThat(next).isInstanceOf(Applied.class);
+    assertThat(IntStream.range(0, 4)).allMatch(i -> at("part" + i + ".earth.").size() == 1);
+  }
+
+  @Test
+  void aLargeTransactionStartsOverIfItsZoneIsAddedAgainAsItWas() {
+    var large = updater.apply(List.of(large("a")));
+    assertThat(scheduler.runUntil(() -> ledger.piece(EARTH, 1, 1) != null, 10_000)).isTrue();
+    create("earth.", "earth", 1);
+    replica.await(large);
+    assertThat(zone().size()).isEqualTo(LARGE + 2);
   }
 
   private void awaitBusy() {
