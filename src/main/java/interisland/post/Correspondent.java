@@ -81,13 +81,6 @@ final class Correspondent {
     return channels.stream().anyMatch(Streams::hasWholeLetter);
   }
 
-  /** How many pieces have come in order and wait to be delivered. */
-  long undelivered() {
-    return channels.stream()
-        .mapToLong(streams -> streams.received.firstAbsent(0) - streams.delivered)
-        .sum();
-  }
-
   long unacknowledged() {
     return channels.stream().mapToLong(streams -> streams.unacknowledged.size()).sum();
   }

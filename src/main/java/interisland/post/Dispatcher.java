@@ -28,7 +28,7 @@ final class Dispatcher {
   private final Correspondents correspondents;
   private final Custody custody;
   private final Link link;
-  private final Deliveries deliveries;
+  private final Chore deliveries;
   private final Chore receipts;
   private final Chore resends;
   private final Map<String, Long> nextReceiptAt = new HashMap<>();
@@ -46,7 +46,7 @@ final class Dispatcher {
     this.correspondents = correspondents;
     this.custody = custody;
     this.link = link;
-    deliveries = new Deliveries(replica, correspondents);
+    deliveries = new Chore(replica, this::delivery);
     receipts = new Chore(replica, this::receipts);
     resends = new Chore(replica, this::resend);
     remindedAt = replica.loop().nanos();
@@ -70,8 +70,10 @@ final class Dispatcher {
     deliveries.lead();
   }
 
-  void delivering() {
-    deliveries.applying();
+  private @Nullable PostCommand delivery() {
+    return correspondents.busy().stream().anyMatch(Correspondent::hasLetter)
+        ? new PostCommand.Deliver()
+        : null;
   }
 
   /** A receipt is written only when it can leave, so none queues behind an older one. */

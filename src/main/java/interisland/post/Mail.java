@@ -50,7 +50,7 @@ final class Mail {
   private static final int RECEIPT_BYTES_PER_CHANNEL = 200;
 
   /** One command delivers letters until they pass this size, counting each as at least 256. */
-  static final int DELIVERY_BYTES = 16 << 10;
+  private static final int DELIVERY_BYTES = 32 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
 

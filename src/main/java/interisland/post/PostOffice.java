@@ -205,12 +205,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   public Object apply(PostCommand command) {
     switch (command) {
       case PostCommand.Receive receive -> take(receive);
-      case PostCommand.Deliver _ -> {
-        if (dispatcher != null) {
-          dispatcher.delivering();
-        }
-        mail.deliver(Channel.COPY);
-      }
+      case PostCommand.Deliver _ -> mail.deliver(Channel.COPY);
       case PostCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
       case PostCommand.Resend resend ->
           mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
