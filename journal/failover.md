@@ -58,7 +58,7 @@ Runs of `checks/history run --huge 2400000 --faults 0 --rate 5000`, one each, on
 
 Both rows cover about the origin's part of the run. The loads differ, so the comparison flatters the change. In the
 second run, the six leader kills gave silences of 7, 13, 16, 18, 28 and 75 ms. Most of its long pauses were mixed
-collections, so `G1MixedGCCountTarget=32` was added. It showed no gain: in a third run, at a load of 75 to 120, they
+collections, so `G1MixedGCCountTarget=32` was tried, and has since gone. It showed no gain: in a third run, at a load of 75 to 120, they
 averaged 33 ms against 25 ms. That run's leader kills gave 11, 16, 23, 24, 31 and 72 ms, and once stopped updates for
 4.6 s, which was not looked into. In both runs the silence over 50 ms was at the replica. Neither broke a promise.
 
@@ -68,6 +68,33 @@ averaged 33 ms against 25 ms. That run's leader kills gave 11, 16, 23, 24, 31 an
 to 120), broke no promise. Nine of ten single faults gave 7 to 23 ms of silence. The other gave 140 ms, ten seconds
 after the lab's first start. Updates stopped for 1.2 s once, and for 7.7 s once. In that case both islands had nearly
 stopped saving 1.5 s before the kill, which points to the disk that they shared.
+
+## A leader that is killed (344d7d8)
+
+At 420,000 lookups a second, the second after the leader's death decided the worst day: half a second of misses had piled
+up. A shorter timeout would cause elections on busy machines. But when only the process dies, its kernel closes its
+connections, and the followers know at once. They now take the heartbeats for overdue, and stand 20 ms apart in the order
+of the members. It is still a pre-vote, so one broken connection deposes nobody. In 50 simulated kills a command took at
+most 50 ms in at least 45, where the timeout alone takes over 400. A pause or a power cut still waits for the timeout.
+
+## A node that missed the drain (8112610, a6c09ba)
+
+It had the whole log within a second, and then applied it for 14 s. The state that it was working towards lay on the
+leader's disk. The leader now records how long each stretch between checkpoints took it, and offers its checkpoint when
+fetching is quicker. Time is the measure, not bytes: the drain is only 17 MB of log. Only a node that has not yet joined
+asks, since a restore fails the commands that it has waiting. It goes on replaying meanwhile, so a source that dies costs
+nothing; the price is CPU, and two copies of the table for a moment.
+
+The first version gained little: 11.7 s, of which 9.4 were the transfer of 204 MB on crowded cores. Each chunk waited for
+a read, a round trip and a write in turn.
+
+| an emptied node fetches 135 MB, three runs | seconds |
+|---|---|
+| one chunk of 512 KiB at a time | 2.8, 2.8, 3.2 |
+| eight of 256 KiB (chosen) | 1.0, 1.1, 1.1 |
+| and AES compiled after a hundredth of the usual calls | 1.0, 1.3, 1.5 |
+
+The last row was a wrong guess: that a cold JVM would decrypt without the processor's AES instructions for most of it.
 
 ## Not done
 

@@ -43,7 +43,8 @@ So ports come in blocks of 64, with one held by `lab up` and one by the emulator
 
 ## Start-up
 
-The launcher records an ahead-of-time cache by running a small lab inside one process, which adds about 7 s to a build.
+The launcher records an ahead-of-time cache by running a small lab inside one process, which adds about 7 s to a build,
+and 5 s more for [its traffic](jvm.md#the-start-up-cache).
 
 | | cache | none |
 |---|---|---|

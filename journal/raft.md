@@ -52,6 +52,22 @@ dead one returned. `MembersIT` met this only when its command started quickly. A
 The leader now sends a nonce when the order reaches it, and counts those who echo it. A node that dies after its echo
 still stops the island, as it would a moment after the change.
 
+## Thread wake-ups (63d3558)
+
+Waking a thread costs about 30 µs on this machine, and by our count a small commit took about 30: each of nine messages
+passed through a writer, a reader and the raft loop.
+
+| option | verdict |
+|---|---|
+| One selector thread for Raft and all its sockets | The fewest, but strangers' handshakes would run beside the log. Not built. |
+| The reader runs the raft loop when it is idle, and a sender writes a short message itself | Chosen. The write must not wait for a paused peer, which `SSLSocket` cannot promise, so the sending end uses `SSLEngine`. |
+| No reply to the append that only announces a commit | Chosen too: seven messages for nine. |
+| The leader holds commands for a few milliseconds, to share a sync | It would slow a client that updates one name at a time. Not built. |
+
+With 100,000 lookups and 1,000 misses a second, a node's raft and peer threads went from 18% of a core to 15% (one run
+each). We had expected twice that gain. Of the rest, on a follower, the log's write and sync are 40%, and sending and
+receiving 18% each.
+
 ## Figures
 
 | | |

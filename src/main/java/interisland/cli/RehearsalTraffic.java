@@ -70,7 +70,8 @@ final class RehearsalTraffic {
         lines.append("{\"zone\":\"earth.\",\"delete\":[" + old + "],\"add\":[" + next + "]}\n");
       }
       ApiClient.Reply reply = earth.post("/v1/updates", lines.toString().getBytes(UTF_8));
-      if (reply.status() != 200) {
+      // A slow machine may refuse some, which is no reason to go without the cache.
+      if (reply.status() == 400) {
         throw new IOException(reply.body().toString());
       }
     }
