@@ -198,6 +198,9 @@ final class Backlog {
    * avoids us in turn, and so takes the other route.
    */
   private Optional<Route> route(String destination, String previous, long now) {
+    if (previous.isEmpty()) {
+      return topology.routes().route(topology.self(), destination, now);
+    }
     if (previous.equals(destination)) {
       return topology
           .between(topology.self(), destination, now)

@@ -8,8 +8,8 @@ import java.util.Comparator;
 /**
  * One queue of parcels in custody. Its parcels are numbered in order of arrival.
  *
- * @param previous the custodian that they came from, this party for its own, or the destination for
- *     those that must go straight there
+ * @param previous the custodian that they came from, this party for its own, the destination for
+ *     those that must go straight there, or nothing for those that must keep to the plan
  * @param shared whether it holds {@link Crate}s for several islands. Its destination is then their
  *     next custodian.
  */
@@ -28,6 +28,11 @@ public record Lane(
 
   public Lane(int priority, String destination, String previous) {
     this(priority, destination, previous, false);
+  }
+
+  /** A queue that takes the plan's way, though that is silent. */
+  static Lane planned(int priority, String destination) {
+    return new Lane(priority, destination, "");
   }
 
   static Lane shared(int priority, String custodian, String previous) {

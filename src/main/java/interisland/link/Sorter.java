@@ -21,6 +21,11 @@ public record Sorter(Topology topology, Set<String> silent, long time) {
    */
   private static final int WANDERING_HOPS = 12;
 
+  /**
+   * Custodians whose ways are all silent would hand a parcel to and fro, so it then stops trying.
+   */
+  private static final int WEARY_HOPS = 20;
+
   /** A parcel, and the queue that it belongs in. */
   public record Sorted(Lane lane, Parcel parcel) {}
 
@@ -67,9 +72,12 @@ public record Sorter(Topology topology, Set<String> silent, long time) {
   }
 
   private Lane alone(int priority, String destination, String previous, int hops) {
-    return hops >= WANDERING_HOPS
-            && topology.routes().plan().neighbours(topology.self()).contains(destination)
-        ? Lane.straight(priority, destination)
+    if (hops >= WANDERING_HOPS
+        && topology.routes().plan().neighbours(topology.self()).contains(destination)) {
+      return Lane.straight(priority, destination);
+    }
+    return hops >= WEARY_HOPS
+        ? Lane.planned(priority, destination)
         : new Lane(priority, destination, previous);
   }
 }

@@ -22,6 +22,7 @@ import interisland.post.Post.Channel;
 import interisland.post.Space.Hours;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -265,6 +266,27 @@ class PostTest {
 
     arrives(space, b, "a", 2, 4 * MINUTE);
     assertThat(space.direction("a", "r").bytes - before).isLessThan(300_000);
+  }
+
+  /** Each of two custodians knows only that its own way is silent, and tries the other's. */
+  @Test
+  void aParcelWhoseWaysAreAllSilentComesToRest() {
+    Space space = new Space(1, 1).islands("a", "b").relays("r", "s", "t");
+    for (String ends : List.of("ar", "as", "rt", "sb", "tb")) {
+      space.link(ends.substring(0, 1), ends.substring(1), ALWAYS, RATE, 10, CLEAN);
+    }
+    space.publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    Orbiter r = new Orbiter(space, "r");
+    a.write("b", Channel.DELTA, 1, 100);
+
+    BooleanSupplier alarmed = () -> !a.alarms.active().isEmpty() || !r.alarms.active().isEmpty();
+    assertThat(space.runUntil(alarmed, 10 * MINUTE)).isFalse();
+    assertThat(a.status().heldParcels() + r.relay.parcels()).isBetween(1L, 4L);
+
+    var _ = new Orbiter(space, "t");
+    arrives(space, b, "a", 1, HOUR);
   }
 
   @Test
