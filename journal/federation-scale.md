@@ -46,6 +46,31 @@ enough to resend before the next pass, which would explain why feeds looked well
 | tell neighbours of silent parties | a new message, with its own staleness |
 | after 12 hops, a neighbour of the destination waits for its own contact | chosen (`70145fa`): no format changes, and a few wasted short hops |
 
+The run was repeated on `78c796d`, on as many machines, with an orbiter of every hub dead to the end and twice the misses. All 1,232 tickets
+were answered once, and no log had an alarm for circles.
+
+Seed 217763 then showed another circle, far from the destination. Custodians whose ways onward are all silent hand a parcel to and fro, which on
+short hops uses up 32 in a second, and the alarm blamed the plans for six hours. The first guess, that the two neighbours of a silent destination
+pass it round, was wrong, and a fix for that left the seed failing. After 20 hops a parcel now keeps to the plan, and waits (`740d0ef`).
+
+The test for the wrong guess found a fault that is **still open**. Silence is held against a party, so a relay whose link to the destination has
+failed sees no way round, though its twin has one. Avoiding the link instead would send every parcel for a dead island on a tour of its
+neighbours. That trade has not been measured.
+
+## Short paths
+
+A change waited at each island for the leader's next turn, up to 100 ms, and the simulation's speed of 10 made that a second. A feed is now served
+as soon as it changes, but only once a turn, so that a stream of updates still travels in batches (`7a70ab6`).
+
+| 30 islands, 228 arrivals from islands other than Earth | over 1.2 | worst ratio | median lateness |
+|---|---|---|---|
+| speed 1, before | 29 | 1.80 | 87 ms |
+| speed 1, after | 4 | 1.21 | 23 ms |
+| speed 10, after | 30 | 3.29 | 262 ms |
+
+The price is more and smaller letters: the busiest link to an orbiter went from 3.3 to 3.8 MB at speed 10. What remains is the commits, and 10 ms
+in which a receiver gathers parcels. [Shared letters](shared-letters.md) has the bytes.
+
 ## A silent hub
 
 A quiet feed is no evidence against a hub: in a conjunction every outpost would turn to Earth at once. The bypass goes by the

@@ -42,6 +42,7 @@ These seeds replay on the commits named. [The totals](../docs/simulation.md#the-
 | 114850 | a0f070b | false alarm | A notice for a relay reached its hop limit. Only another parcel for that relay, or a new federation, cleared `undeliverable`, and neither came. | It fades after six quiet hours: `PostTest.theAlarmForAParcel…` |
 | 126532 | d5b149c | false alarm | A checkpoint that was asked for met a full disk. None was due again before 32 MiB more of log, so `checkpoint-failed` stayed. | It is tried again every 5 s: `WorldTest.aCheckpointThatWasAskedFor…` |
 | 140450 | e6561ac | false alarm | After a key was retired, a parcel that did not open was the last between two idle islands, whose letters had all been acknowledged. Only a good parcel cleared `unknown-key`. | It fades too: `PostTest.theAlarmForAWrongKey…` |
+| 217763 | 78c796d | false alarm | A notice for a relay was [handed to and fro](federation-scale.md#parcels-in-circles) up to the hop limit. | It comes to rest: `PostTest.aParcelWhoseWays…` |
 
 Each fixed seed passes on its own commit with only its fix applied.
 
