@@ -64,26 +64,41 @@ down to 1% of the time, so with a large maximum the ratio has no effect, and eac
 The chosen flag makes a step one region. One transaction of 2.4 million edits still got the 2 GiB that it
 needs, and finished in 70 s (89 and 100 s before, under other load).
 
-After a drain a node keeps about 140 MiB more than after a restart. In one such node, the table's
-regions held 226 MiB for about 160 MiB of shards. The likely cause is that a checkpoint holds a snapshot
-while shards are being replaced, so new ones go to higher addresses, and they stay there when the writes
-stop. Moving them down needs a new snapshot that no log entry caused, and was not built.
+After a drain a node kept about 140 MiB more than after a restart. Of that, 60 were gaps in the tables, which are now
+[given back](zone-table.md#giving-memory-back-93e8788). It still holds 419 to 454 MiB, against a target of 375. The rest is not the
+drain's: a young generation that lookups have been through, RocksDB's cache and write buffers once filled, and up to 20 MiB of spare socket
+batches. `-Xms48m -XX:MaxNewSize=24m` took the heap from 72 to 41 MiB and the node to 404, in one run of 9.2 s; its effect at the highest lookup
+rates was not measured, so it was not adopted. The runs at 454 were those after c6b4eda, which gives a busy
+node more heap. Not relocating the start-up cache made no difference to what is resident.
 
 One run found a worse case. A node that shared its cores with a busy program fell behind, and handed
 every lookup to its fence loop to be passed on. The limit of 512 was checked only on that loop, after
 its queue, so the node grew to 2 GiB and never showed a new serial in 90 s. Workers now count what they hand over (97d6393).
 
-## What stops 11 s
+## From 16 s to 9 s
 
-In the best run (17.3 s) a node used 25.5 to 28.3 s of CPU: the state loop 9 to 10, lookups and the fence
-6.5 to 7.3, the compiler 2.6 to 4.7, RocksDB 1.5 to 2.2, and the log, link and checkpoints most of the rest.
+With quieter cores the same code took 15.9 s, and 24.5 to 28.5 s of CPU a node. A profile of a real node gave the list. Lookups and the fence
+were made cheaper at the same time, from 7.4–9.1 s to 2.6–2.8 s, so not all of the gain is from these changes.
 
-- The state loop needs 4 s more than the benchmark. About 1.1 s is the JDK's Ed25519, for one seal in
-  each segment. Parcels, tickets and code not yet compiled share the rest.
-- Without lookups the drain still took 14.9 s. Letters are delivered one command at a time, so the loop
-  waits for a commit after every two segments. Two commands in flight would hide that wait, but tickets
-  would queue behind twice as many segments, and on a real link the letters come one at a time. Not built.
-- A pipeline across threads was not built either: two cores are already the limit, and it adds work.
+| work | before | after | change |
+|---|---|---|---|
+| the table, history and hashes, run alone in turn | 4.3 to 4.7 s, 2.9 GB of garbage | 2.9 to 3.0 s, 0.66 GB | Edits stay packed in one array from the script to the table, and [drafts are in the table](zone-table.md#drafts-in-the-table-c0fea43) (c0fea43). Busy shards get more room, and are copied less often (93e8788). |
+| Ed25519 | 0.55 s | none | A segment from the origin itself is authenticated by the pair's key already. The signature only served to compare heads, and 8 bytes of hash now do that (ec12ddb). A faster library would have kept the work, and added a dependency. |
+| the optimising compiler | 2.5 to 2.8 s | 1.0 s | Less code runs. We did not separate the causes. |
+| checkpoints | 0.7 to 0.9 s | 0.35 to 0.5 s | A shard is saved with its index, where each name was hashed again on the heap (93e8788). |
+| the state loop, in all | 8.2 to 8.7 s | 4.6 to 4.8 s | |
+
+We expected packed edits to halve the first row, and they took off a quarter before the other changes. What is left is mostly waiting for memory, and SHA-256, of
+which the digest needs one block for each record. The JDK's usual compiler thresholds (4.5 against 4.3 s, in a noisy set of runs) and huge pages for the heap (4.5 s) gained nothing.
+
+History still goes through RocksDB: 0.4 s on the state loop, and 1.8 s in flushes and compactions, most of it at the lowest priority. Files of its own
+would need their own checkpoints and repair, and were not built.
+
+## Two deliveries in flight
+
+The state loop is then busy for 70% of the drain, and we took the rest for waiting on each delivery's commit. a45198c proposed the next
+delivery before applying the last, with one letter in each so that tickets would wait no longer. It took 9.2 s, and 15.5 s at a load of 90.
+One delivery in flight took 7.8 to 11.2 s. With no gain to show, it was removed (e877cb7). The runs were too noisy to say why.
 
 ## Restarting just after a drain
 

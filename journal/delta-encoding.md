@@ -53,7 +53,7 @@ Written after the encoding, and not used to tune it. Zone names and framing are 
 | conjunction | 12.79 | 39.89 | 22.07 | 30.76 |
 | 40,000 small zones | 0.81 | 2.70 | 8.42 | 1.74 |
 | 2 million one-edit serials | 9.51 | 22.85 | 0.34 | 0.50 |
-| one transaction of 2.4 million edits | 0.81 | 15.20 | 0.26 | 2.79 |
+| one transaction of 2.4 million edits | 0.81; 0.95 [in pieces](large-transactions.md) | 15.20 | 0.26 | 2.79 |
 | random keys in TXT | 16.65 | 27.69 | 3.37 | 3.40 |
 
 ## What went wrong

@@ -46,6 +46,25 @@ promoted, and pins a whole old copy of the zone. The same rewrites, with a 1 GiB
 | **ask for a collection when a quarter is garbage** | 212 MiB | 206 MiB |
 | the same with a 128 MiB heap | 199 MiB | 163 MiB |
 
+## Giving memory back (93e8788)
+
+After a drain the regions held 226 MiB for about 160 MiB of shards: replaced shards go wherever there is a gap, and one live block keeps a
+huge page resident. We had thought that moving them needed a new snapshot, which no log entry would have caused. It does not. A snapshot's
+table can be swapped for one with the same entries, and the collector frees the old one as usual. So a calm table is copied shard by
+shard into one stretch, and the regions then hold 164 to 166 MiB.
+
+Releasing the gaps in small pages was not built: the kernel would gather them into huge pages again, unless we gave those up.
+
+Since room can now be taken back, a shard that fills gets a third more in place of an eighth. Room also differs by shard. Changes
+fall evenly, so with equal room all 1,024 shards filled in the same few segments. Letting half of the tables be garbage before asking for a
+collection was a mistake: a node peaked at 756 MiB, so it is a quarter again (d1db38a).
+
+## Drafts in the table (c0fea43)
+
+A draft used to be a map on the heap, copied into the table at its commit, so each name was found twice, with its cache misses. It now appends
+to the table under the next version. Dropping a draft unlinks its entries by a scan of the shards that it touched, which only a
+rejected letter or an abandoned upload needs.
+
 ## Two wrong guesses
 
 Both are in 7345bf6 and were fixed in 8565ffa.

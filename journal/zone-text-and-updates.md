@@ -31,4 +31,18 @@ in-memory log and store, on a busy machine:
 | 100,000 RFC 2136 updates, 200 at a time, one serial each | 0.6–0.9 s |
 | one transaction of 2.4 million new names | 22–27 s, with about 1.5 GiB more heap |
 
-The last holds the state loop throughout. Applying it in slices over a draft is the open remedy.
+The last held the state loop throughout. It now goes [in pieces](large-transactions.md).
+
+## Many zones (ecfca65)
+
+Bulk updates across 40,000 zones ran at 15,600 to 18,400 a second when one zone took 72,000 to 199,000. In one zone a command's
+transactions share one commit; across zones each has its own. That commit wrote three keys and read two, which was 40% of the state loop.
+Now a small block lies in its header and a history's extent stays in memory, so it writes one key. A command of 1,900 zones also
+held the loop for about 65 ms, so each zone now counts as 100 bytes of a command.
+
+What is left is spread thin: some 25 µs a transaction, mostly cache misses in the maps that the tables, the feed and the serial guard each keep by
+zone. The collector takes as much again, since every zone's newest version outlives the young generation. Before the change, more free heap
+(`-XX:MinHeapFreeRatio=60`, or `-Xms600m`) gave 19,400 to 22,300 a second. It was not adopted, as it costs memory.
+
+`bench/peers` had reported 13,900 RFC 2136 updates a second on a busy machine. It also gave the origin's three nodes only the processors
+that were left over, which can be a single one (0d835c1). The path needed no work of its own.
