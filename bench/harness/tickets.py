@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from harness.machine import Failure
 from harness.workload import Workload
 
 FETCHED_HOSTS = 200  # these also fetch a ticket by its ID
@@ -20,7 +21,10 @@ Expected = dict[str, tuple[str, list[str]]]
 def _get(connection: http.client.HTTPConnection, path: str) -> tuple[int, Any]:
     connection.request("GET", path)
     reply = connection.getresponse()
-    return reply.status, json.load(reply)
+    body = json.load(reply)
+    if reply.status == http.client.SERVICE_UNAVAILABLE:
+        raise Failure(f"{path}: {body}")  # which says nothing of whether a ticket is lost
+    return reply.status, body
 
 
 def _is_right(answer: Any, records: list[str]) -> bool:

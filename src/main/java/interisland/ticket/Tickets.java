@@ -43,6 +43,7 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private static final int RESERVE_SHARES = 100;
 
+  private static final long MAX_REST_MS = 100;
   private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = Table.SETTINGS.key().toBytes();
 
@@ -60,6 +61,8 @@ public final class Tickets implements Subject<TicketCommand> {
   private @Nullable Loaded loaded;
   private long limitPerAddress;
   private long nameLimit;
+  private long restMs;
+  private boolean resting;
   private volatile long open;
   private volatile long issued;
 
@@ -158,7 +161,7 @@ public final class Tickets implements Subject<TicketCommand> {
           results.add(issue(Application.read(in), issue.diskNearlyFull()));
         }
       }
-      case TicketCommand.Resolve _ -> resolution.resolveSlice();
+      case TicketCommand.Resolve _ -> resolveSlice(resolution);
       case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
@@ -171,6 +174,12 @@ public final class Tickets implements Subject<TicketCommand> {
     open = book().open();
     issued = book().issued();
     return results;
+  }
+
+  private void resolveSlice(Resolution resolution) {
+    long start = replica.loop().nanos();
+    resolution.resolveSlice();
+    restMs = Math.min(MAX_REST_MS, (replica.loop().nanos() - start) / 1_000_000);
   }
 
   private Issued issue(Application application, boolean diskNearlyFull) {
@@ -287,11 +296,32 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private @Nullable Command<?> due() {
     if (loaded().resolution.isDue()) {
-      return new TicketCommand.Resolve();
+      return rests() ? null : new TicketCommand.Resolve();
     }
     return book().keepsAnswerBefore(replica.clock().now() - KEEP_ANSWERED_MS)
         ? new TicketCommand.Expire()
         : null;
+  }
+
+  /**
+   * The leader rests for as long as a slice took. The log does not wait for followers to apply it,
+   * so at the leader's full speed a slower one falls minutes behind, and can serve no ticket
+   * meanwhile.
+   */
+  private boolean rests() {
+    if (restMs > 0 && !resting) {
+      resting = true;
+      replica
+          .loop()
+          .schedule(
+              restMs,
+              () -> {
+                resting = false;
+                restMs = 0;
+                chore.lead();
+              });
+    }
+    return resting;
   }
 
   /** Zones may be installed at founding before the tickets are, when nothing can be waiting. */
