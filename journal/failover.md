@@ -96,6 +96,11 @@ a read, a round trip and a write in turn.
 
 The last row was a wrong guess: that a cold JVM would decrypt without the processor's AES instructions for most of it.
 
+Under load the node then answered after 3.5 s in one run and 6.3 s in another. A node killed just as the drain ended took
+7.3 s, 5.1 of them in the transfer; older code, replaying alone, had once taken 5.2 s. So the shortcut may lose where the
+replay is short. Why a transfer beside a replay takes up to three times as long for each byte was not found. The first suspect is the
+replay's own checkpoints, which use the same two threads and the same disk; holding them back during a fetch is untried.
+
 ## Not done
 
 - **Counting in rounds before the replay ends.** A commit position is a safe floor, but it need not be the position of
