@@ -9,13 +9,16 @@ import time
 from checker import dns
 from checker.record import LOOKUP_HEAD
 from checker.site import Site
-from checker.workload import BULK, HOT_NAMES, ON_DEMAND, Workload
+from checker.workload import BULK, HOT_NAMES, ISLANDS, ON_DEMAND, Workload
 
 RATE_PER_PROCESS = 5000
 SOCKETS = 8
 LOOKUPS_PER_FILE = 100_000
 MISS_SHARE = 0.01
 EARTH_SHARE = 0.1
+
+# These come on top of the rate.
+HELLAS_SHARE = 0.05
 
 # A reply is waited for this long, which is less than it takes for its ID to come round.
 WAIT_S = 60
@@ -50,8 +53,8 @@ class Asker:
         self.new_names_per_s = total_rate * MISS_SHARE / 2
         self.chance = site.random(f"lookups {index}")
         self.addresses = [site.dns[node] for node in site.nodes]
-        self.earth, self.tharsis = (
-            [site.nodes.index(node) for node in site.of(island)] for island in ("earth", "tharsis")
+        self.earth, self.hellas, self.tharsis = (
+            [site.nodes.index(node) for node in site.of(island)] for island in ISLANDS
         )
         self.sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(SOCKETS)]
         for each in self.sockets:
@@ -87,6 +90,11 @@ class Asker:
             name, kind = held_question(self.site.workload, chance)
         node = chance.choice(self.earth if draw > 1 - EARTH_SHARE else self.tharsis)
         question = dns.wire_name(name) + dns.TYPES[kind].to_bytes(2) + b"\0\1"
+        self._send(node, question)
+        if 1 - draw < HELLAS_SHARE:
+            self._send(self.hellas[0], question)
+
+    def _send(self, node: int, question: bytes) -> None:
         self.asked += 1
         via, number = self.sockets[self.asked % SOCKETS], (self.asked // SOCKETS % 65536).to_bytes(
             2
@@ -100,9 +108,11 @@ class Asker:
         for via in ready:
             try:
                 while True:
-                    reply = via.recv(2048, socket.MSG_DONTWAIT)
-                    if asked := self.waiting.pop((via, reply[:2]), None):
-                        self._write(*asked, time.monotonic(), reply)
+                    reply, source = via.recvfrom(2048, socket.MSG_DONTWAIT)
+                    asked = self.waiting.get(key := (via, reply[:2]))
+                    # Like a stock resolver, take a reply only from the address that was asked.
+                    if asked and source == self.addresses[asked[1]]:
+                        self._write(*self.waiting.pop(key), time.monotonic(), reply)
             except BlockingIOError:
                 pass
         return bool(ready)

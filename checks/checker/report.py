@@ -52,5 +52,5 @@ def check_coverage(record: Record, seen: Seen) -> None:
     for kind in ("answered", "pending", "tickets", "http lookup", "http ticket", "http inbox"):
         if not seen.counts[kind]:
             seen.findings.add("the run did not cover", kind)
-    for way in {"http", "dns"} - saved:
+    for way in {"http", "dns", "large"} - saved:
         seen.findings.add("the run did not cover", "updates by", way)

@@ -54,7 +54,7 @@ class Timing:
         )
         self.saved, self.ticketed, self.led = (defaultdict(list) for _ in range(3))
         for update in record.events["update"]:
-            if update["outcome"] == "saved":
+            if update["outcome"] == "saved" and update["way"] != "large":
                 self.saved[update["node"]].append(update["got"] - zero)
         for call in record.events["lookup"]:
             if call["code"] == 202 and f"-{call['node']}." in call["name"]:
@@ -81,6 +81,9 @@ class Timing:
         if len(struck := self._struck(fault)) != 1:
             return
         island = island_of(struck[0])
+        others = [n for n in self.nodes if island_of(n) == island and n != struck[0]]
+        if not others:
+            return
         before = bisect_left(self.led[island], (fault.start, ""))
         fault.leader = before > 0 and self.led[island][before - 1][1] == struck[0]
         end = min(self.length, fault.recovered + AFTERMATH_S)
@@ -90,7 +93,6 @@ class Timing:
                     return
                 if other.start > fault.start:
                     end = min(end, other.start)
-        others = [n for n in self.nodes if island_of(n) == island and n != struck[0]]
         fault.silence_ms = max(self._silence_ms(node, fault.start, end) for node in others)
         fault.updates_ms = max(_gap_ms(self.saved[node], fault.start, end) for node in others)
         if island == "tharsis":

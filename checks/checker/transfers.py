@@ -8,7 +8,7 @@ from hashlib import blake2b
 from checker import dns
 from checker.record import Events
 from checker.site import Site, every, run_threads
-from checker.workload import BULK, FIRST_SERIAL, ORIGINS, held_whole, mark, step_of
+from checker.workload import BULK, FIRST_SERIAL, ISLANDS, ORIGINS, held_whole, mark, step_of
 
 POLL_S = 0.5
 POLLS_PER_COPY = 40
@@ -20,8 +20,7 @@ def digest(records: Iterable[str]) -> int:
 
 
 def pairs() -> list[tuple[str, str]]:
-    islands = sorted(set(ORIGINS.values()))
-    return [(island, zone) for island in islands for zone in ORIGINS if held_whole(island, zone)]
+    return [(island, zone) for island in ISLANDS for zone in ORIGINS if held_whole(island, zone)]
 
 
 def run(site: Site) -> None:

@@ -16,6 +16,7 @@ FIRST_SERIAL = 2**32 - 200
 HOT_NAMES = 600
 
 ORIGINS = {"earth.": "earth", "archive.": "earth", "bulk.": "earth", "tharsis.": "tharsis"}
+ISLANDS = ("earth", "hellas", "tharsis")
 ON_DEMAND = "archive."
 BULK = "bulk."
 
@@ -34,6 +35,11 @@ nodes = 3
 suffixes = ["tharsis."]
 zones = ["tharsis.zone"]
 replicate = ["earth.", "bulk."]
+stale_after_s = {STALE_AFTER_S}
+
+[islands.hellas]
+nodes = 1
+replicate = ["earth.", "bulk.", "archive.", "tharsis."]
 stale_after_s = {STALE_AFTER_S}
 """
 
@@ -65,7 +71,7 @@ def zone_of(name: str) -> str:
 
 
 def held_whole(island: str, zone: str) -> bool:
-    return zone != ON_DEMAND or island == ORIGINS[zone]
+    return zone != ON_DEMAND or island != "tharsis"
 
 
 def address(name: str, first_byte: int, number: int) -> str:
@@ -114,8 +120,9 @@ class Workload:
                 timers = f"{FIRST_SERIAL} 3600 600 2419200 {TTL}"
                 file.write(f"$ORIGIN {zone}\n{zone} {TTL} IN SOA h0.{zone} admin.{zone} {timers}\n")
                 file.writelines(f"{record}\n" for record in self.records(zone))
-        contacts = CONTACT.format("earth", "orbiter", 0.5) + CONTACT.format(
-            "orbiter", "tharsis", 0.01
+        contacts = "".join(
+            CONTACT.format(island, "orbiter", 0.5 if island == "earth" else 0.01)
+            for island in ISLANDS
         )
         (folder / "scenario.toml").write_text(SCENARIO + contacts)
         (folder / "workload.json").write_text(json.dumps(asdict(self)))

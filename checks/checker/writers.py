@@ -14,6 +14,10 @@ PAUSE_S = 0.04
 NAMES_PER_TRANSACTION = 3
 HUGE_PATIENCE_S = 600
 
+# A large transaction has an edit for nine in ten of these hosts, and so travels in pieces.
+LARGE_HOSTS = 10_000
+LARGE_PAUSE_S = 5
+
 
 def run(site: Site) -> None:
     events, jobs = site.events("updates"), []
@@ -22,7 +26,7 @@ def run(site: Site) -> None:
         for index, (node, way) in enumerate(ways):
             hosts = range(index, HOT_NAMES, len(ways))
             jobs.append(partial(write, site, events, zone, node, way, hosts))
-    run_threads(jobs)
+    run_threads([*jobs, partial(write_large, site, events)])
 
 
 def write(site: Site, events: Events, zone: str, node: str, way: str, hosts: range) -> None:
@@ -48,6 +52,27 @@ def write(site: Site, events: Events, zone: str, node: str, way: str, hosts: ran
             present.update(new)
         elif result["outcome"] == "unknown":
             present.update({host: present[host] + new[host] for host in new})
+
+
+def write_large(site: Site, events: Events) -> None:
+    """Moves an address between the even and the odd hosts, in each zone in turn."""
+    chance, zones = site.random("large"), sorted(ORIGINS.keys() - {BULK})
+    hosts = [host for host in range(LARGE_HOSTS) if host % 10 != 9]
+    marks: dict[str, list[str]] = {zone: [] for zone in zones}
+    for count in every(LARGE_PAUSE_S * site.slowness, site.stop_asking):
+        zone, name, turn = zones[count % len(zones)], f"large.{count}", count // len(zones)
+        edits = {
+            "zone": zone,
+            "delete": [address(f"h{h}.{zone}", 30, h) for h in hosts if (h + turn) % 2],
+            "add": [address(f"h{h}.{zone}", 30, h) for h in hosts if not (h + turn) % 2],
+        }
+        edits["delete"] += marks[zone]
+        edits["add"].append(mark(zone, name))
+        node = chance.choice(site.of(ORIGINS[zone]))
+        # A new connection each time, as a gateway closes an idle one.
+        call = Web(site).call(node, "/v1/updates", body=json.dumps(edits).encode())
+        events.add("update", name=name, way="large", **edits, **outcome(call, zone))
+        marks[zone] = [mark(zone, name), *marks[zone] * (call["code"] != 200)]
 
 
 def outcome(call: Event, zone: str) -> Event:
