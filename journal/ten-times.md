@@ -46,8 +46,25 @@ mark without end. Instead a node asks for a concurrent collection every 30 s whi
 
 The ages differ, so this is not a clean comparison, and the cost of its pauses to lookups is unmeasured.
 
+## The leader outran its followers
+
+The first run's answering looked merely slow: 9,500 tickets a second, and 0.2 s for each fetch. In a second run we asked
+every node. After ten minutes the leader had 5.9 million tickets open and the followers 6.7 to 7.3 million, and an inbox
+call failed after 10 s on all five. Raft commits an entry once it is stored, and a slice is a few bytes that cost 20 ms to
+apply. So the leader, which paced itself by its own state loop, left any slower node behind without limit. Its own reads
+failed too, presumably because the fence needs a majority to have built the view.
+
+| option | verdict |
+|---|---|
+| Peers report what they have applied, and long work waits for a majority | The real cure, for every chore. Not built. |
+| Wait on the fence between slices | It says nothing, as a slice changes no zone and makes no view. |
+| The leader rests as long as each slice took (`85a2952`) | Chosen. It allows followers of half its speed, and leaves the loop to misses. 603,000 names went from 48 to 56 s. |
+
+With it, five nodes stayed within four slices of each other over 1.27 million tickets. We did not run that size without it.
+The simulation cannot show this fault, since applying takes no time there.
+
 ## Left as found
 
-- Tickets are answered at about 9,500 a second, and a fetch takes about 0.2 s meanwhile.
-- Requests and replies each took about 40 bytes of link a name, with no loss. I did not find out why.
+- With 300,000 hosts, a third of the answering is reads of their counts, of which only 32,768 are cached.
+- Requests and replies each take about 40 bytes of link a name, as [names cross uncompressed](tickets.md#answering).
 - A returning node fetches the whole checkpoint, though it already has the same file of 1.4 GB.

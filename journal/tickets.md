@@ -100,7 +100,7 @@ names took 2.7 MB of link, receipts for the backlog included.
 | at once, up to 2 | 54 and 54 ms; Raft and peers 28% of a core |
 | a pause after a command of several misses (`2ff6f8f`) | 118 and 43 ms; Raft and peers 16%. At 330 misses/s a node, commands held one miss, and it never began |
 | a fixed pause | Not built. At 20,000 lookups/s the 99.9th percentile is a miss that first waited 20 ms for a dead node, so it has no 5 ms to spare |
-| a pause by the rate (`3dc0005`) | Chosen. 32 to 214 ms in six runs |
+| a pause by the rate (`3dc0005`) | Chosen. 32 to 214 ms in seven runs |
 
 The spread between runs is wider than the differences between these rules, so the CPU figures are the better evidence.
 
