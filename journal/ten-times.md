@@ -56,11 +56,12 @@ failed too, presumably because the fence needs a majority to have built the view
 
 | option | verdict |
 |---|---|
-| Peers report what they have applied, and long work waits for a majority | The real cure, for every chore. Not built. |
-| Wait on the fence between slices | It says nothing, as a slice changes no zone and makes no view. |
-| The leader rests as long as each slice took (`85a2952`) | Chosen. It allows followers of half its speed, and leaves the loop to misses. 603,000 names went from 48 to 56 s. |
+| Peers report what they have applied, and long work waits for a majority | Not built: the fence already carries such reports. |
+| Wait on the fence between slices | Alone it says nothing, as a slice changes no zone and made no view. |
+| Each slice makes a view, and every sixteenth waits on the fence for the view sixteen before | Chosen, on top of the next. A majority is then at most 32 slices behind, however slow. |
+| The leader rests as long as each slice took (`85a2952`) | Chosen first, and kept for a slow minority. It allows followers of half its speed, and leaves the loop to misses. 603,000 names went from 48 to 56 s. |
 
-With it, five nodes stayed within four slices of each other over 1.27 million tickets. We did not run that size without it.
+With the rest alone, five nodes stayed within four slices of each other over 1.27 million tickets. We did not run that size without it.
 The simulation cannot show this fault, since applying takes no time there.
 
 ## Left as found

@@ -96,6 +96,7 @@ public final class Gateway {
     island = Island.assemble(state, ports.curves());
     updater = new Updater(island.updates(), fence);
     desk = new BatchingDesk(island.tickets());
+    island.tickets().keepUpWith(fence);
     counter = new Counter(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
     refresher = new Refresher(state, island.upstream());

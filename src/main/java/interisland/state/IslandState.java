@@ -53,6 +53,7 @@ public final class IslandState implements Machine, Replica {
   private long position;
   private long time;
   private View view;
+  private boolean viewWanted;
 
   public IslandState(
       String island,
@@ -160,7 +161,7 @@ public final class IslandState implements Machine, Replica {
     Zones now = zones.snapshot();
     @SuppressWarnings("ReferenceEquality") // a snapshot is the same object until something changes
     boolean changed = now != view.zones();
-    if (changed || !voters.equals(view.voters())) {
+    if (changed || viewWanted || !voters.equals(view.voters())) {
       publish(new View(entry, voters, now));
     }
   }
@@ -198,7 +199,13 @@ public final class IslandState implements Machine, Replica {
     publish(new View(marks.viewPosition(), voters, zones.snapshot()));
   }
 
+  @Override
+  public void makeView() {
+    viewWanted = true;
+  }
+
   private void publish(View next) {
+    viewWanted = false;
     view = next;
     publisher.accept(next);
   }

@@ -27,6 +27,12 @@ public interface Replica {
   /** The mission time of the command being applied: the only time that a command may use. */
   long time();
 
+  /**
+   * Has the entry being applied make a view even if it changes no zone, so that the read fence can
+   * tell which nodes have applied it.
+   */
+  void makeView();
+
   /** See {@link ReplicatedLog#propose}. The future ends after the entry's view is built. */
   <R> CompletableFuture<R> propose(Command<R> command);
 

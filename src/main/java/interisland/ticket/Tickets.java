@@ -16,6 +16,7 @@ import interisland.state.Chore;
 import interisland.state.Command;
 import interisland.state.Replica;
 import interisland.state.Subject;
+import interisland.state.Views;
 import interisland.store.Keyspace;
 import interisland.ticket.TicketCommand.Issued;
 import interisland.zone.Head;
@@ -43,7 +44,6 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private static final int RESERVE_SHARES = 100;
 
-  private static final long MAX_REST_MS = 100;
   private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = Table.SETTINGS.key().toBytes();
 
@@ -58,11 +58,10 @@ public final class Tickets implements Subject<TicketCommand> {
   final Repeats repeats;
   private final Audit audit;
   private final Chore chore;
+  private final Stride stride;
   private @Nullable Loaded loaded;
   private long limitPerAddress;
   private long nameLimit;
-  private long restMs;
-  private boolean resting;
   private volatile long open;
   private volatile long issued;
 
@@ -73,9 +72,15 @@ public final class Tickets implements Subject<TicketCommand> {
     repeats = new Repeats(replica);
     audit = new Audit(replica, partials);
     chore = new Chore(replica, this::due);
+    stride = new Stride(replica.loop(), chore::lead);
     Arrivals arrivals = new Arrivals();
     partials.listen(arrivals);
     ledger.listen(arrivals);
+  }
+
+  /** Has the leader answer tickets no faster than they can be shown. Call it before the start. */
+  public void keepUpWith(Views views) {
+    stride.keepUpWith(() -> views.readAtLeast(views.latest().position()));
   }
 
   /** Sets up a new island, before its log runs. A restored one keeps what it has. */
@@ -179,7 +184,8 @@ public final class Tickets implements Subject<TicketCommand> {
   private void resolveSlice(Resolution resolution) {
     long start = replica.loop().nanos();
     resolution.resolveSlice();
-    restMs = Math.min(MAX_REST_MS, (replica.loop().nanos() - start) / 1_000_000);
+    replica.makeView();
+    stride.sliceTook(replica.loop().nanos() - start);
   }
 
   private Issued issue(Application application, boolean diskNearlyFull) {
@@ -296,32 +302,11 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private @Nullable Command<?> due() {
     if (loaded().resolution.isDue()) {
-      return rests() ? null : new TicketCommand.Resolve();
+      return stride.mayStep() ? new TicketCommand.Resolve() : null;
     }
     return book().keepsAnswerBefore(replica.clock().now() - KEEP_ANSWERED_MS)
         ? new TicketCommand.Expire()
         : null;
-  }
-
-  /**
-   * The leader rests for as long as a slice took. The log does not wait for followers to apply it,
-   * so at the leader's full speed a slower one falls minutes behind, and can serve no ticket
-   * meanwhile.
-   */
-  private boolean rests() {
-    if (restMs > 0 && !resting) {
-      resting = true;
-      replica
-          .loop()
-          .schedule(
-              restMs,
-              () -> {
-                resting = false;
-                restMs = 0;
-                chore.lead();
-              });
-    }
-    return resting;
   }
 
   /** Zones may be installed at founding before the tickets are, when nothing can be waiting. */

@@ -1,0 +1,66 @@
+package interisland.ticket;
+
+import interisland.time.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the leader from answering tickets faster than its followers can. The log does not wait for
+ * them to apply it, and a node that is far behind can serve no ticket. The state loop owns it.
+ */
+final class Stride {
+  /** A majority is never more than twice this many slices behind. */
+  static final int SLICES = 16;
+
+  private static final long MAX_REST_MS = 100;
+
+  private final Loop loop;
+  private final Runnable resume;
+  private Supplier<CompletableFuture<?>> majority = () -> CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> reached = majority.get();
+  private int slices;
+  private long restMs;
+  private boolean waiting;
+
+  /** The task runs on the loop when a wait has ended. */
+  Stride(Loop loop, Runnable resume) {
+    this.loop = loop;
+    this.resume = resume;
+  }
+
+  /** Each of these futures ends once a majority has applied all that this node had. */
+  void keepUpWith(Supplier<CompletableFuture<?>> applied) {
+    majority = applied;
+  }
+
+  void sliceTook(long nanos) {
+    restMs = Math.min(MAX_REST_MS, nanos / 1_000_000);
+  }
+
+  /** Whether the next slice may be proposed now. A rest as long as the last spares the minority. */
+  boolean mayStep() {
+    if (waiting) {
+      return false;
+    }
+    if (restMs > 0) {
+      waiting = true;
+      loop.schedule(restMs, this::carryOn);
+    } else if (slices == SLICES && !reached.isDone()) {
+      waiting = true;
+      var _ = reached.whenCompleteAsync((_, _) -> carryOn(), loop);
+    } else {
+      if (slices == SLICES) {
+        slices = 0;
+        reached = majority.get();
+      }
+      slices++;
+    }
+    return !waiting;
+  }
+
+  private void carryOn() {
+    waiting = false;
+    restMs = 0;
+    resume.run();
+  }
+}
