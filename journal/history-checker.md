@@ -26,6 +26,9 @@ still got it.
 | 2.4 million edits, twice | 4 and 16 | nothing |
 | eight machines, repeated on 02c45bc | 102 | nothing |
 | 2.4 million edits, repeated on 28a0dda | 16 | nothing |
+| nine machines, on 45961bc and f8be0c1 | 101 each | nothing |
+| 2.4 million edits, on 725aaa4 and f8be0c1 | 12 and 10 | nothing |
+| one machine, seed 5, on f8be0c1 | 27 | nothing |
 
 **A ticket behind its name.** After a power cut of Tharsis, a lookup of a name gave NXDOMAIN, and 2.2 s later its
 ticket still gave 202. A reply makes the name visible at once, but tickets are answered by later log entries, 256 at
@@ -82,12 +85,68 @@ that asks again is served. Only `worst_late_share` counts these, and it leaves o
 A 30 s trial on b2f9f0d gave 16.4 ms. Those runs had no writers. The checker's lab saves about 190 updates and issues
 about 100 tickets a second, and its gateways were often over 90% busy.
 
+## With pieces and a third island
+
+Transactions now travel in pieces, letters are shared behind a relay, and workers reply from sockets of their own. The
+checker met none of that among ordinary traffic. So 725aaa4 added a writer of 9,000 edits on the names that are looked up
+most, an island that follows every zone, and a test of each reply's source. No rule or limit changed.
+
+Hellas cannot be counted on to share Earth's letters with Tharsis, which holds `archive.` only in part. It and Earth want
+the same from Tharsis. The checker does not assert that letters were shared; in 45 s without faults the relay took in 10.1 MB
+and sent on 11.4 MB.
+
+| | nine machines, 45961bc | nine machines, f8be0c1 | 2.4 million edits, 725aaa4 | 2.4 million edits, f8be0c1 |
+|---|---|---|---|---|
+| faults | 101 | the same 101 | 12 | 10 |
+| lookups | 17.2 million | 16.5 million | 5.6 million | 3.5 million |
+| refused, unanswered | 1,015,793 and 827,865 | 969,699 and 822,724 | 358,714 and 147,004 | 128,429 and 63,214 |
+| updates saved; of those, large | 209,739; 111 | 201,625; 140 | 63,231; 33 | 48,012; 20 |
+| tickets | 95,881 | 90,210 | 35,287 | 24,878 |
+| `silence_ms`: median, worst | 24, 196 | 22, 433 | 12, 16 | 9, 12 |
+| faults with over 50 ms of silence | 5 of 79 | 3 of 76 | 0 of 5 | 0 of 5 |
+| `updates_ms`: median, worst | 308, 1,200 | 317, 1,122 | 268, 399 | 334, 349 |
+| `tickets_ms`: median, worst | 236, 1,628 | 223, 1,221 | | |
+| faults that stopped either for over 1 s | 2 | 1 | 0 | 0 |
+| `worst_late_share` | 0.18 | 0.12 | 0.20 | 0.018 |
+| first update after a cut of Tharsis, with two nodes | 11 s | 8.1 s | | |
+
+Each was run once. The two on nine machines had the same hosts and faults, but the pauses between their three batches of
+faults differed, and half of the first record was judged on the clients' machine while it ran. Their difference is within what
+the machines' changing speed could explain. They do not compare with the eight machines above, whose load was lighter and
+whose faults were others. The first huge run had 7 cores shared with other work, and the second 8 of its own. In both, every
+timed kill fell at the origin.
+
+**One slow node makes most of the late share.** On one of Tharsis's machines the host withheld up to 40% of a core. When
+that gateway was cold or had been away, it fell behind and stayed so for seconds, while its peers had room. In per cent of a
+core it then spent about 34 on tunnels, 25 to 30 on compiling, 15 on passing queries, 13 on the DNS port, and only 10 to 20 on
+applying the log. The fence's long patience does not help, as under this load an update always awaits the next view. In the
+first run both stops of over a second came within 16 s of a power cut of all Tharsis, and neither fault struck the leader.
+
+**Lowering the compilers' priority was no cure.** Tharsis was killed and started eight times under load, every second time with
+the compiler threads at nice 19. Seconds' worth of lookups refused, late or unanswered in the 25 s that followed:
+
+| | as it is | nice 19 |
+|---|---|---|
+| the two quicker machines | 3.1 to 7.4, mean 4.6 | 2.6 to 3.3, mean 3.1 |
+| the slow one | 4.4 to 14.7, mean 9.8 | 5.9 to 23.5, mean 12.3 |
+
+**A node that is catching up flickers.** In the first huge run a restarted gateway answered for a moment, and then refused nearly
+everything for 5 s; that is the 0.20. By reading, it answers whenever it touches the floor, but passes queries on only once a ping
+has found it level. The checker takes its first answer for its return, and that rule was left as it is.
+
+**The silence of 433 ms is not explained.** It came 1.6 s into a one-way partition of the old leader, after the election. Both
+survivors refused everything, and then held another election, which suggests that they had lost each other over UDP and TCP alike. Both had idle
+cores, and neither had a collection pause over 30 ms. One machine's CPU samples skip that second, which would fit a stall of that
+machine, but does not prove one. It counts as a miss.
+
 ## Wrong guesses
 
 - The first huge run made no kill at the replica: it had applied the transaction while the origin was restarting.
   The last link is now held down until the origin's kills are over.
 - `--rate 1000` did not make a run light. The writers and HTTP clients kept their pace, and eight JVMs on two cores
   took one to two minutes to recover from a fault. Hence `--slow`, and only the quick compiler in the short run.
+- In the first run on nine machines 42 of 153 large transactions had no known outcome. Nearly all had met a closed connection, as the
+  writer kept its connections while they were idle. With a new one each time it was 1 of 146.
 - Two forgeries were not caught at first, because one of them changed the clean record that the other began from.
 
 ## Tests that had been eased
