@@ -59,10 +59,25 @@ final class Bars {
           }
 
           @Override
+          public void reload() {
+            noteShown(state);
+          }
+
+          @Override
           public void finishEntry() {
             referee.guard(() -> judge(state));
           }
         });
+  }
+
+  /** A seeded island shows its replicas from its founding, before any log entry is judged. */
+  private void noteShown(IslandState state) {
+    for (Zone zone : state.zones().snapshot().all()) {
+      Version first = model.zone(zone.apex()).first();
+      if (zone.soa() != null && Serials.of(zone.soa()) == first.serial && !zone.info().withheld()) {
+        everShown.add(first);
+      }
+    }
   }
 
   /** Nodes that lag or replay repeat the island's past, so each log entry is judged only once. */
