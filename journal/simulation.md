@@ -43,7 +43,7 @@ These seeds replay on the commits named. [The totals](../docs/simulation.md#the-
 | 126532 | d5b149c | false alarm | A checkpoint that was asked for met a full disk. None was due again before 32 MiB more of log, so `checkpoint-failed` stayed. | It is tried again every 5 s: `WorldTest.aCheckpointThatWasAskedFor…` |
 | 140450 | e6561ac | false alarm | After a key was retired, a parcel that did not open was the last between two idle islands, whose letters had all been acknowledged. Only a good parcel cleared `unknown-key`. | It fades too: `PostTest.theAlarmForAWrongKey…` |
 | 217763 | 78c796d | false alarm | A notice for a relay was [handed to and fro](federation-scale.md#parcels-in-circles) up to the hop limit. | It comes to rest: `PostTest.aParcelWhoseWays…` |
-| 328135 | f8be0c1 | false alarm | The check was wrong. The island had shown a seeded replica, and was backed up before any log entry had been judged. Two restores of the origin then leapt over half of the serials, and the bar was right. | The check counts what is shown at founding. |
+| 328135, 382815 | f8be0c1 | false alarm | The check was wrong. In the first, the island had shown a seeded replica, and was backed up before any log entry had been judged. Two restores of the origin then leapt over half of the serials, and the bar was right. | The check counts what is shown at founding (a3e47de), and both pass. |
 | 348750 | f8be0c1 | false alarm | `unknown-key` stood at the end of a year's cut, between two idle islands with nothing unacknowledged. It looks like 140450: the alarm fades after six hours, and at speed 200 the check waits five and a half. That was not confirmed. | **Open.** A shorter fade would only suit the check. Remembering retired keys would tell a late copy from a wrong key. |
 
 Each fixed seed passes on its own commit with only its fix applied. Before the campaign on f8be0c1, 94,000 seeds ran on 16
