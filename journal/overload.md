@@ -67,3 +67,13 @@ kernel drops for free (`6ff1199`). Two cold one-core nodes at 200,000 a second:
   noise, in three turns each within one run.
 - Niceness 10 for the compiler and 15 for RocksDB and checkpoints: the one run with it failed, and the one without passed.
 - The workers' priority for the log and the state loop: misses were a little quicker, and a cold start took 3 s longer to settle.
+
+## Where it ended
+
+At full size the search gave 337,000 a second, against 219,000 for NSD, with a simulation on the other cores. At 368,000 the run had
+169,000 refusals, so a node was left behind again; why was not traced. Two survivors at 460,000, on a quarter of the size and a quiet
+machine, each spent 105% of a core on lookups, 22% on the state loop, 10% on the log, and bursts of 25% on RocksDB's flushes. Twice
+NSD's rate would have to come out of the last three.
+
+The cold start is not cured. Six more runs on a guest whose host was overloaded, at 360,000 to 520,000 with the kernel dropping,
+did not recover either. The generator fell behind in all of them and no peer was run there, so they do not say whose limit that was.
