@@ -43,7 +43,7 @@ public final class Gateway {
    * Who this node is.
    *
    * @param seeds the members through whom a node with an empty folder finds its island
-   * @param secret shared by the island's nodes; it keys the read fence
+   * @param secret shared by the island's nodes; it keys the read fence and the IDs of tickets
    */
   public record Identity(
       String island, Member self, List<Member> seeds, byte[] secret, Access access) {}
@@ -96,6 +96,7 @@ public final class Gateway {
     island = Island.assemble(state, ports.curves());
     updater = new Updater(island.updates(), fence);
     desk = new BatchingDesk(island.tickets());
+    island.tickets().useSecret(secret);
     island.tickets().keepUpWith(fence);
     counter = new Counter(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
@@ -139,7 +140,10 @@ public final class Gateway {
                         }));
   }
 
-  /** From now on, only gateways with this secret count in its read fence. Any thread may call. */
+  /**
+   * From now on, only gateways with this secret count in its read fence, or can work out the IDs of
+   * its new tickets. Any thread may call.
+   */
   public void useSecret(byte[] next) {
     around
         .state()
@@ -147,6 +151,7 @@ public final class Gateway {
             () -> {
               boolean changed = !Arrays.equals(secret, next);
               secret = next;
+              island.tickets().useSecret(next);
               if (changed && cluster.joined().isDone()) {
                 joinFence();
               }

@@ -49,6 +49,7 @@ public final class BatchingDesk implements TicketDesk {
       String key,
       CompletableFuture<Pending> result) {}
 
+  private final Tickets tickets;
   private final Replica replica;
   private final Repeats repeats;
   private final Partials partials;
@@ -67,6 +68,7 @@ public final class BatchingDesk implements TicketDesk {
   private boolean pausing;
 
   public BatchingDesk(Tickets tickets) {
+    this.tickets = tickets;
     replica = tickets.replica;
     repeats = tickets.repeats;
     partials = tickets.partials;
@@ -133,7 +135,7 @@ public final class BatchingDesk implements TicketDesk {
         pause(pauseMs);
       }
       replica
-          .propose(new TicketCommand.Issue(out.toBytes(), replica.log().diskNearlyFull()))
+          .propose(tickets.commandToIssue(out.toBytes()))
           .whenComplete((results, failure) -> finish(batch, results, failure));
     }
   }

@@ -5,7 +5,7 @@ import interisland.store.Keyspace;
 
 /** The tables of this package's keyspace. Their order is part of the disk format. */
 enum Table {
-  /** The secret and the limit. */
+  /** The founding secret and the limits. */
   SETTINGS,
   /** How many tickets were issued, and how many are pending. */
   TOTALS,
@@ -28,7 +28,9 @@ enum Table {
   /** The same for whole subtrees. */
   ZONE_WAKES,
   /** Address, to how many of its tickets went to the inboxes of secrets. */
-  ANSWERED_TO_SECRETS;
+  ANSWERED_TO_SECRETS,
+  /** A count, to a later secret of the IDs and the first ticket that it holds for. */
+  RENEWALS;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

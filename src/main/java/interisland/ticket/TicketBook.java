@@ -31,7 +31,7 @@ final class TicketBook {
 
   TicketBook(Store store, byte[] secret) {
     this.store = store;
-    ids = new TicketIds(secret);
+    ids = new TicketIds(store, secret);
     answered = new StoredQueue(store, Table.ANSWERED.key().toBytes());
     openByAddress = new Tallies(store, Table.OPEN);
     inboxSizes = new Tallies(store, Table.INBOX_SIZES);
@@ -76,12 +76,13 @@ final class TicketBook {
   }
 
   @Nullable Ticket find(String id) {
-    TicketIds.Claimed claimed = ids.open(id);
-    if (claimed == null) {
-      return null;
+    for (TicketIds.Claimed claimed : ids.open(id)) {
+      Ticket ticket = get(claimed.number());
+      if (ticket != null && ticket.epoch() == claimed.epoch()) {
+        return ticket;
+      }
     }
-    Ticket ticket = get(claimed.number());
-    return ticket != null && ticket.epoch() == claimed.epoch() ? ticket : null;
+    return null;
   }
 
   /** The newest ticket of this requester for this question. */

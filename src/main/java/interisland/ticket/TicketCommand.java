@@ -15,8 +15,11 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    * Gives each of a batch of applications its ticket.
    *
    * @param diskNearlyFull if so, only tickets that exist are given
+   * @param newSecret the node's secret for IDs, if the island had not used it. It comes with the
+   *     applications, so that none of them can be given an ID without it
    */
-  record Issue(byte[] applications, boolean diskNearlyFull) implements TicketCommand {}
+  record Issue(byte[] applications, boolean diskNearlyFull, byte @Nullable [] newSecret)
+      implements TicketCommand {}
 
   /** Looks at some of the tickets that arrivals have woken. */
   record Resolve() implements TicketCommand {}

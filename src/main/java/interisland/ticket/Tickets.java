@@ -60,6 +60,7 @@ public final class Tickets implements Subject<TicketCommand> {
   private final Chore chore;
   private final Stride stride;
   private @Nullable Loaded loaded;
+  private byte @Nullable [] nodeSecret;
   private long limitPerAddress;
   private long nameLimit;
   private volatile long open;
@@ -85,10 +86,26 @@ public final class Tickets implements Subject<TicketCommand> {
 
   /** Sets up a new island, before its log runs. A restored one keeps what it has. */
   public void found(byte[] islandSecret, long perAddress) {
-    save(
-        new Settings(
-            Sha256.of("tickets".getBytes(UTF_8), islandSecret), perAddress, DEFAULT_NAME_LIMIT));
+    save(new Settings(derive(islandSecret), perAddress, DEFAULT_NAME_LIMIT));
     reload();
+  }
+
+  /** From now on, nobody without this secret can work out the IDs that this node gives out anew. */
+  public void useSecret(byte[] islandSecret) {
+    nodeSecret = derive(islandSecret);
+  }
+
+  private static byte[] derive(byte[] islandSecret) {
+    return Sha256.of("tickets".getBytes(UTF_8), islandSecret);
+  }
+
+  private boolean hasUsed(byte[] secret) {
+    return loaded != null && loaded.book.ids.hasUsed(secret);
+  }
+
+  TicketCommand commandToIssue(byte[] applications) {
+    byte[] unused = nodeSecret == null || hasUsed(nodeSecret) ? null : nodeSecret;
+    return new TicketCommand.Issue(applications, replica.log().diskNearlyFull(), unused);
   }
 
   /** How many tickets are pending. Any thread may call. */
@@ -162,6 +179,9 @@ public final class Tickets implements Subject<TicketCommand> {
     Resolution resolution = loaded().resolution;
     switch (command) {
       case TicketCommand.Issue issue -> {
+        if (issue.newSecret() != null) {
+          book().ids.renew(issue.newSecret(), book().issued() + 1);
+        }
         for (ByteReader in = new ByteReader(issue.applications()); in.remaining() > 0; ) {
           results.add(issue(Application.read(in), issue.diskNearlyFull()));
         }

@@ -1,16 +1,25 @@
 package interisland.recovery;
 
 import static interisland.lab.RunningLab.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.codec.Sha256;
+import interisland.config.NodeConfig;
 import interisland.lab.Shell;
 import interisland.site.PrivateFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 class PeerSecretsIT {
@@ -53,6 +62,32 @@ class PeerSecretsIT {
       for (String name : load.saved()) {
         assertThat(drill.outcome("earth-3", name)).as(name).isEqualTo("ok");
       }
+    }
+  }
+
+  @Test
+  @SuppressWarnings("InsecureCryptoUsage") // an ID is one block
+  void theOldSecretGivesTheIdsOfEarlierTicketsAlone() throws Exception {
+    try (Drill drill = Drill.up("renew-tickets", 1, 1)) {
+      Path secrets = drill.file("lab.shared/tharsis.secrets.toml");
+      byte[] old =
+          NodeConfig.read(drill.config("tharsis-1")).gateway().orElseThrow().islandSecret();
+      Cipher thief = Cipher.getInstance("AES/ECB/NoPadding");
+      thief.init(
+          Cipher.DECRYPT_MODE,
+          new SecretKeySpec(Sha256.of(Sha256.of("tickets".getBytes(UTF_8), old)), "AES"));
+      AtomicLong count = new AtomicLong();
+      Callable<Boolean> opensNextTicket =
+          () -> {
+            String name = "n" + count.incrementAndGet() + ".library.earth.";
+            String id = drill.lookUp("tharsis-1", name).required("ticket").asString();
+            return ByteBuffer.wrap(thief.doFinal(HexFormat.of().parseHex(id))).getLong(Long.BYTES)
+                == count.get();
+          };
+      assertThat(opensNextTicket.call()).isTrue();
+
+      Shell.interisland("keys", "renew-peers", secrets).ok();
+      eventually(() -> assertThat(opensNextTicket.call()).isFalse());
     }
   }
 
