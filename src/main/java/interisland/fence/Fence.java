@@ -155,6 +155,11 @@ public final class Fence implements Views {
     return register.latest();
   }
 
+  @Override
+  public long builtByAll() {
+    return register.builtByAll();
+  }
+
   /**
    * Not before a node has once caught up, as passing its queries on would take the CPU that it
    * needs for that. It counts in rounds meanwhile, and serves the reads that can wait.

@@ -225,6 +225,14 @@ final class Register {
         : Math.min(slowest, positions[(positions.length - 1) / 2]);
   }
 
+  synchronized long builtByAll() {
+    long now = clock.getAsLong();
+    return peers.stream()
+        .filter(peer -> peer.responsive() && now - peer.builtAt <= LONG_PATIENCE_NANOS)
+        .mapToLong(peer -> peer.built)
+        .reduce(built(), Math::min);
+  }
+
   private static boolean isVoter(View view, Peer peer) {
     return view.voters().contains(peer.member);
   }

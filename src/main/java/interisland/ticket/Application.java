@@ -2,25 +2,36 @@ package interisland.ticket;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
+import interisland.dns.Name;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A requester's question, on its way through the log to become a ticket. */
 record Application(byte[] inbox, byte[] address, Question question) {
   static Application read(ByteReader in) {
+    return read(in, null);
+  }
+
+  static Application read(ByteReader in, @Nullable Name known) {
     byte[] inbox = in.sized();
     byte[] address = in.sized();
-    return new Application(inbox, address.length == 0 ? inbox : address, Question.read(in));
+    return new Application(inbox, address.length == 0 ? inbox : address, Question.read(in, known));
   }
 
   /** Stands for the inbox and question. A hash map copes with texts that were made to collide. */
   String key() {
     return new String(
-        question.write(new ByteWriter().sized(inbox)).toBytes(), StandardCharsets.ISO_8859_1);
+        question.write(new ByteWriter().sized(inbox), null).toBytes(), StandardCharsets.ISO_8859_1);
   }
 
   ByteWriter write(ByteWriter out) {
+    return write(out, null);
+  }
+
+  /** Leaves the name out if it is the one that the reader knows. */
+  ByteWriter write(ByteWriter out, @Nullable Name known) {
     out.sized(inbox).sized(Arrays.equals(inbox, address) ? new byte[0] : address);
-    return question.write(out);
+    return question.write(out, known);
   }
 }

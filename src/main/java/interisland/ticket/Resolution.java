@@ -111,7 +111,7 @@ final class Resolution {
       }
       Map<Question, Fate> fates = new HashMap<>();
       for (Page.Row row : page.rows()) {
-        Ticket ticket = book.waiter(row);
+        Ticket ticket = TicketBook.waiter(row);
         Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
         if (fate.awaited == null) {
           answer(ticket, fate.homeless);

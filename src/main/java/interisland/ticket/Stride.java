@@ -2,6 +2,7 @@ package interisland.ticket;
 
 import interisland.time.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -12,14 +13,21 @@ final class Stride {
   /** A majority is never more than twice this many slices behind. */
   static final int SLICES = 16;
 
-  private static final long MAX_REST_MS = 100;
+  /** The longest pause between slices, and so all that one slow node can cost the others. */
+  static final long MAX_REST_MS = 100;
+
+  private static final long LOOK_MS = 2;
 
   private final Loop loop;
   private final Runnable resume;
   private Supplier<CompletableFuture<?>> majority = () -> CompletableFuture.completedFuture(true);
   private CompletableFuture<?> reached = majority.get();
+  private LongSupplier builtByAll = () -> Long.MAX_VALUE;
   private int slices;
+  private long lastSlice;
+  private long sliceBefore;
   private long restMs;
+  private long restedMs;
   private boolean waiting;
 
   /** The task runs on the loop when a wait has ended. */
@@ -28,22 +36,38 @@ final class Stride {
     this.resume = resume;
   }
 
-  /** Each of these futures ends once a majority has applied all that this node had. */
-  void keepUpWith(Supplier<CompletableFuture<?>> applied) {
+  /**
+   * Says how to watch the followers.
+   *
+   * @param applied each of its futures ends once a majority has applied all that this node had
+   * @param slowest the position of the slowest node that still gets on
+   */
+  void keepUpWith(Supplier<CompletableFuture<?>> applied, LongSupplier slowest) {
     majority = applied;
+    builtByAll = slowest;
   }
 
-  void sliceTook(long nanos) {
+  void sliceTook(long position, long nanos) {
+    sliceBefore = lastSlice;
+    lastSlice = position;
+    restedMs = 0;
     restMs = Math.min(MAX_REST_MS, nanos / 1_000_000);
   }
 
-  /** Whether the next slice may be proposed now. A rest as long as the last spares the minority. */
+  /**
+   * Whether the next slice may be proposed now. A rest as long as the last slice leaves the
+   * processors to lookups, and it goes on until every node has applied the one before.
+   */
   boolean mayStep() {
     if (waiting) {
       return false;
     }
+    if (restMs == 0 && restedMs < MAX_REST_MS && builtByAll.getAsLong() < sliceBefore) {
+      restMs = LOOK_MS;
+    }
     if (restMs > 0) {
       waiting = true;
+      restedMs += restMs;
       loop.schedule(restMs, this::carryOn);
     } else if (slices == SLICES && !reached.isDone()) {
       waiting = true;

@@ -13,10 +13,10 @@ enum Table {
   TICKETS,
   /** The fingerprint of a requester and a question, to the number of their latest ticket. */
   LATEST,
-  /** The tree key of an awaited name, a zero and a ticket's number, to nothing. */
+  /** The tree key of an awaited name, a zero and a ticket's number, to the rest of it. */
   WAITING,
-  /** Address, to how many of its tickets are pending. */
-  OPEN,
+  /** Address, to how many tickets it was ever given. */
+  ISSUED,
   /** Inbox, to its last seq. */
   INBOX_SIZES,
   /** Inbox and seq, to a ticket's number. */

@@ -30,6 +30,17 @@ record Ticket(
     return (awaited.equals(question().name()) ? out : out.sized(awaited.wire())).toBytes();
   }
 
+  /** Reads a pending ticket from what {@link #toWaitingBytes} gave. */
+  static Ticket readWaiting(long number, Name awaited, byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Ticket(number, in.varint(), Application.read(in, awaited), awaited, 0, false);
+  }
+
+  /** A pending ticket, without its number and the awaited name. */
+  byte[] toWaitingBytes() {
+    return application.write(new ByteWriter().varint(epoch), awaited).toBytes();
+  }
+
   Question question() {
     return application.question();
   }

@@ -23,7 +23,7 @@ final class TicketBook {
   final TicketIds ids;
   private final Store store;
   private final StoredQueue answered;
-  private final Tallies openByAddress;
+  private final Tallies issuedByAddress;
   private final Tallies inboxSizes;
   private final Tallies answeredToSecrets;
   private long issued;
@@ -33,7 +33,7 @@ final class TicketBook {
     this.store = store;
     ids = new TicketIds(store, secret);
     answered = new StoredQueue(store, Table.ANSWERED.key().toBytes());
-    openByAddress = new Tallies(store, Table.OPEN);
+    issuedByAddress = new Tallies(store, Table.ISSUED);
     inboxSizes = new Tallies(store, Table.INBOX_SIZES);
     answeredToSecrets = new Tallies(store, Table.ANSWERED_TO_SECRETS);
     byte[] totals = store.get(TOTALS);
@@ -52,13 +52,15 @@ final class TicketBook {
     return open;
   }
 
-  long openAt(byte[] address) {
-    return openByAddress.get(address);
+  /** Whether an address has at least this many tickets pending. */
+  boolean hasPending(byte[] address, long count) {
+    long given = issuedTo(address);
+    return given >= count && given - inboxSize(address) - answeredToSecrets.get(address) >= count;
   }
 
   /** How many tickets an address was ever given, for whichever inbox. */
   long issuedTo(byte[] address) {
-    return openAt(address) + inboxSize(address) + answeredToSecrets.get(address);
+    return issuedByAddress.get(address);
   }
 
   /** The last seq of an inbox. */
@@ -96,8 +98,8 @@ final class TicketBook {
     open++;
     store.put(key(ticket.number()), ticket.toBytes());
     setNumber(latestKey(application), ticket.number());
-    store.put(waitingKey(ticket), new byte[0]);
-    openByAddress.add(application.address(), 1);
+    store.put(waitingKey(ticket), ticket.toWaitingBytes());
+    issuedByAddress.addOne(application.address());
     return ticket;
   }
 
@@ -106,13 +108,13 @@ final class TicketBook {
     Ticket moved =
         new Ticket(ticket.number(), ticket.epoch(), ticket.application(), awaited, 0, false);
     store.delete(waitingKey(ticket));
-    store.put(waitingKey(moved), new byte[0]);
+    store.put(waitingKey(moved), moved.toWaitingBytes());
     store.put(key(ticket.number()), moved.toBytes());
   }
 
   void answer(Ticket ticket, boolean homeless, long now) {
     Application application = ticket.application();
-    long seq = inboxSizes.add(application.inbox(), 1);
+    long seq = inboxSizes.addOne(application.inbox());
     long number = ticket.number();
     open--;
     store.delete(waitingKey(ticket));
@@ -120,9 +122,8 @@ final class TicketBook {
         key(number),
         new Ticket(number, ticket.epoch(), application, ticket.awaited(), seq, homeless).toBytes());
     setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
-    openByAddress.add(application.address(), -1);
     if (!Arrays.equals(application.inbox(), application.address())) {
-      answeredToSecrets.add(application.address(), 1);
+      answeredToSecrets.addOne(application.address());
     }
     answered.add(new ByteWriter().varint(now).varint(number).toBytes());
   }
@@ -167,8 +168,11 @@ final class TicketBook {
     return Table.WAITING.key().raw(name.treeKey());
   }
 
-  Ticket waiter(Page.Row row) {
-    return requireNonNull(get(lastNumber(row.key())));
+  /** The row holds all of its ticket, which spares the answering a read at random for each. */
+  static Ticket waiter(Page.Row row) {
+    byte[] key = row.key();
+    byte[] name = Arrays.copyOfRange(key, Table.WAITING.key().size(), key.length - 1 - Long.BYTES);
+    return Ticket.readWaiting(lastNumber(key), Name.fromTreeKey(name), row.value());
   }
 
   private static long lastNumber(byte[] key) {

@@ -111,7 +111,8 @@ final class TicketIds {
    */
   byte[] fingerprint(Application application) {
     ByteWriter text = new ByteWriter().raw(founding).sized(application.inbox());
-    return Arrays.copyOf(digest.digest(application.question().write(text).toBytes()), INDEX_BYTES);
+    return Arrays.copyOf(
+        digest.digest(application.question().write(text, null).toBytes()), INDEX_BYTES);
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // each message is one block, and no block repeats

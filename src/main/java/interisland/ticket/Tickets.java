@@ -81,7 +81,7 @@ public final class Tickets implements Subject<TicketCommand> {
 
   /** Has the leader answer tickets no faster than they can be shown. Call it before the start. */
   public void keepUpWith(Views views) {
-    stride.keepUpWith(() -> views.readAtLeast(views.latest().position()));
+    stride.keepUpWith(() -> views.readAtLeast(views.latest().position()), views::builtByAll);
   }
 
   /** Sets up a new island, before its log runs. A restored one keeps what it has. */
@@ -205,7 +205,7 @@ public final class Tickets implements Subject<TicketCommand> {
     long start = replica.loop().nanos();
     resolution.resolveSlice();
     replica.makeView();
-    stride.sliceTook(replica.loop().nanos() - start);
+    stride.sliceTook(replica.position(), replica.loop().nanos() - start);
   }
 
   private Issued issue(Application application, boolean diskNearlyFull) {
@@ -221,7 +221,7 @@ public final class Tickets implements Subject<TicketCommand> {
         return denied(
             Refusal.Reason.DISK_FULL, "no new tickets: the gateway's disk is nearly full");
       }
-      if (book.openAt(application.address()) >= limitPerAddress) {
+      if (book.hasPending(application.address(), limitPerAddress)) {
         return denied(
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");

@@ -1,6 +1,7 @@
 package interisland.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.data.Offset.offset;
 
 import interisland.state.View;
 import java.nio.charset.StandardCharsets;
@@ -100,6 +101,25 @@ class FenceTest {
     assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
     assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
     assertThat(island.node("b").fence.latest().position()).isZero();
+  }
+
+  @Test
+  void theSlowestPeerIsKnownWhileItLivesAndBuilds() {
+    Fence fence = island.node("a").fence;
+    long last = outrunB(1000);
+    assertThat(fence.builtByAll())
+        .isCloseTo(island.node("b").fence.latest().position(), offset(5L));
+    assertThat(fence.builtByAll()).isLessThan(last - 20);
+    island.node("b").applyMicros = 60_000_000;
+    island.scheduler.runFor(3500);
+    assertThat(fence.builtByAll()).isEqualTo(last);
+
+    island.commit();
+    island.scheduler.runFor(5);
+    island.node("c").host.kill();
+    last = island.commit();
+    island.scheduler.runFor(1000);
+    assertThat(fence.builtByAll()).isEqualTo(last);
   }
 
   /** Commits every 10 ms for so long, while b needs about 20 ms for each. */

@@ -173,7 +173,10 @@ public final class Island implements ZoneLists {
   }
 
   public static Requester host(int number) {
-    return new Requester(InetAddress.ofLiteral("10.0." + number / 256 + "." + number % 256), null);
+    return new Requester(
+        InetAddress.ofLiteral(
+            "10." + (number >> 16) + "." + (number >> 8 & 255) + "." + (number & 255)),
+        null);
   }
 
   public String ask(String question) {

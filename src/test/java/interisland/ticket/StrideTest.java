@@ -13,6 +13,7 @@ class StrideTest {
   private final Stride stride = new Stride(scheduler.newHost(), this::run);
   private final List<CompletableFuture<Boolean>> asked = new ArrayList<>();
   private long sliceNanos;
+  private long slowest = Long.MAX_VALUE;
   private int slices;
 
   StrideTest() {
@@ -20,13 +21,14 @@ class StrideTest {
         () -> {
           asked.add(new CompletableFuture<>());
           return asked.getLast();
-        });
+        },
+        () -> slowest);
   }
 
   private void run() {
     while (slices < 1000 && stride.mayStep()) {
       slices++;
-      stride.sliceTook(sliceNanos);
+      stride.sliceTook(slices, sliceNanos);
     }
   }
 
@@ -44,6 +46,25 @@ class StrideTest {
     asked.getLast().completeExceptionally(new IllegalStateException("no majority"));
     scheduler.runFor(1);
     assertThat(slices).isEqualTo(4 * Stride.SLICES);
+  }
+
+  @Test
+  void oneNodeOfATenthOfTheSpeedIsNotLeftBehind() {
+    sliceNanos = 5_000_000;
+    slowest = 0;
+    run();
+    for (; slowest < 20; slowest++) {
+      scheduler.runFor(50);
+      assertThat(slices).isEqualTo(slowest + 2);
+    }
+  }
+
+  @Test
+  void aNodeThatIsSlowerStillCostsOnlyTheLongestRest() {
+    slowest = 0;
+    run();
+    scheduler.runFor(10 * Stride.MAX_REST_MS + 1);
+    assertThat(slices).isEqualTo(12);
   }
 
   @Test
