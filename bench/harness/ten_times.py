@@ -18,6 +18,7 @@ NODES = 5
 TICKETS_PER_SCALE = 1_000_000
 OUTSTANDING_MISSES = 4000
 SAMPLE = 1000
+INBOX_READERS = 32
 WARM_UP_S = 20
 PATIENCE_S = 600
 
@@ -86,6 +87,7 @@ class Trial:
     ) -> None:
         self.options, self.workload, self.lab, self.home = options, workload, lab, home
         self.cpus, self.sample = places.load, home / "oldest-tickets.txt"
+        self.given = home / "tickets.txt"
         self.faults: list[str] = []
         self.down = lab.with_role(options.kill if options.kill != "none" else "follower")
 
@@ -122,7 +124,7 @@ class Trial:
         wanted = len(self.sample.read_text().splitlines())
         self.require(self._pending(server) == wanted > 0, f"{server.name} lost old tickets")
 
-    def _misses(self, seed: int, **more: Path) -> Load:
+    def _misses(self, seed: int) -> Load:
         return Load(
             self.cpus,
             target=[server.dns for server in self._alive()],
@@ -134,7 +136,7 @@ class Trial:
             outstanding=OUTSTANDING_MISSES,
             patience_ms=2000,
             seed=self.workload.seed + seed,
-            **more,
+            tickets=self.given,
         )
 
     def issue(self) -> Figures:
@@ -144,9 +146,9 @@ class Trial:
         note(f"founded: {founded}")
         self.down.kill()
         await_true("an election", lambda: all(each.serial() for each in self._alive()), 60)
-        with self._misses(1, tickets=self.sample) as load:
+        with self._misses(1) as load:
             load.run(2)
-        self.sample.write_text("".join(self.sample.read_text().splitlines(True)[:SAMPLE]))
+        self.sample.write_text("".join(self.given.read_text().splitlines(True)[:SAMPLE]))
         tenths = []
         with self._misses(2) as load:
             load.start()
@@ -189,6 +191,7 @@ class Trial:
             attempts=1 if options.no_retry else ATTEMPTS,
             edns=options.edns,
             miss_sources=self.workload.hosts,
+            tickets=self.given,
         ) as load:
             if options.pause:
                 note("press Enter to start the timed lookups")
@@ -254,8 +257,13 @@ class Trial:
         checked, bad = tickets.check(self.sample, self.workload, urls)
         self.require(not bad, f"{len(bad)} lost or wrong tickets: {bad[:3]}")
         note(f"the {checked} oldest tickets were answered in {oldest_s} s, {len(bad)} badly")
-        while (left := self._open()) and time.monotonic() - began < self.options.answer_seconds:
-            note(f"{left:,} tickets are open")
+        widest = 0
+        while True:
+            counts = [self._open(server) for server in self._alive()]
+            left, widest = max(counts), max(widest, max(counts) - min(counts))
+            if not left or time.monotonic() - began >= self.options.answer_seconds:
+                break
+            note(f"open tickets: {counts}")
             time.sleep(5)
         self.require(not left, f"{left:,} tickets are still open")
         return {
@@ -263,5 +271,13 @@ class Trial:
             "oldest_s": oldest_s,
             "answered": count - left,
             "seconds": round(time.monotonic() - began),
+            "widest_gap_between_nodes": widest,
             "link_bytes": self.lab.link_bytes(),
         }
+
+    def collect(self) -> Figures:
+        """Every ticket that a host was given must be in its inbox once, with the right answer."""
+        began, urls = time.monotonic(), [self.lab.url(server) for server in self._alive()]
+        checked, bad = tickets.check(self.given, self.workload, urls, INBOX_READERS)
+        self.require(not bad, f"{len(bad)} lost or wrong tickets: {bad[:3]}")
+        return {"checked": checked, "bad": len(bad), "seconds": round(time.monotonic() - began)}

@@ -62,14 +62,16 @@ def _check_host(url: str, host: str, expected: Expected, fetch: bool) -> list[st
         return faults
 
 
-def check(log: Path, workload: Workload, urls: list[str]) -> tuple[int, list[str]]:
+def check(
+    log: Path, workload: Workload, urls: list[str], workers: int = WORKERS
+) -> tuple[int, list[str]]:
     """Reads every host's inbox, from its own address. Gives the count of tickets, and faults."""
     hosts: dict[str, Expected] = defaultdict(dict)
     with log.open() as lines:
         for host, name, ticket in map(str.split, lines):
             hosts[host][ticket] = name, workload.on_demand_records[name]
     numbers = range(len(hosts))
-    with ProcessPoolExecutor(WORKERS) as pool:
+    with ProcessPoolExecutor(workers) as pool:
         results = pool.map(
             _check_host,
             (urls[number % len(urls)] for number in numbers),
