@@ -22,6 +22,7 @@ import org.rocksdb.WALRecoveryMode;
  */
 final class RocksSettings {
   private static final long MIB = 1 << 20;
+  private static final int LARGE_VALUE_BYTES = 4 << 10;
 
   /** Created on first use, after the library has loaded, and kept for the life of the process. */
   private static final class Shared {
@@ -65,7 +66,15 @@ final class RocksSettings {
         .setWriteBufferSize(8 * MIB)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.03)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION);
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Blocks of history are written once, beside the tables, and compaction passes them by.
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(LARGE_VALUE_BYTES)
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobFileSize(32 * MIB)
+        // Each compaction rewrites this share of them, so that a few live values pin no old files.
+        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionAgeCutoff(0.03);
   }
 
   private static BlockBasedTableConfig tables() {

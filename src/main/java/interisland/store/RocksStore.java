@@ -57,9 +57,11 @@ final class RocksStore implements Store {
     }
   }
 
-  /** Tables never change, so copies of a store share them by hard links. */
+  /**
+   * Tables and files of large values never change, so copies of a store share them by hard links.
+   */
   static boolean isTable(String file) {
-    return file.endsWith(".sst");
+    return file.endsWith(".sst") || file.endsWith(".blob");
   }
 
   @Override

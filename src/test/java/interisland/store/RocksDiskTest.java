@@ -63,7 +63,10 @@ class RocksDiskTest {
         save.run();
       }
     }
-    assertThat(Folders.list(saved)).anyMatch(file -> RocksStore.isTable(file.toString()));
+    assertThat(Folders.list(saved))
+        .map(Path::toString)
+        .anyMatch(file -> file.endsWith(".sst"))
+        .anyMatch(file -> file.endsWith(".blob"));
   }
 
   @Test
