@@ -93,6 +93,11 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** As {@link #toBytes}, for a writer that is not used again. A large last part is not copied. */
+  public byte[] finish() {
+    return size == bytes.length ? bytes : toBytes();
+  }
+
   private void reserve(int more) {
     if (more > bytes.length - size) {
       grow(more);

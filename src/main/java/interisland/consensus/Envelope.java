@@ -53,7 +53,7 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
           case Message.RollCall call -> out.u8('L').u64(call.nonce());
           case Message.Present present -> out.u8('P').u64(present.nonce());
         };
-    return whole.toBytes();
+    return whole.finish();
   }
 
   static Envelope decode(byte[] bytes) {

@@ -62,7 +62,7 @@ final class RaftCodec {
           case VoteResponse response -> out.u8('v').u8(bit(response.isGranted()));
           default -> throw new IllegalArgumentException("unexpected " + message);
         };
-    return whole.toBytes();
+    return whole.finish();
   }
 
   static Hinted decode(Member sender, byte[] bytes) {

@@ -1,7 +1,5 @@
 package interisland.dns;
 
-import java.nio.ByteBuffer;
-
 /** SOA serials, which are 32 bits and wrap (RFC 1982). They label versions and never order them. */
 public final class Serials {
   /** Well under 2^31, so that serials from long before a leap stay older too. */
@@ -12,12 +10,12 @@ public final class Serials {
   private Serials() {}
 
   public static int of(Rr soa) {
-    return ByteBuffer.wrap(soa.data()).getInt(soa.data().length - FROM_END);
+    return Wire.u32(soa.data(), soa.data().length - FROM_END);
   }
 
   public static Rr with(Rr soa, int serial) {
     byte[] data = soa.data().clone();
-    ByteBuffer.wrap(data).putInt(data.length - FROM_END, serial);
+    Wire.putU32(data, data.length - FROM_END, serial);
     return new Rr(soa.owner(), soa.type(), soa.ttl(), data);
   }
 

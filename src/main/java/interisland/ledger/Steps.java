@@ -11,15 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A draft's steps, gathered into the blocks and pieces of its history, and the head after them. */
 final class Steps {
+  private record Open(Head before, Rr soaBefore, ByteWriter steps) {}
+
+  private final Workbench bench;
   private final Heads.Run run;
   private final List<History.Block> blocks = new ArrayList<>();
   private final List<History.Piece> pieces = new ArrayList<>();
   private Rr soa;
 
   // The open block.
-  private final ByteWriter block = new ByteWriter(0);
-  private @Nullable Head blockHead;
-  private Rr blockSoa;
+  private @Nullable Open block;
   private long blockBytes;
   private boolean regular = true;
 
@@ -29,10 +30,10 @@ final class Steps {
   private long openBytes;
   private int storedPieces;
 
-  Steps(Heads.Run run, Rr soa) {
-    this.run = run;
+  Steps(Workbench bench, Head head, Rr soa) {
+    this.bench = bench;
     this.soa = soa;
-    blockSoa = soa;
+    run = bench.heads.from(head, soa);
   }
 
   Rr soa() {
@@ -60,7 +61,7 @@ final class Steps {
   /**
    * Adds the step of these edits, whose script is on the bench. It is a piece if its SOA is old.
    */
-  void add(Workbench bench, Edits edits) {
+  void add(Edits edits) {
     ByteWriter step = bench.newStep();
     int deltaAt = step.size();
     edits.writeDelta(step);
@@ -68,9 +69,8 @@ final class Steps {
     if (openPieces == 0 && (advance == 0 || blockBytes + step.size() > History.BLOCK_BYTES)) {
       closeBlock();
     }
-    if (blockHead == null) {
-      blockHead = head();
-      blockSoa = soa;
+    if (block == null) {
+      block = new Open(head(), soa, bench.borrowBlock());
     }
     blockBytes += step.size();
     int records = run.add(step.array(), deltaAt, step.size(), advance != 0);
@@ -80,7 +80,7 @@ final class Steps {
       openBytes += edits.recordBytes();
       return;
     }
-    block.sized(step.array(), 0, step.size());
+    block.steps().sized(step.array(), 0, step.size());
     regular &= advance == 1;
     soa = edits.soa();
     if (openPieces > 0) {
@@ -105,19 +105,19 @@ final class Steps {
   }
 
   private void closeBlock() {
-    if (blockHead != null) {
+    if (block != null) {
       blocks.add(
           new History.Block(
-              blockHead,
-              blockSoa,
+              block.before(),
+              block.soaBefore(),
               run.sequence(),
               Serials.of(soa),
               regular,
               openPieces,
               blockBytes,
-              block.toBytes()));
-      block.clear();
-      blockHead = null;
+              block.steps().toBytes()));
+      bench.returnBlock(block.steps());
+      block = null;
       blockBytes = 0;
       regular = true;
       openPieces = 0;

@@ -29,7 +29,7 @@ final class TableDraft implements Draft, Held {
   TableDraft(Revision revision, Workbench bench) {
     this.revision = revision;
     this.bench = bench;
-    steps = new Steps(bench.heads.from(revision.head(), revision.soa()), revision.soa());
+    steps = new Steps(bench, revision.head(), revision.soa());
   }
 
   Revision revision() {
@@ -100,7 +100,7 @@ final class TableDraft implements Draft, Held {
   private void take(ScriptReader reader, Edits edits) {
     reader.script(bench.newScript());
     bench.put(revision, edits);
-    steps.add(bench, edits);
+    steps.add(edits);
   }
 
   @Override
@@ -132,7 +132,7 @@ final class TableDraft implements Draft, Held {
   private void write(Edits edits) {
     bench.scripts.script(this, bench.newScript());
     bench.put(revision, edits);
-    steps.add(bench, edits);
+    steps.add(edits);
   }
 
   private void checkSoa(Rr next) {

@@ -10,6 +10,7 @@ import interisland.zone.Node;
 import interisland.zone.Records;
 import interisland.zone.Revision;
 import interisland.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
 
 /** Works out what edits make of each name. All of a ledger's drafts share it, and its buffers. */
 final class Workbench {
@@ -20,6 +21,23 @@ final class Workbench {
   private final ByteWriter script = new ByteWriter();
   private final ByteWriter step = new ByteWriter();
   private final ByteWriter after = new ByteWriter();
+  private @Nullable ByteWriter spareBlock;
+
+  /**
+   * An empty buffer for a block of history, which has already grown unless another draft has it.
+   */
+  ByteWriter borrowBlock() {
+    ByteWriter block = spareBlock == null ? new ByteWriter() : spareBlock;
+    spareBlock = null;
+    return block;
+  }
+
+  void returnBlock(ByteWriter block) {
+    if (block.size() <= 2 * History.BLOCK_BYTES) {
+      block.clear();
+      spareBlock = block;
+    }
+  }
 
   /** Where the next step's script is to be written. */
   ByteWriter newScript() {
