@@ -1,18 +1,12 @@
 package interisland.node;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.time.Duration;
-import java.util.List;
 
 /**
- * Gives a busy node's heap room for a full young generation, so that it pauses seldom, and takes
- * that back from a quiet one. G1 has no such setting: it resizes only after marking, by the share
- * of the heap that is free, and under steady work it adds regions without ever marking. The
- * launcher makes an explicit collection concurrent.
+ * Gives the heap room for about a second and a half of allocation, so that a busy node pauses
+ * seldom, and takes the room back as the work ebbs. G1 has no such setting: it resizes only after
+ * marking, by the share of the heap that is free, and under steady work it adds regions without
+ * ever marking.
  */
 public final class HeapSizer {
   private static final Duration TICK = Duration.ofSeconds(1);
@@ -20,27 +14,26 @@ public final class HeapSizer {
   private static final int PACKING_TICKS = 12;
   private static final int QUIET_TICKS = 300;
   private static final long BUSY_BYTES_A_TICK = 3 << 20;
-  private static final long BUSY_ROOM_BYTES = 56 << 20;
+  private static final long MOST_ROOM_BYTES = 56 << 20;
+  private static final long LEAST_BUSY_ROOM_BYTES = 16 << 20;
   private static final long QUIET_ROOM_BYTES = 4 << 20;
-  private static final long SMALL_HEAP_BYTES = 192 << 20;
   private static final int LEAST_FREE_PERCENT = 25;
   private static final int MOST_FREE_PERCENT = 80;
 
-  private final HotSpotDiagnosticMXBean options =
-      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-  private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private final List<MemoryPoolMXBean> oldGeneration =
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-          .toList();
+  private final Heap heap;
   private long allocated;
   private long bytesATick;
-  private volatile byte[] garbage = {};
   private long ticks;
   private long busyUntilTick = CALM_TICKS;
-  private int freePercent;
+  private long resizedTick;
+  private long resizedTo;
+  private long resizedHeld;
+  private long packedAtAllocated;
+  private long resizedFor = MOST_ROOM_BYTES;
 
-  private HeapSizer() {}
+  HeapSizer(Heap heap) {
+    this.heap = heap;
+  }
 
   /** Starts the thread that does it, for the life of the process. */
   public static void start() {
@@ -49,7 +42,7 @@ public final class HeapSizer {
 
   private static void run() {
     try {
-      HeapSizer sizer = new HeapSizer();
+      HeapSizer sizer = new HeapSizer(new G1Heap());
       while (true) {
         sizer.tick();
         Thread.sleep(TICK);
@@ -59,48 +52,49 @@ public final class HeapSizer {
     }
   }
 
-  private void tick() {
-    boolean wasBusy = ticks++ < busyUntilTick;
+  void tick() {
+    ticks++;
     long before = allocated;
-    allocated = othersAllocated();
-    bytesATick += (allocated - before - bytesATick) / 4;
+    allocated = heap.allocated();
+    bytesATick += (allocated - before - bytesATick) / 2;
     if (bytesATick > BUSY_BYTES_A_TICK) {
       busyUntilTick = ticks + CALM_TICKS;
     }
     long quietTicks = ticks - busyUntilTick;
-    boolean busy = quietTicks < 0;
-    long size = Runtime.getRuntime().totalMemory();
-    keepFree(busy ? BUSY_ROOM_BYTES : QUIET_ROOM_BYTES);
-    if (busy != wasBusy
-        || quietTicks % QUIET_TICKS == PACKING_TICKS
-        || (busy && ticks % CALM_TICKS == 0 && size > SMALL_HEAP_BYTES)) {
-      System.gc();
-    } else if (!busy && quietTicks < PACKING_TICKS) {
-      bringOnCollection(size);
-    }
-  }
-
-  private long othersAllocated() {
-    return threads.getTotalThreadAllocatedBytes() - threads.getCurrentThreadAllocatedBytes();
-  }
-
-  /** Half-empty regions are packed only by the young collections that follow marking. */
-  private void bringOnCollection(long heapBytes) {
-    for (long left = Math.min(heapBytes / 2, BUSY_ROOM_BYTES); left > 0; left -= garbage.length) {
-      garbage = new byte[16 << 10];
-    }
-  }
-
-  private void keepFree(long bytes) {
-    long held = oldGeneration.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    long room =
+        quietTicks < 0
+            ? Math.clamp(bytesATick * 3 / 2, LEAST_BUSY_ROOM_BYTES, MOST_ROOM_BYTES)
+            : QUIET_ROOM_BYTES;
     int percent =
-        Math.clamp(100 * bytes / (bytes + held + 1), LEAST_FREE_PERCENT, MOST_FREE_PERCENT);
-    if (percent != freePercent) {
-      freePercent = percent;
-      // The least may never exceed the most.
-      options.setVMOption("MinHeapFreeRatio", "0");
-      options.setVMOption("MaxHeapFreeRatio", "" + (percent + 5));
-      options.setVMOption("MinHeapFreeRatio", "" + percent);
+        Math.clamp(100 * room / (room + heap.held()), LEAST_FREE_PERCENT, MOST_FREE_PERCENT);
+    heap.keepFree(percent);
+    if (quietTicks < 0
+        ? isResizeDue(room, percent)
+        : quietTicks == 0 || quietTicks % QUIET_TICKS == PACKING_TICKS) {
+      heap.mark();
+      resizedTick = ticks;
+      resizedTo = heap.size();
+      resizedHeld = heap.held();
+      resizedFor = room;
+      packedAtAllocated = allocated + 2 * Math.min(resizedTo - resizedHeld, MOST_ROOM_BYTES);
+    } else if (quietTicks >= 0 && quietTicks < PACKING_TICKS) {
+      // Half-empty regions are packed only by the young collections that follow marking.
+      heap.waste(Math.min(heap.size() / 2, MOST_ROOM_BYTES));
     }
+  }
+
+  /**
+   * Marking is put off if it would leave the heap as the last did, or abandon the packing that the
+   * last planned, which takes two young collections.
+   */
+  private boolean isResizeDue(long room, int percent) {
+    long size = heap.size();
+    long wanted = heap.held() * 100 / (100 - percent);
+    boolean misfit = size > wanted + wanted / 8 || size < wanted - room / 3;
+    boolean changed =
+        Math.abs(room - resizedFor) > room / 4 || size != resizedTo || heap.held() < resizedHeld;
+    long since = ticks - resizedTick;
+    return (misfit && changed && (allocated >= packedAtAllocated || since >= PACKING_TICKS))
+        || (since >= CALM_TICKS && heap.held() > 2 * MOST_ROOM_BYTES);
   }
 }
