@@ -22,7 +22,7 @@ final class ShardImage {
   /** How much room a block has to grow. Less room means less memory and more repacking. */
   enum Room {
     /** For a table that is loaded or tidied. */
-    SERVING(8, 160),
+    SERVING(32, 160),
     /** For a shard that has filled up, and so is likely to again. */
     BUSY(3, 160),
     BUILDING(1, 260);
