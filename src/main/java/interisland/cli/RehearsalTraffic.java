@@ -25,10 +25,10 @@ import org.xbill.DNS.Type;
 
 /**
  * Lookups, misses and a stream of updates on the lab of {@code examples/small.toml}. The JVM saves
- * the profiles of the code that they make hot, so that a node need not gather them under load.
+ * the classes that they load and link, so that a node need not do that under load.
  */
 final class RehearsalTraffic {
-  private static final Duration LENGTH = Duration.ofSeconds(5);
+  private static final Duration LENGTH = Duration.ofSeconds(2);
   private static final int HOSTS = 20_000;
   private static final int TRANSACTIONS_A_POST = 200;
   private static final int QUERIES = 4096;

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Runs a small lab and the client commands in one process, so that the launcher can record the
- * classes that they load and the code that they make hot.
+ * classes that they load.
  */
 @Command(name = "rehearse", hidden = true)
 final class RehearseCommand implements Callable<Integer> {
