@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +48,13 @@ final class Applier {
   private volatile @Nullable LogStore newestLog;
   private volatile long committed;
   private volatile long applied;
+  private volatile boolean held;
+  private final AtomicLong nanosSinceCheckpoint = new AtomicLong();
   private volatile @Nullable Checkpoint newestCheckpoint;
 
   private @Nullable LogStore log;
   private boolean sound;
   private long bytesSinceCheckpoint;
-  private long nanosSinceCheckpoint;
   private long checkpointed;
   private long wanted;
   private long restUntilNanos;
@@ -91,6 +93,7 @@ final class Applier {
   void load(LogStore source, Checkpoint checkpoint) {
     newestLog = source;
     committed = 0;
+    held = false;
     published(checkpoint);
     around
         .state()
@@ -113,6 +116,17 @@ final class Applier {
     newestLog = null;
   }
 
+  /**
+   * From the raft loop: stops or resumes a replay that a checkpoint on its way would overtake, and
+   * that would only slow its coming. A {@link #load} resumes too.
+   */
+  void hold(boolean hold) {
+    if (held != hold) {
+      held = hold;
+      wake();
+    }
+  }
+
   /** From the raft loop. */
   void published(Checkpoint checkpoint) {
     newestCheckpoint = checkpoint;
@@ -124,6 +138,14 @@ final class Applier {
       committed = position;
       wake();
     }
+  }
+
+  /** From the raft loop: what no checkpoint holds yet, if that is enough for one to be due. */
+  CheckpointShelf.@Nullable Stretch unsaved() {
+    long nanos = nanosSinceCheckpoint.get();
+    return nanos < policy.applyMs() * 1_000_000
+        ? null
+        : new CheckpointShelf.Stretch(applied, new LogCost(0, nanos));
   }
 
   /** Has a checkpoint written at or past a position. Any thread may call. */
@@ -141,7 +163,7 @@ final class Applier {
     state.restore(checkpoint);
     applied = checkpoint.position();
     bytesSinceCheckpoint = 0;
-    nanosSinceCheckpoint = 0;
+    nanosSinceCheckpoint.set(0);
     sound = true;
     proposer.restored(state.mark().voters());
   }
@@ -156,7 +178,7 @@ final class Applier {
     stepDue.set(false);
     LogStore source = log;
     long limit = committed;
-    if (source == null || !sound || !source.equals(newestLog)) {
+    if (source == null || held || !sound || !source.equals(newestLog)) {
       return;
     }
     if (applied < limit) {
@@ -193,7 +215,7 @@ final class Applier {
     ReplicatedState.Outcome outcome = state.apply(entry);
     applied = entry.position();
     bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
-    nanosSinceCheckpoint += around.state().nanos() - start;
+    nanosSinceCheckpoint.addAndGet(around.state().nanos() - start);
     proposer.applied(outcome, state.mark());
   }
 
@@ -216,7 +238,7 @@ final class Applier {
     }
     boolean large =
         bytesSinceCheckpoint >= policy.logBytes()
-            || nanosSinceCheckpoint >= policy.applyMs() * 1_000_000;
+            || nanosSinceCheckpoint.get() >= policy.applyMs() * 1_000_000;
     return (wanted > checkpointed && applied >= wanted)
         || ((large || failed) && around.state().nanos() - restUntilNanos >= 0);
   }
@@ -224,7 +246,7 @@ final class Applier {
   private void checkpoint() {
     long start = around.state().nanos();
     long bytes = bytesSinceCheckpoint;
-    long nanos = nanosSinceCheckpoint;
+    long nanos = nanosSinceCheckpoint.get();
     Path folder = data.newScratch("checkpoint");
     Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint);
     writing = true;
@@ -244,7 +266,7 @@ final class Applier {
                         () -> {
                           checkpointed = Math.max(checkpointed, sealed.position());
                           bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
-                          nanosSinceCheckpoint = Math.max(0, nanosSinceCheckpoint - nanos);
+                          nanosSinceCheckpoint.updateAndGet(all -> Math.max(0, all - nanos));
                           rest((around.state().nanos() - start) * REST_PER_CHECKPOINT);
                           awaitLull(restUntilNanos);
                         });
@@ -266,7 +288,7 @@ final class Applier {
 
   /** Ends a rest early once a burst is over that a restart would be slow to replay. */
   private void awaitLull(long restEnd) {
-    long before = nanosSinceCheckpoint;
+    long before = nanosSinceCheckpoint.get();
     around
         .state()
         .schedule(
@@ -276,7 +298,7 @@ final class Applier {
                 return;
               }
               if (before >= policy.applyMs() * 1_000_000
-                  && nanosSinceCheckpoint - before < LULL_WORK_NANOS) {
+                  && nanosSinceCheckpoint.get() - before < LULL_WORK_NANOS) {
                 restUntilNanos = around.state().nanos();
                 wake();
               } else {

@@ -61,6 +61,14 @@ final class CatchUp {
             });
   }
 
+  boolean isFetching() {
+    return fetch != null;
+  }
+
+  boolean isOnTime() {
+    return fetch != null && fetch.isOnTime();
+  }
+
   void offered(Message.Offer offer) {
     if (fetch != null) {
       fetch.offered(offer);

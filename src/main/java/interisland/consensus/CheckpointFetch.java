@@ -24,6 +24,8 @@ final class CheckpointFetch {
   /** The most chunks that are asked for and not yet written. */
   static final int WINDOW_CHUNKS = 8;
 
+  private static final long USUAL_NANOS = 750_000_000;
+  private static final long USUAL_NANOS_PER_BYTE = 8;
   private static final int MAX_SILENT_TICKS = 20;
   private static final String SILENT = "it stopped sending";
 
@@ -34,6 +36,7 @@ final class CheckpointFetch {
   private final Peers peers;
   private final Consumer<Checkpoint> copied;
   private final Consumer<String> failed;
+  private final long startNanos;
   private @Nullable Manifest manifest;
   private final Set<Message.Read> awaited = new LinkedHashSet<>();
   private int nextFile;
@@ -60,7 +63,19 @@ final class CheckpointFetch {
     this.folder = folder;
     this.around = around;
     this.peers = peers;
+    startNanos = around.raft().nanos();
     peers.send(source, request);
+  }
+
+  /** About what a node that has just started needs to fetch a checkpoint and restore it. */
+  static long usualNanos(long bytes) {
+    return USUAL_NANOS + USUAL_NANOS_PER_BYTE * bytes;
+  }
+
+  /** Whether its source is still sending, and it has taken no longer than such fetches do. */
+  boolean isOnTime() {
+    long bytes = manifest == null ? 0 : manifest.bytes();
+    return silentTicks <= 1 && around.raft().nanos() - startNanos < usualNanos(bytes);
   }
 
   void offered(Message.Offer offer) {

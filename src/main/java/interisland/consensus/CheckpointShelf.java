@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,16 +19,15 @@ import org.slf4j.LoggerFactory;
  * of the log they allow to be dropped. The raft loop owns it.
  */
 final class CheckpointShelf {
-  private record Stretch(long end, LogCost cost) {}
+  /** The entries from one checkpoint up to a position. */
+  record Stretch(long end, LogCost cost) {}
 
   private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
 
   private static final int SLOW_PEER_FACTOR = 8;
 
-  /** About what a node that has just started needs to fetch a checkpoint and restore it. */
-  private static final long FETCH_NANOS = 750_000_000;
-
-  private static final long FETCH_NANOS_PER_BYTE = 8;
+  /** A node that has just started runs code that is not yet compiled, and compiles it. */
+  private static final int COLD_SLOWDOWN = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointShelf.class);
 
@@ -37,6 +37,7 @@ final class CheckpointShelf {
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<Stretch> stretches = new ArrayDeque<>();
   private @Nullable Checkpoint newest;
+  private long expected;
 
   CheckpointShelf(DataFolder data, Surroundings around) {
     this.data = data;
@@ -57,18 +58,24 @@ final class CheckpointShelf {
             .sum();
   }
 
-  /** Whether fetching the newest beats applying the log from a position, at this node's pace. */
-  boolean isShortcutFrom(long position) {
+  /**
+   * Whether a node that has just started had better fetch a checkpoint than apply the log from a
+   * position.
+   *
+   * @param unsaved what follows the newest checkpoint, if another is to be written first
+   */
+  boolean isShortcutFrom(long position, @Nullable Stretch unsaved) {
     double nanos = 0;
     long start = Long.MAX_VALUE;
-    for (Stretch stretch : stretches) {
+    for (Stretch stretch : Stream.concat(stretches.stream(), Stream.ofNullable(unsaved)).toList()) {
       if (stretch.end() > Math.max(start, position)) {
         double share = (double) (stretch.end() - position) / (stretch.end() - start);
         nanos += Math.min(1, share) * stretch.cost().nanos();
       }
       start = stretch.end();
     }
-    return newest != null && nanos > FETCH_NANOS + FETCH_NANOS_PER_BYTE * newest.manifest().bytes();
+    return newest != null
+        && nanos * COLD_SLOWDOWN > CheckpointFetch.usualNanos(newest.manifest().bytes());
   }
 
   /** Starts over from what a start found on disk. */
@@ -87,6 +94,16 @@ final class CheckpointShelf {
     sweep();
   }
 
+  /** Notes that a checkpoint at or past a position has been asked for. */
+  void expect(long position) {
+    expected = position;
+  }
+
+  /** Pins the newest checkpoint, once any that is expected has come. */
+  CompletableFuture<PinnedCheckpoint> pinNewest() {
+    return pinAtLeast(expected);
+  }
+
   /** Pins the newest checkpoint, once that is at or past a position. */
   CompletableFuture<PinnedCheckpoint> pinAtLeast(long position) {
     if (newest != null && newest.position() >= position) {
@@ -98,6 +115,7 @@ final class CheckpointShelf {
   }
 
   void failWaiters(Refusal why) {
+    expected = 0;
     List<Waiter> all = List.copyOf(waiters);
     waiters.clear();
     all.forEach(waiter -> waiter.future().completeExceptionally(why));

@@ -148,7 +148,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
   CompletableFuture<PinnedCheckpoint> pin(boolean fresh) {
     if (!fresh) {
-      return shelf.pinAtLeast(0);
+      return shelf.pinNewest();
     }
     return proposer
         .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))
@@ -249,6 +249,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       open();
     }
     catchUp.tick();
+    holdReplay();
     recover();
     if (standing.ownDiskNearlyFull()) {
       trimLog();
@@ -372,7 +373,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Hello hello when !peers.confirms(hello.yours()) ->
           distrust("is older than " + from.name() + " remembers");
       case Message.Hello _ -> recover();
-      case Message.Offer offer -> catchUp.offered(offer);
+      case Message.Offer offer -> {
+        catchUp.offered(offer);
+        holdReplay();
+      }
       case Message.Chunk chunk -> catchUp.received(chunk);
       case Message.ChangeRefused refusal -> changes.refused(refusal);
       default -> {
@@ -389,10 +393,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Forward(byte[] operation) -> driver.append(operation);
       case Message.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new Message.Fetch(random.nextLong(), false));
-      case Message.Replaying(long applied) when shelf.isShortcutFrom(applied) ->
-          peers.send(from, new Message.Shortcut(shelf.position()));
-      case Message.Shortcut(long checkpoint) when !proposer.isCurrent() && reached() < checkpoint ->
-          catchUp.from(from, new Message.Fetch(random.nextLong(), false));
+      case Message.Replaying(long applied) -> offerShortcut(from, applied);
+      case Message.Shortcut(long checkpoint)
+          when !proposer.isCurrent() && reached() < checkpoint -> {
+        catchUp.from(from, new Message.Fetch(random.nextLong(), false));
+        holdReplay();
+      }
       case Message.Fetch request -> sender.fetch(from, request);
       case Message.Read read -> sender.read(from, read);
       case Message.Unsound(long transfer) -> sender.unsound(from, transfer);
@@ -402,6 +408,22 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
           changes.asked(from, change, driver, requireNonNull(log).base());
       default -> {}
     }
+  }
+
+  /** Offers the newest checkpoint, or a new one if much has been applied since. */
+  private void offerShortcut(Member to, long position) {
+    CheckpointShelf.Stretch unsaved = applier.unsaved();
+    if (shelf.isShortcutFrom(position, unsaved)) {
+      if (unsaved != null) {
+        shelf.expect(unsaved.end());
+        applier.requestCheckpoint(unsaved.end());
+      }
+      peers.send(to, new Message.Shortcut(unsaved == null ? shelf.position() : unsaved.end()));
+    }
+  }
+
+  private void holdReplay() {
+    applier.hold(!proposer.isCurrent() && catchUp.isOnTime());
   }
 
   private void trimLog() {
@@ -418,7 +440,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void report() {
-    if (leader != null && !leader.equals(self) && !proposer.isCurrent()) {
+    if (leader != null && !leader.equals(self) && !proposer.isCurrent() && !catchUp.isFetching()) {
       peers.send(leader, new Message.Replaying(reached()));
     }
     standing.report(condition, raft, term, leader, applier.applied());

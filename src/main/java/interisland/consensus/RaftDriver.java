@@ -169,7 +169,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     if (!peer.equals(leader())) {
       return;
     }
-    clock.skip(TimeUnit.SECONDS.toMillis(CONFIG.getLeaderHeartbeatTimeoutSecs()));
+    clock.skip(silenceMillis());
     int turn =
         voters().stream()
             .filter(voter -> !voter.equals(peer))
@@ -256,6 +256,10 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
   }
 
+  private static long silenceMillis() {
+    return TimeUnit.SECONDS.toMillis(CONFIG.getLeaderHeartbeatTimeoutSecs());
+  }
+
   private void step(Runnable task) {
     if (stopped) {
       return;
@@ -329,14 +333,18 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         refusal.getSender(), term(), follower.nextIndex(), refusal.getFlowControlSequenceNumber());
   }
 
-  /** Serves a follower that is behind MicroRaft's memory from the log on disk, if that reaches. */
+  /**
+   * Serves a follower that is behind MicroRaft's memory from the log on disk, if that reaches. A
+   * silent one is sent no entries until it answers, or a dead one would cost a megabyte each try.
+   */
   private RaftMessage fromDisk(RaftEndpoint target, InstallSnapshotRequest request) {
-    long previous = state.leaderState().getFollowerState(target).nextIndex() - 1;
+    FollowerState follower = state.leaderState().getFollowerState(target);
+    long previous = follower.nextIndex() - 1;
     List<LogEntry> entries = new ArrayList<>();
     if (previous < log.base()) {
       previous = log.base();
       owner.send(RaftModels.member(target), new Message.Behind(previous));
-    } else {
+    } else if (clock.millis() - follower.responseTimestamp() < silenceMillis()) {
       AtomicLong bytes = new AtomicLong();
       log.scanFrom(
           previous + 1,

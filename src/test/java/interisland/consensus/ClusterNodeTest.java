@@ -10,6 +10,7 @@ import interisland.time.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,75 @@ class ClusterNodeTest {
     follower.state.resume();
     roomy.assertConverges();
     assertThat(follower.machine.restores).isEqualTo(restores);
+  }
+
+  @Test
+  void aReturningNodeDoesNotReplayWhileACheckpointIsOnItsWay() {
+    SimulatedIsland slow = slowToApply();
+    Node follower = slow.followers().getFirst();
+    missThousandCommands(slow, follower, () -> {});
+    slow.run(100);
+    assertThat(follower.machine.work).isZero();
+    follower.background.resume();
+    slow.await("its joining", follower::serves, 2000);
+    assertThat(follower.machine.restores).isEqualTo(2);
+    assertThat(follower.machine.work).isLessThan(100);
+  }
+
+  @Test
+  void aReturningNodeReplaysAfterAllIfTheCheckpointIsLate() {
+    SimulatedIsland slow = slowToApply();
+    Node follower = slow.followers().getFirst();
+    missThousandCommands(slow, follower, () -> {});
+    slow.await("its joining", follower::serves, 1500);
+    assertThat(follower.machine.restores).isEqualTo(1);
+  }
+
+  @Test
+  void aReturningNodeIsOfferedACheckpointThatIsYetToBeWritten() {
+    SimulatedIsland slow = slowToApply();
+    Node leader = slow.leader();
+    Node follower = slow.followers().getFirst();
+    missThousandCommands(slow, follower, leader.background::pause);
+    leader.background.resume();
+    follower.background.resume();
+    slow.await("its joining", follower::serves, 2000);
+    assertThat(follower.machine.restores).isEqualTo(2);
+    assertThat(follower.machine.work).isZero();
+  }
+
+  private static SimulatedIsland slowToApply() {
+    SimulatedIsland slow = new SimulatedIsland(1, 3, new CheckpointPolicy(16 << 10, 1000, 1 << 20));
+    slow.commandNanos = 10_000_000;
+    return slow;
+  }
+
+  /** Leaves the follower with the whole log, none of it applied, and its background paused. */
+  private static void missThousandCommands(SimulatedIsland slow, Node follower, Runnable first) {
+    follower.kill();
+    first.run();
+    slow.write(slow.leader(), 1000);
+    follower.start();
+    follower.background.pause();
+    slow.await("the first restore", () -> follower.machine.restores == 1, 1000);
+    follower.state.pause();
+    slow.await("the log", () -> follower.log.status().committed() > 1000, 1000);
+    follower.state.resume();
+  }
+
+  @Test
+  void aDeadFollowerIsNotSentTheLogAgainAndAgain() {
+    SimulatedIsland roomy = new SimulatedIsland(1, 3, CheckpointPolicy.DEFAULT);
+    Node follower = roomy.followers().getFirst();
+    follower.kill();
+    roomy.write(roomy.leader(), 1000);
+    roomy.run(1000);
+    AtomicLong bytes = new AtomicLong();
+    roomy.network.attach(follower.member.address()).listen(sent -> bytes.addAndGet(sent.length));
+    roomy.run(5000);
+    assertThat(bytes.get()).isBetween(1L, 50_000L);
+    follower.start();
+    roomy.assertConverges();
   }
 
   @Test
