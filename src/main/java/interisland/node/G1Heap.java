@@ -14,9 +14,9 @@ final class G1Heap implements Heap {
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private final List<MemoryPoolMXBean> oldGeneration =
+  private final List<MemoryPoolMXBean> survivorsAndOld =
       ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
           .toList();
   private volatile byte[] garbage = {};
   private int freePercent;
@@ -28,7 +28,7 @@ final class G1Heap implements Heap {
 
   @Override
   public long held() {
-    return oldGeneration.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    return survivorsAndOld.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
   }
 
   @Override

@@ -5,7 +5,7 @@ interface Heap {
   /** The memory that it takes. */
   long size();
 
-  /** What its old generation holds, live or not. */
+  /** What has survived a collection, live or not. */
   long held();
 
   /** What other threads have allocated since the start. */

@@ -85,16 +85,19 @@ public final class HeapSizer {
 
   /**
    * Marking is put off if it would leave the heap as the last did, or abandon the packing that the
-   * last planned, which takes two young collections.
+   * last planned, which takes two young collections, for a small gain.
    */
   private boolean isResizeDue(long room, int percent) {
     long size = heap.size();
     long wanted = heap.held() * 100 / (100 - percent);
-    boolean misfit = size > wanted + wanted / 8 || size < wanted - room / 3;
+    boolean misfit = size > wanted + Math.max(wanted / 8, room / 3) || size < wanted - room / 2;
     boolean changed =
-        Math.abs(room - resizedFor) > room / 4 || size != resizedTo || heap.held() < resizedHeld;
+        Math.abs(room - resizedFor) > room / 4
+            || Math.abs(size - resizedTo) > room / 4
+            || heap.held() < resizedHeld - room / 8;
     long since = ticks - resizedTick;
-    return (misfit && changed && (allocated >= packedAtAllocated || since >= PACKING_TICKS))
+    boolean packed = allocated >= packedAtAllocated || since >= PACKING_TICKS;
+    return (misfit && changed && (packed || room <= resizedFor / 2))
         || (since >= CALM_TICKS && heap.held() > 2 * MOST_ROOM_BYTES);
   }
 }
