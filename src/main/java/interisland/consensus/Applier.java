@@ -140,10 +140,13 @@ final class Applier {
     }
   }
 
-  /** From the raft loop: what no checkpoint holds yet, if that is enough for one to be due. */
+  /**
+   * From the raft loop: what no checkpoint holds yet, if writing one is quicker than replaying it
+   * cold.
+   */
   CheckpointShelf.@Nullable Stretch unsaved() {
     long nanos = nanosSinceCheckpoint.get();
-    return nanos < policy.applyMs() * 1_000_000
+    return nanos < policy.applyMs() * 1_000_000 / 4
         ? null
         : new CheckpointShelf.Stretch(applied, new LogCost(0, nanos));
   }

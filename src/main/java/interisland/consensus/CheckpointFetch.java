@@ -24,6 +24,9 @@ final class CheckpointFetch {
   /** The most chunks that are asked for and not yet written. */
   static final int WINDOW_CHUNKS = 8;
 
+  /** The disk works while the rest arrives, and leaves the last sync little to do. */
+  private static final int SYNC_BYTES = 16 << 20;
+
   private static final long USUAL_NANOS = 750_000_000;
   private static final long USUAL_NANOS_PER_BYTE = 8;
   private static final int MAX_SILENT_TICKS = 20;
@@ -99,7 +102,15 @@ final class CheckpointFetch {
     }
     silentTicks = 0;
     Path file = folder.resolve(contents.files().get(read.file()).path());
-    inBackground(() -> write(file, read.offset(), chunk.bytes()), () -> advance(contents));
+    inBackground(
+        () -> {
+          write(file, read.offset(), chunk.bytes());
+          if ((read.offset() + CHUNK_BYTES) % SYNC_BYTES == 0
+              || chunk.bytes().length < CHUNK_BYTES) {
+            around.disk().sync(file);
+          }
+        },
+        () -> advance(contents));
   }
 
   /** Asks again, or gives up on a source that is gone. */
