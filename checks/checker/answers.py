@@ -116,8 +116,11 @@ class Reader:
         if not message.startswith(asked, dns.HEADER_BYTES):
             raise ValueError("another question")
         notes = reply.errors + [(None, each[3][1:-1]) for each in reply.others if each[2] == "TXT"]
-        if reply.rcode == dns.REFUSED and all(code in (NOT_READY, None) for code, _ in notes):
-            return "refused"
+        if reply.rcode == dns.REFUSED and not reply.answers and not reply.others:
+            # Without EDNS, a refusal has no room for its cause.
+            plain = len(message) == dns.HEADER_BYTES + len(asked)
+            if plain or [code for code, _ in notes] == [NOT_READY]:
+                return "refused"
         if reply.flags & dns.TRUNCATED:
             return "truncated"
         if (

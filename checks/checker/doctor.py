@@ -55,6 +55,9 @@ class Forger:
         invented = self.update("dns") | {"name": "never applied"}
         self.record.events["update"].append(invented)
 
+    def stray(self) -> None:
+        self.record.events["stray"] = [{"node": NODE, "sent": self.end, "source": ["", 0]}]
+
     def steps(self) -> list[Event]:
         def wanted(call: Event) -> object:
             return call["zone"] == ZONE and island_of(call["node"]) == "tharsis" and call["steps"]
@@ -92,21 +95,26 @@ FORGERIES: list[tuple[str, Callable[[Forger], object]]] = [
     ("P2 a miss followed an answer", lambda f: f.pending().update(sent=f.end)),
     ("P3 an acknowledged update is lost", Forger.invent_update),
     ("P3 a refused update was applied", lambda f: f.update("dns").update(outcome="refused")),
+    ("P3 a good update was rejected", lambda f: f.update("dns").update(outcome="rejected")),
     ("P3 two transactions have one serial", lambda f: f.update("http").update(serial=serial_of(1))),
     ("P4 a history lacks serials", lambda f: f.steps().pop()),
     ("P4 a history differs", lambda f: f.steps()[0]["change"].reverse()),
     ("P4 a copy differs", lambda f: f.take("copy", bool).update(digest=0)),
     ("P4 a node did not catch up", lambda f: f.last_status()["zones"][0].update(serial=-1)),
+    ("P5 a reply came from another address", Forger.stray),
     ("P6 a ticket is lost", lambda f: f.pending()["reply"].update(ticket="forgotten")),
     ("P6 a ticket is lost", lambda f: f.take("ticket", bool).update(code=404)),
     ("P6 a ticket was answered twice", Forger.repeat_ticket),
     ("P6 one question got two tickets", lambda f: f.pending()["reply"].update(ticket="another")),
     ("P6 an inbox has a gap", lambda f: f.page().pop(0)),
     ("P6 an inbox changed", lambda f: f.page().pop()),
+    ("P6 tickets stayed open", lambda f: f.last_status().update(tickets_open=1)),
     ("P7 more requests than names", lambda f: f.last_status().update(requests_sent=10**9)),
     ("P8 an old answer is not marked stale", lambda f: f.reply(behind=1)),
     ("P8 a stale mark is wrong", lambda f: f.http_answer().update(stale=False, age_s=999)),
     ("P8 a lookup failed for no stated cause", lambda f: f.reply(rcode=dns.SERVFAIL)),
+    ("P8 a lookup failed for no stated cause", lambda f: f.reply(rcode=dns.REFUSED)),
+    ("P8 a zone stayed stale", lambda f: f.last_status()["zones"][0].update(stale=True)),
 ]
 
 

@@ -46,6 +46,8 @@ def conclude(record: Record, zones: Zones, seen: Seen) -> None:
     check_histories(record, zones, seen.findings)
     check_end(record, zones, seen.findings)
     tickets.check(record, seen)
+    for stray in record.events["stray"]:
+        seen.findings.add("P5 a reply came from another address", stray)
 
 
 def read_serials(record: Record, zones: Zones, reader: Reader) -> None:

@@ -61,7 +61,7 @@ class Asker:
             each.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self.waiting: dict[tuple[socket.socket, bytes], tuple[float, int, bytes]] = {}
         self.asked = self.written = 0
-        self.file = self._next_file()
+        self.file, self.events = self._next_file(), site.events(f"strays-{index}")
 
     def run(self) -> None:
         gc.disable()
@@ -109,13 +109,20 @@ class Asker:
             try:
                 while True:
                     reply, source = via.recvfrom(2048, socket.MSG_DONTWAIT)
-                    asked = self.waiting.get(key := (via, reply[:2]))
-                    # Like a stock resolver, take a reply only from the address that was asked.
-                    if asked and source == self.addresses[asked[1]]:
-                        self._write(*self.waiting.pop(key), time.monotonic(), reply)
+                    self._take((via, reply[:2]), reply, source)
             except BlockingIOError:
                 pass
         return bool(ready)
+
+    def _take(self, key: tuple[socket.socket, bytes], reply: bytes, source: tuple) -> None:
+        """Like a stock resolver, takes a reply only from the address that was asked."""
+        if key not in self.waiting:
+            return
+        sent, node, _ = self.waiting[key]
+        if source == self.addresses[node]:
+            self._write(*self.waiting.pop(key), time.monotonic(), reply)
+        else:
+            self.events.add("stray", node=self.site.nodes[node], sent=sent, source=source)
 
     def _give_up(self, before: float) -> None:
         for key, asked in list(self.waiting.items()):

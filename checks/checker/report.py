@@ -46,7 +46,7 @@ def show(record: Record, seen: Seen, timing: Timing) -> None:
     print(json.dumps(summary))
 
 
-def check_coverage(record: Record, seen: Seen) -> None:
+def check_coverage(record: Record, seen: Seen, timing: Timing) -> None:
     """A run in which some kind of client got nowhere proves nothing."""
     saved = {each["way"] for each in record.events["update"] if each["outcome"] == "saved"}
     for kind in ("answered", "pending", "tickets", "http lookup", "http ticket", "http inbox"):
@@ -54,3 +54,5 @@ def check_coverage(record: Record, seen: Seen) -> None:
             seen.findings.add("the run did not cover", kind)
     for way in {"http", "dns", "large"} - saved:
         seen.findings.add("the run did not cover", "updates by", way)
+    if any(fault.kind == "link-outage" for fault in timing.faults) and not seen.counts["stale"]:
+        seen.findings.add("P8 a link's outage brought no stale answer")
