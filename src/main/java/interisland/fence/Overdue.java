@@ -3,7 +3,7 @@ package interisland.fence;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The newest position that this node built more than a given time ago. */
+/** The newest position that was added more than a given time ago. */
 final class Overdue {
   private record Stamp(long position, long nanos) {}
 
@@ -15,8 +15,8 @@ final class Overdue {
     this.patienceNanos = patienceNanos;
   }
 
-  void add(long built, long now) {
-    recent.add(new Stamp(built, now));
+  void add(long reached, long now) {
+    recent.add(new Stamp(reached, now));
   }
 
   long at(long now) {

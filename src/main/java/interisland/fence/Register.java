@@ -35,6 +35,9 @@ final class Register {
   /** How long the floor may be above the newest view before queries go to a peer. */
   private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** A starting node that trails its peers by less has caught up. They may never wait for it. */
+  private static final long NEARLY_LEVEL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int MAX_VIEWS = 4096;
   private static final long NOT_BEHIND = Long.MIN_VALUE;
 
@@ -50,8 +53,10 @@ final class Register {
   private final NavigableMap<Long, View> views = new TreeMap<>();
   private final Overdue overdue = new Overdue(PATIENCE_NANOS);
   private final Overdue longOverdue = new Overdue(LONG_PATIENCE_NANOS);
+  private final Overdue earlierFloor = new Overdue(NEARLY_LEVEL_NANOS);
   private final Deque<Change> unsealed = new ArrayDeque<>();
   private List<List<Member>> offeredEarlier = List.of();
+  private boolean compared;
 
   private volatile @Nullable View latest;
   private volatile @Nullable Offer offer;
@@ -130,8 +135,13 @@ final class Register {
 
   /** Takes the floor that a peer gave when pinged, by which a node knows that it has caught up. */
   void compare(long peersFloor) {
-    if (raise(peersFloor) <= built()) {
-      caughtUp = true;
+    raise(peersFloor);
+    if (!caughtUp) {
+      synchronized (this) {
+        compared = true;
+        earlierFloor.add(floor, clock.getAsLong());
+        reconsider();
+      }
     }
   }
 
@@ -174,6 +184,10 @@ final class Register {
     View view = next == null ? latest() : next.getValue();
     views.headMap(view.position()).clear();
     behindSince = floor <= built() ? NOT_BEHIND : behindSince == NOT_BEHIND ? now : behindSince;
+    if (compared && !caughtUp) {
+      long trailed = earlierFloor.at(now);
+      caughtUp = built() >= (trailed == 0 ? floor : trailed);
+    }
 
     unsealed.removeIf(change -> change.position() <= sealed);
     List<List<Member>> earlier =

@@ -73,6 +73,37 @@ class FailoverTest {
     assertThat(load(100).slowestMs()).isLessThanOrEqualTo(1);
   }
 
+  /** Commits every 10 ms for so long, and a waits for each to show. */
+  private void update(int millis) {
+    for (int ms = 0; ms < millis; ms += 10) {
+      var _ = island.node("a").fence.readAtLeast(island.commit());
+      island.scheduler.runFor(10);
+    }
+  }
+
+  @Test
+  void aRestartedNodeThatOnlyTrailsSteadyUpdatesPassesLookupsOn() {
+    FenceIsland.Node restarted = island.start("b");
+    restarted.fetchesCheckpoints = false;
+    island.cutLinks.addAll(List.of("ab", "cb"));
+    island.scheduler.runFor(5);
+    restarted.applyMicros = 10_000;
+    restarted.host.pause();
+    update(600);
+    restarted.host.resume();
+    island.cutLinks.clear();
+    update(300);
+    assertThat(restarted.fence.mayAnswer()).isFalse();
+
+    update(1000);
+
+    long shown = island.node("a").fence.latest().position();
+    assertThat(restarted.fence.latest().position()).isLessThan(shown - 50);
+    CompletableFuture<Long> answer = restarted.lookUp();
+    island.scheduler.runFor(5);
+    assertThat(answer.join()).isGreaterThan(restarted.fence.latest().position());
+  }
+
   @Test
   void aRestartedNodeCountsInRoundsButRefusesUntilItHasCaughtUp() {
     FenceIsland.Node restarted = island.start("b");
