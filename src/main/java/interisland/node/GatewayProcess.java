@@ -16,6 +16,7 @@ import interisland.server.DnsServer;
 import interisland.time.Loop;
 import interisland.time.ThreadLoop;
 import interisland.trust.Curves;
+import interisland.udp.Urgency;
 import interisland.upstream.SocketDialer;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -60,7 +61,7 @@ public final class GatewayProcess {
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
             new Surroundings(
                 new ThreadLoop("raft"),
-                new ThreadLoop("state"),
+                urgentLoop("state"),
                 pool("checkpoint"),
                 Founder.disk(config),
                 peers,
@@ -68,7 +69,7 @@ public final class GatewayProcess {
                 config.clock(),
                 alarms),
             new Gateway.Ports(
-                new ThreadLoop("fence"),
+                urgentLoop("fence"),
                 fencePort,
                 linkLoop,
                 wire,
@@ -107,6 +108,13 @@ public final class GatewayProcess {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
+  private static Loop urgentLoop(String name) {
+    Loop loop = new ThreadLoop(name);
+    loop.execute(() -> Urgency.claim(Urgency.USUAL_SLICE));
+    return loop;
   }
 
   private static Executor pool(String name) {

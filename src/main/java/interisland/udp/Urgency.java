@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /** Asks Linux to run a thread that clients wait for ahead of those that drain, compile or save. */
 public final class Urgency {
+  /** Leaves the length of the thread's time slices to Linux. */
+  public static final long USUAL_SLICE = 0;
+
   private static final Logger LOG = LoggerFactory.getLogger(Urgency.class);
 
   /** Three times an ordinary thread's share. More would starve the compiler of a cold node. */
