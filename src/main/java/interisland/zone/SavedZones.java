@@ -11,15 +11,10 @@ import interisland.codec.MalformedException;
 import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,32 +22,32 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The zones' file in a checkpoint. After a magic number and a version come frames, each a length, a
- * CRC-32C of the frame's number and bytes, and the bytes: one for the claims and confirmations,
- * then for each zone one that describes it and one for each shard's block, which loading only
- * copies. A large zone's shards are in a file of their own, named after its contents, which later
- * checkpoints link to for as long as the zone does not change.
+ * The zones in a checkpoint, as {@link Frames}: one for the claims and confirmations, then for each
+ * zone one that describes it and one for each shard's block, which loading only copies. A large
+ * zone's shards are in a file of their own, and so are the small zones together if they are many.
+ * Such a file is named after its contents, and later checkpoints link to it while those last.
  */
 record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Loaded> zones) {
-  private static final int MAGIC = 0x49495a4e; // "IIZN"
-  private static final int VERSION = 1;
-  private static final int BUFFER_BYTES = 64 << 10;
 
+  private static final int USUAL_DESCRIPTION_BYTES = 256;
   private static final String OWN_FILE = "zone-";
   static final int OWN_FILE_NAMES = 100_000;
+  static final int OWN_FILE_ZONES = 1000;
 
-  /** The file of a large zone's shards. */
-  record OwnFile(String name, long shards) {}
+  /** A file whose parts are a large zone's shards, or small zones. */
+  record OwnFile(String name, long parts) {}
+
+  private interface Reading {
+    void from(Frames.Reader frames) throws IOException;
+  }
 
   record Loaded(
       Name apex,
@@ -64,7 +59,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
 
   static void write(TableZones zones, Path file, @Nullable Path previous) {
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
-        FrameWriter out = new FrameWriter(channel)) {
+        Frames.Writer out = new Frames.Writer(channel)) {
       List<TableZone> all = zones.zones();
       ByteWriter top = new ByteWriter().varint(zones.claims().size());
       for (Claim claim : zones.claims()) {
@@ -72,15 +67,21 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       }
       top.varint(zones.confirmations().size());
       new TreeMap<>(zones.confirmations()).forEach((origin, time) -> top.text(origin).u64(time));
-      out.write(top.varint(all.size()).toBytes());
+      List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
+      if (small.size() >= OWN_FILE_ZONES) {
+        all = all.stream().filter(SavedZones::isLarge).toList();
+        OwnFile own = saveApart(small, file, previous);
+        top.varint(all.size()).varint(own.parts()).text(own.name());
+      } else {
+        top.varint(all.size());
+      }
+      out.write(top.toBytes());
       for (TableZone zone : all) {
-        if (zone.size() >= OWN_FILE_NAMES) {
-          OwnFile own = saveApart(zone, file, previous);
-          out.write(describe(zone).varint(own.shards()).text(own.name()).toBytes());
+        if (isLarge(zone)) {
+          OwnFile own = saveApart(List.of(zone), file, previous);
+          out.write(describe(zone).varint(own.parts()).text(own.name()).toBytes());
         } else {
-          Table table = zone.table();
-          out.write(describe(zone).varint(table.layout().shards().size()).toBytes());
-          writeShards(table, out);
+          var _ = writeSmall(zone, out);
         }
       }
       out.sync();
@@ -89,11 +90,19 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     }
   }
 
-  /** Returns the zone's file, which is beside the main one. */
-  private static OwnFile saveApart(TableZone zone, Path main, @Nullable Path previous)
+  private static boolean isLarge(TableZone zone) {
+    return zone.size() >= OWN_FILE_NAMES;
+  }
+
+  /** Returns the file of one large zone or of many small ones, which is beside the main one. */
+  private static OwnFile saveApart(List<TableZone> zones, Path main, @Nullable Path previous)
       throws IOException {
-    OwnFile known = zone.savedAs;
-    if (known != null && previous != null) {
+    TableZone first = zones.getFirst();
+    OwnFile known = first.savedAs;
+    if (known != null
+        && previous != null
+        && (isLarge(first) || known.parts() == zones.size())
+        && zones.stream().allMatch(zone -> known.equals(zone.savedAs))) {
       try {
         Files.createLink(main.resolveSibling(known.name()), previous.resolve(known.name()));
         return known;
@@ -101,24 +110,40 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
         // That checkpoint is gone, or holds another version.
       }
     }
-    Table table = zone.table();
     Path draft = main.resolveSibling(OWN_FILE + "draft");
     MessageDigest identity = Sha256.newDigest();
-    identity.update(describe(zone).toBytes());
+    long parts = zones.size();
     try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
-        FrameWriter out = new FrameWriter(channel)) {
-      identity.update(writeShards(table, out));
+        Frames.Writer out = new Frames.Writer(channel)) {
+      if (isLarge(first)) {
+        Table table = first.table();
+        parts = table.layout().shards().size();
+        identity.update(describe(first).toBytes());
+        identity.update(writeShards(table, out));
+      } else {
+        for (TableZone zone : zones) {
+          identity.update(writeSmall(zone, out));
+        }
+      }
       out.sync();
     }
     String name = OWN_FILE + HexFormat.of().formatHex(identity.digest());
     Files.move(draft, main.resolveSibling(name), StandardCopyOption.REPLACE_EXISTING);
-    OwnFile own = new OwnFile(name, table.layout().shards().size());
-    zone.savedAs = own;
+    OwnFile own = new OwnFile(name, parts);
+    zones.forEach(zone -> zone.savedAs = own);
     return own;
   }
 
+  /** Returns the zone's description, and its shards' checksums. */
+  private static byte[] writeSmall(TableZone zone, Frames.Writer out) throws IOException {
+    Table table = zone.table();
+    ByteWriter description = describe(zone).varint(table.layout().shards().size());
+    out.write(description.toBytes());
+    return description.raw(writeShards(table, out)).toBytes();
+  }
+
   /** Returns the frames' checksums. */
-  private static byte[] writeShards(Table table, FrameWriter out) throws IOException {
+  private static byte[] writeShards(Table table, Frames.Writer out) throws IOException {
     ByteWriter checksums = new ByteWriter();
     for (Shard shard : table.layout().shards()) {
       checksums.u32(out.write(table.block(shard, out.scratch(shard.capacity()))));
@@ -128,7 +153,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
 
   static SavedZones read(Path file) {
     try (InputStream stream = Files.newInputStream(file)) {
-      FrameReader frames = new FrameReader(stream, file);
+      Frames.Reader frames = new Frames.Reader(stream, file);
       ByteReader top = frames.next();
       List<Claim> claims = new ArrayList<>();
       for (long left = top.varint(); left > 0; left--) {
@@ -140,7 +165,19 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       }
       List<Loaded> zones = new ArrayList<>();
       for (long left = top.varint(); left > 0; left--) {
-        zones.add(readZone(frames));
+        zones.add(readZone(frames, null));
+      }
+      if (top.remaining() > 0) {
+        long count = top.varint();
+        OwnFile own = new OwnFile(top.text(), count);
+        readApart(
+            file,
+            own.name(),
+            apart -> {
+              for (long left = count; left > 0; left--) {
+                zones.add(readZone(apart, own));
+              }
+            });
       }
       if (frames.stream.read() >= 0) {
         throw new MalformedException(file + " goes on after its last zone");
@@ -157,7 +194,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     ZoneInfo info = zone.info();
     Head head = zone.head();
     Contents.Summary summary = zone.summary();
-    ByteWriter out = new ByteWriter().sized(zone.apex().wire());
+    ByteWriter out = new ByteWriter(USUAL_DESCRIPTION_BYTES).sized(zone.apex().wire());
     out.text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
     out.u8((info.behind() ? 1 : 0) | (info.barred() ? 2 : 0));
     out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
@@ -171,7 +208,8 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     return out;
   }
 
-  private static Loaded readZone(FrameReader frames) throws IOException {
+  private static Loaded readZone(Frames.Reader frames, @Nullable OwnFile shared)
+      throws IOException {
     ByteReader in = frames.next();
     Name apex = Name.fromWire(in.sized());
     ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), false);
@@ -182,8 +220,12 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     Rr soa = in.u8() == 1 ? Rr.read(in) : null;
     long count = in.varint();
     String savedAs = in.remaining() > 0 ? in.text() : null;
-    List<Shard> shards =
-        savedAs == null ? readShards(frames, count) : readApart(frames.file, savedAs, count);
+    List<Shard> shards = new ArrayList<>();
+    if (savedAs == null) {
+      shards.addAll(readShards(frames, count));
+    } else {
+      readApart(frames.file, savedAs, apart -> shards.addAll(readShards(apart, count)));
+    }
     TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.BUSY);
     return new Loaded(
         apex,
@@ -191,22 +233,22 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
         info,
         head,
         soa,
-        savedAs == null ? null : new OwnFile(savedAs, count));
+        savedAs == null ? shared : new OwnFile(savedAs, count));
   }
 
-  private static List<Shard> readApart(Path main, String name, long count) throws IOException {
+  private static void readApart(Path main, String name, Reading reading) throws IOException {
     if (!name.matches(OWN_FILE + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
       throw new MalformedException(main + " needs a file that is not beside it: " + name);
     }
     Path file = main.resolveSibling(name);
     try (InputStream stream = Files.newInputStream(file)) {
-      return readShards(new FrameReader(stream, file), count);
+      reading.from(new Frames.Reader(stream, file));
     } catch (EOFException e) {
       throw new MalformedException(file + " ends early", e);
     }
   }
 
-  private static List<Shard> readShards(FrameReader frames, long count) throws IOException {
+  private static List<Shard> readShards(Frames.Reader frames, long count) throws IOException {
     List<Shard> shards = new ArrayList<>();
     try {
       for (long left = count; left > 0; left--) {
@@ -219,110 +261,5 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       throw e;
     }
     return shards;
-  }
-
-  private static int checksum(int frame, ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(new ByteWriter().u32(frame).toBytes());
-    crc.update(bytes.duplicate());
-    return (int) crc.getValue();
-  }
-
-  private static final class FrameWriter implements AutoCloseable {
-    private final FileChannel channel;
-    private final Arena arena = Arena.ofConfined();
-    private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
-    private MemorySegment scratch = MemorySegment.NULL;
-    private int frame;
-
-    FrameWriter(FileChannel channel) {
-      this.channel = channel;
-      buffer.putInt(MAGIC).putInt(VERSION);
-    }
-
-    MemorySegment scratch(int bytes) {
-      if (scratch.byteSize() < bytes) {
-        scratch = arena.allocate(2L * bytes);
-      }
-      return scratch;
-    }
-
-    void write(byte[] bytes) throws IOException {
-      var _ = write(ByteBuffer.wrap(bytes));
-    }
-
-    /** Returns the frame's checksum. */
-    int write(ByteBuffer bytes) throws IOException {
-      int checksum = checksum(frame++, bytes);
-      if (buffer.remaining() < 2 * Integer.BYTES) {
-        flush();
-      }
-      buffer.putInt(bytes.remaining()).putInt(checksum);
-      if (bytes.remaining() <= buffer.remaining()) {
-        buffer.put(bytes);
-      } else {
-        flush();
-        writeFully(bytes);
-      }
-      return checksum;
-    }
-
-    void sync() throws IOException {
-      flush();
-      channel.force(true);
-    }
-
-    @Override
-    public void close() {
-      arena.close();
-    }
-
-    private void flush() throws IOException {
-      writeFully(buffer.flip());
-      buffer.clear();
-    }
-
-    private void writeFully(ByteBuffer bytes) throws IOException {
-      while (bytes.hasRemaining()) {
-        channel.write(bytes);
-      }
-    }
-  }
-
-  private static final class FrameReader {
-    final DataInputStream stream;
-    byte[] buffer = {};
-    private final Path file;
-    private final long fileBytes;
-    private int frame;
-
-    FrameReader(InputStream in, Path file) throws IOException {
-      this.stream = new DataInputStream(new BufferedInputStream(in));
-      this.file = file;
-      this.fileBytes = Files.size(file);
-      if (stream.readInt() != MAGIC || stream.readInt() != VERSION) {
-        throw new MalformedException(file + " is not a zones file of version " + VERSION);
-      }
-    }
-
-    ByteReader next() throws IOException {
-      int length = fill();
-      return new ByteReader(Arrays.copyOf(buffer, length));
-    }
-
-    /** Reads a frame into the buffer, and returns its length. */
-    int fill() throws IOException {
-      int length = stream.readInt();
-      int expected = stream.readInt();
-      if (length >= 0 && length <= fileBytes) {
-        buffer = length > buffer.length ? new byte[length] : buffer;
-        stream.readFully(buffer, 0, length);
-        if (checksum(frame, ByteBuffer.wrap(buffer, 0, length)) == expected) {
-          frame++;
-          return length;
-        }
-      }
-      throw new MalformedException(file + " is damaged at frame " + frame);
-    }
   }
 }

@@ -92,6 +92,38 @@ class LargeZoneFilesTest {
     assertRefused(folder, file);
   }
 
+  @Test
+  void manySmallZonesAreSharedUntilOneChangesGoesOrComes() throws IOException {
+    tables.remove(APEX);
+    int count = SavedZones.OWN_FILE_ZONES + 1;
+    for (int i = 0; i < count; i++) {
+      tables.installPartial(Name.of(i + ".luna."), INFO, HEAD);
+    }
+    Path first = save(tables, "first", null);
+    tables.setConfirmedAt("earth", 77);
+    Path second = save(tables, "second", first);
+    Path third = save(load(second), "third", second);
+    assertThat(Files.isSameFile(ownFile(first), ownFile(third))).isTrue();
+    assertThat(load(third).snapshot().all()).hasSize(count);
+
+    Name one = Name.of("7.luna.");
+    tables.setInfo(one, INFO.withConfirmedAt(5));
+    Path changed = save(tables, "changed", second);
+    assertThat(load(changed).snapshot().get(one).info().confirmedAt()).isEqualTo(5);
+    assertThat(load(save(tables, "stale", second)).snapshot().get(one).info().confirmedAt())
+        .isEqualTo(5);
+    tables.remove(one);
+    Path fewer = save(tables, "fewer", changed);
+    assertThat(load(fewer).snapshot().get(one)).isNull();
+    tables.installPartial(one, INFO, HEAD);
+    Path more = save(tables, "more", fewer);
+    assertThat(load(more).snapshot().all()).hasSize(count);
+
+    Path file = ownFile(more);
+    Files.delete(file);
+    assertRefused(more, file);
+  }
+
   private static void assertRefused(Path folder, Path file) {
     assertThatThrownBy(() -> load(folder))
         .isInstanceOf(MalformedException.class)

@@ -1,0 +1,134 @@
+package interisland.zone;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a file of zones. After a magic number and a version come frames, each a length, a
+ * CRC-32C of the frame's number and bytes, and the bytes.
+ */
+final class Frames {
+  private static final int MAGIC = 0x49495a4e; // "IIZN"
+  private static final int VERSION = 1;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private Frames() {}
+
+  private static int checksum(int frame, ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(new ByteWriter().u32(frame).toBytes());
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  static final class Writer implements AutoCloseable {
+    private final FileChannel channel;
+    private final Arena arena = Arena.ofConfined();
+    private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
+    private MemorySegment scratch = MemorySegment.NULL;
+    private int frame;
+
+    Writer(FileChannel channel) {
+      this.channel = channel;
+      buffer.putInt(MAGIC).putInt(VERSION);
+    }
+
+    MemorySegment scratch(int bytes) {
+      if (scratch.byteSize() < bytes) {
+        scratch = arena.allocate(2L * bytes);
+      }
+      return scratch;
+    }
+
+    void write(byte[] bytes) throws IOException {
+      var _ = write(ByteBuffer.wrap(bytes));
+    }
+
+    /** Returns the frame's checksum. */
+    int write(ByteBuffer bytes) throws IOException {
+      int checksum = checksum(frame++, bytes);
+      if (buffer.remaining() < 2 * Integer.BYTES) {
+        flush();
+      }
+      buffer.putInt(bytes.remaining()).putInt(checksum);
+      if (bytes.remaining() <= buffer.remaining()) {
+        buffer.put(bytes);
+      } else {
+        flush();
+        writeFully(bytes);
+      }
+      return checksum;
+    }
+
+    void sync() throws IOException {
+      flush();
+      channel.force(true);
+    }
+
+    @Override
+    public void close() {
+      arena.close();
+    }
+
+    private void flush() throws IOException {
+      writeFully(buffer.flip());
+      buffer.clear();
+    }
+
+    private void writeFully(ByteBuffer bytes) throws IOException {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    }
+  }
+
+  static final class Reader {
+    final DataInputStream stream;
+    byte[] buffer = {};
+    final Path file;
+    private final long fileBytes;
+    private int frame;
+
+    Reader(InputStream in, Path file) throws IOException {
+      this.stream = new DataInputStream(new BufferedInputStream(in));
+      this.file = file;
+      this.fileBytes = Files.size(file);
+      if (stream.readInt() != MAGIC || stream.readInt() != VERSION) {
+        throw new MalformedException(file + " is not a zones file of version " + VERSION);
+      }
+    }
+
+    ByteReader next() throws IOException {
+      int length = fill();
+      return new ByteReader(Arrays.copyOf(buffer, length));
+    }
+
+    /** Reads a frame into the buffer, and returns its length. */
+    int fill() throws IOException {
+      int length = stream.readInt();
+      int expected = stream.readInt();
+      if (length >= 0 && length <= fileBytes) {
+        buffer = length > buffer.length ? new byte[length] : buffer;
+        stream.readFully(buffer, 0, length);
+        if (checksum(frame, ByteBuffer.wrap(buffer, 0, length)) == expected) {
+          frame++;
+          return length;
+        }
+      }
+      throw new MalformedException(file + " is damaged at frame " + frame);
+    }
+  }
+}
