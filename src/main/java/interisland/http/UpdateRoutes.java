@@ -2,6 +2,7 @@ package interisland.http;
 
 import interisland.access.Grant;
 import interisland.access.Right;
+import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.update.Applied;
 import interisland.update.Transaction;
@@ -9,6 +10,7 @@ import interisland.update.Updater;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ public final class UpdateRoutes implements RouteGroup {
    */
   private final class Upload {
     private final Call call;
-    private final Map<String, Long> serials = new TreeMap<>();
+    private final Map<Name, Integer> serials = new HashMap<>();
     private long applied;
     private int faultLine;
     private @Nullable CompletableFuture<Applied> saving;
@@ -80,7 +82,10 @@ public final class UpdateRoutes implements RouteGroup {
 
     private Map<String, Object> summary(Map<String, Object> result) {
       result.put("applied", applied);
-      result.put("serials", serials);
+      Map<String, Long> sorted = new TreeMap<>();
+      serials.forEach(
+          (zone, serial) -> sorted.put(zone.toString(), Integer.toUnsignedLong(serial)));
+      result.put("serials", sorted);
       return result;
     }
 
@@ -133,9 +138,7 @@ public final class UpdateRoutes implements RouteGroup {
       Applied result = Call.await(saving, PATIENCE);
       saving = null;
       applied += result.count();
-      result
-          .serials()
-          .forEach((zone, serial) -> serials.put(zone.toString(), Integer.toUnsignedLong(serial)));
+      serials.putAll(result.serials());
       Refusal refusal = result.refusal();
       if (refusal != null) {
         faultLine = savingLines.get(Math.min(result.count(), savingLines.size() - 1));

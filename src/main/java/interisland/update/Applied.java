@@ -3,6 +3,7 @@ package interisland.update;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 public record Applied(int count, Map<Name, Integer> serials, @Nullable Refusal refusal) {
   static final Applied NONE = new Applied(0, Map.of(), null);
 
-  Applied then(Applied next) {
-    Map<Name, Integer> merged = new LinkedHashMap<>(serials);
-    merged.putAll(next.serials);
-    return new Applied(count + next.count, merged, next.refusal);
+  /** The outcomes of a list's parts, in order, as one. */
+  static Applied sum(List<Applied> parts) {
+    Map<Name, Integer> serials = new LinkedHashMap<>();
+    parts.forEach(part -> serials.putAll(part.serials));
+    int count = parts.stream().mapToInt(Applied::count).sum();
+    return new Applied(count, serials, parts.isEmpty() ? null : parts.getLast().refusal);
   }
 
   Applied refused(Refusal reason) {

@@ -10,6 +10,7 @@ import interisland.state.View;
 import interisland.state.Views;
 import interisland.update.UpdateCommand.Requests;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +65,7 @@ public final class Updater {
     }
     close(batch, zones, requests);
     CompletableFuture<Applied> saved = new CompletableFuture<>();
-    applyRest(requests, Applied.NONE, saved);
+    applyRest(requests, new ArrayList<>(), saved);
     return saved.thenCompose(this::shown);
   }
 
@@ -129,9 +130,10 @@ public final class Updater {
   }
 
   /** A request goes only after the one before it succeeded, so none can follow a refusal. */
-  private void applyRest(Deque<Request> requests, Applied soFar, CompletableFuture<Applied> saved) {
-    if (requests.isEmpty() || soFar.refusal() != null) {
-      saved.complete(soFar);
+  private void applyRest(
+      Deque<Request> requests, List<Applied> done, CompletableFuture<Applied> saved) {
+    if (requests.isEmpty() || (!done.isEmpty() && done.getLast().refusal() != null)) {
+      saved.complete(Applied.sum(done));
       return;
     }
     var _ =
@@ -139,13 +141,11 @@ public final class Updater {
             .remove()
             .get()
             .whenComplete(
-                (result, failure) ->
-                    applyRest(
-                        requests,
-                        failure == null
-                            ? soFar.then((Applied) result)
-                            : soFar.refused(refusal(failure)),
-                        saved));
+                (result, failure) -> {
+                  done.add(
+                      failure == null ? (Applied) result : Applied.NONE.refused(refusal(failure)));
+                  applyRest(requests, done, saved);
+                });
   }
 
   private CompletableFuture<Applied> shown(Applied applied) {
