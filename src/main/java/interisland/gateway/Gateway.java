@@ -98,6 +98,7 @@ public final class Gateway {
     desk = new BatchingDesk(island.tickets());
     island.tickets().useSecret(secret);
     island.tickets().keepUpWith(fence);
+    island.partials().keepUpWith(fence);
     counter = new Counter(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
     refresher = new Refresher(state, island.upstream());

@@ -5,9 +5,11 @@ import interisland.post.Post;
 import interisland.state.Chore;
 import interisland.state.Command;
 import interisland.state.Replica;
+import interisland.state.Stride;
 import interisland.store.Page;
 import interisland.zone.Zone;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,12 +23,15 @@ final class Asking {
    */
   private static final long QUIET_NANOS = 250_000_000;
 
+  /** Paces full requests and parked replies, of which a blackout leaves thousands. */
+  final Stride stride;
+
   private final Replica replica;
   private final Post post;
   private final Holdings holdings;
   private final ReplyReader reader;
   private final NavigableMap<String, Origin> origins = new TreeMap<>();
-  private final Map<String, Chore> chores = new HashMap<>();
+  private final Map<String, List<Chore>> chores = new HashMap<>();
   private final Map<String, Long> quietUntil = new HashMap<>();
   private volatile long requestsSent;
 
@@ -35,6 +40,7 @@ final class Asking {
     this.post = post;
     this.holdings = holdings;
     this.reader = reader;
+    stride = new Stride(replica.loop(), this::lead);
     post.listen(Post.Channel.REPLY, new Replies());
   }
 
@@ -62,12 +68,17 @@ final class Asking {
 
   void lead() {
     for (String island : origins.keySet()) {
-      chores.computeIfAbsent(island, _ -> new Chore(replica, () -> nextAsk(island))).lead();
+      chores.computeIfAbsent(island, this::choresFor).forEach(Chore::lead);
     }
   }
 
+  private List<Chore> choresFor(String island) {
+    return List.of(
+        new Chore(replica, () -> nextRelease(island)), new Chore(replica, () -> nextAsk(island)));
+  }
+
   void release(String island) {
-    reader.release(origin(island));
+    stride.slice(replica, () -> reader.release(origin(island)));
   }
 
   void askAllAgain() {
@@ -103,13 +114,27 @@ final class Asking {
 
   void ask(PartialCommand.Ask command) {
     Origin origin = origin(command.origin());
-    if (!origin.unsent.isEmpty()) {
-      post.send(
-          origin.island,
-          Post.Channel.REQUEST,
-          origin.writeLetter(command.maxBytes(), replica.time()));
-      requestsSent = Origin.requestsSent(replica.store());
+    if (fillsLetter(origin)) {
+      stride.slice(replica, () -> send(origin, command.maxBytes()));
+    } else if (!origin.unsent.isEmpty()) {
+      send(origin, command.maxBytes());
     }
+  }
+
+  private static boolean fillsLetter(Origin origin) {
+    return origin.unsent.size() >= Origin.NAMES_PER_LETTER;
+  }
+
+  private void send(Origin origin, int maxBytes) {
+    post.send(origin.island, Post.Channel.REQUEST, origin.writeLetter(maxBytes, replica.time()));
+    requestsSent = Origin.requestsSent(replica.store());
+  }
+
+  private @Nullable Command<?> nextRelease(String island) {
+    Origin origin = origins.get(island);
+    return origin != null && reader.canRelease(origin) && stride.mayStep()
+        ? new PartialCommand.Release(island)
+        : null;
   }
 
   private @Nullable Command<?> nextAsk(String island) {
@@ -117,14 +142,11 @@ final class Asking {
     if (origin == null) {
       return null;
     }
-    if (reader.canRelease(origin)) {
-      return new PartialCommand.Release(island);
-    }
     long now = replica.loop().nanos();
     boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
-    boolean due = origin.unsent.size() >= (rested ? 1 : Origin.NAMES_PER_LETTER);
+    boolean due = fillsLetter(origin) || (rested && !origin.unsent.isEmpty());
     long room = due ? post.room(island, Post.Channel.REQUEST) : 0;
-    if (room <= 0) {
+    if (room <= 0 || (fillsLetter(origin) && !stride.mayStep())) {
       return null;
     }
     quietUntil.put(island, now + QUIET_NANOS);

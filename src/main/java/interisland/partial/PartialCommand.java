@@ -13,7 +13,9 @@ public sealed interface PartialCommand extends Command<Boolean> {
   /** Writes queued requests to an origin. */
   record Ask(String origin, int maxBytes) implements PartialCommand {}
 
-  /** Takes in replies that had to wait: for an adoption, or for a whole replica to catch up. */
+  /**
+   * Takes in replies that had to wait: for their turn, an adoption, or a whole replica to catch up.
+   */
   record Release(String origin) implements PartialCommand {}
 
   /** Notes which held names a node saw used, and lets go of idle ones. */

@@ -9,6 +9,7 @@ import interisland.post.Post;
 import interisland.state.Chore;
 import interisland.state.Replica;
 import interisland.state.Subject;
+import interisland.state.Views;
 import interisland.store.Keyspace;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -109,6 +110,14 @@ public final class Partials implements Subject<PartialCommand> {
   /** Starts this node's reviews of unused names. Call it once the log runs. */
   public void start() {
     replica.loop().repeat(UsageReview.PAUSE_MS, new UsageReview(replica, usage)::step);
+  }
+
+  /**
+   * Has the leader work through a backlog of names no faster than its followers. Call it before the
+   * start.
+   */
+  public void keepUpWith(Views views) {
+    asking.stride.keepUpWith(views);
   }
 
   /** Where this node's lookups note the held names that they read. Any thread may use it. */

@@ -30,6 +30,11 @@ import java.util.function.Consumer;
 final class ReplyReader {
   private static final int EARLY_AT_ONCE = 500;
 
+  /**
+   * A reply with this many names is parked, as a link can bring them faster than nodes apply them.
+   */
+  private static final int HEAVY_ITEMS = 200;
+
   /** After this, a reply that a whole replica never caught up with is asked for again. */
   private static final long EARLY_LIMIT_MS = 30 * Holdings.DAY_MS;
 
@@ -52,7 +57,9 @@ final class ReplyReader {
 
   void read(Origin origin, byte[] letter) {
     Reply reply = Reply.read(letter);
-    if (origin.parked.isEmpty() && lists.accepts(origin.island, reply.epoch())) {
+    int items = reply.sections().stream().mapToInt(section -> section.items().size()).sum();
+    boolean light = items + reply.homeless().size() < HEAVY_ITEMS;
+    if (light && origin.parked.isEmpty() && lists.accepts(origin.island, reply.epoch())) {
       take(origin, reply);
     } else {
       origin.parked.add(letter);

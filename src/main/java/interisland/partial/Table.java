@@ -18,7 +18,9 @@ enum Table {
   HELD,
   /** Asking: a queue, for each origin and apex, of sections that await their seal. */
   STAGED,
-  /** Asking: a queue, for each origin, of letters from an epoch that awaits adoption. */
+  /**
+   * Asking: a queue, for each origin, of replies that await their turn or their epoch's adoption.
+   */
   PARKED,
   /** Asking: a queue, for each origin, of replies that are ahead of a whole replica. */
   EARLY,

@@ -15,6 +15,7 @@ import interisland.partial.Partials;
 import interisland.state.Chore;
 import interisland.state.Command;
 import interisland.state.Replica;
+import interisland.state.Stride;
 import interisland.state.Subject;
 import interisland.state.Views;
 import interisland.store.Keyspace;
@@ -81,7 +82,7 @@ public final class Tickets implements Subject<TicketCommand> {
 
   /** Has the leader answer tickets no faster than they can be shown. Call it before the start. */
   public void keepUpWith(Views views) {
-    stride.keepUpWith(() -> views.readAtLeast(views.latest().position()), views::builtByAll);
+    stride.keepUpWith(views);
   }
 
   /** Sets up a new island, before its log runs. A restored one keeps what it has. */
@@ -186,7 +187,7 @@ public final class Tickets implements Subject<TicketCommand> {
           results.add(issue(Application.read(in), issue.diskNearlyFull()));
         }
       }
-      case TicketCommand.Resolve _ -> resolveSlice(resolution);
+      case TicketCommand.Resolve _ -> stride.slice(replica, resolution::resolveSlice);
       case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
@@ -199,13 +200,6 @@ public final class Tickets implements Subject<TicketCommand> {
     open = book().open();
     issued = book().issued();
     return results;
-  }
-
-  private void resolveSlice(Resolution resolution) {
-    long start = replica.loop().nanos();
-    resolution.resolveSlice();
-    replica.makeView();
-    stride.sliceTook(replica.position(), replica.loop().nanos() - start);
   }
 
   private Issued issue(Application application, boolean diskNearlyFull) {

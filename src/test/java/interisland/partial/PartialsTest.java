@@ -8,6 +8,7 @@ import interisland.dns.Serials;
 import interisland.lookup.Answer.Status;
 import interisland.post.MemoryPost;
 import interisland.post.Post;
+import interisland.state.HeldBackViews;
 import interisland.ticket.Island;
 import interisland.zone.Zone;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 class PartialsTest {
   private static final String WWW = "www.earth. 60 IN A 192.0.2.1";
@@ -35,6 +37,28 @@ class PartialsTest {
 
   private long ageMs() {
     return mars.lookUp("www.earth").zones().getFirst().ageMs();
+  }
+
+  @Test
+  void aBacklogOfNamesIsAskedForAndTakenInNoFasterThanAMajorityAppliesIt() {
+    world.link(false);
+    int names = 40_000;
+    mars.replica.entry(
+        () ->
+            IntStream.range(0, names)
+                .forEach(i -> mars.partials.want(Name.of("n" + i + ".earth"), Type.A, false)));
+    HeldBackViews views = new HeldBackViews(mars.replica);
+    mars.partials.keepUpWith(views);
+    world.link(true);
+    world.settle();
+    long asked = mars.partials.requestsSent();
+    assertThat(asked).isBetween(1000L, names - 1L);
+    assertThat(mars.zone("earth.").size()).isLessThan(asked);
+
+    views.letGo();
+    world.settle();
+    assertThat(mars.partials.requestsSent()).isEqualTo(names + 1);
+    assertThat(mars.zone("earth.").size()).isEqualTo(names + 1);
   }
 
   @Test

@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
 import interisland.post.Post;
-import interisland.state.View;
-import interisland.state.Views;
+import interisland.state.HeldBackViews;
+import interisland.state.Stride;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,34 +82,16 @@ class TicketsTest {
             .mapToObj(i -> mars.desk.issue(host(i), Name.of("www.earth"), Type.A, false))
             .toList();
     mars.replica.await(futures.getLast());
-    CompletableFuture<View> shown = new CompletableFuture<>();
-    List<Long> awaited = new ArrayList<>();
-    mars.tickets.keepUpWith(
-        new Views() {
-          @Override
-          public CompletableFuture<View> readAtLeast(long position) {
-            awaited.add(position);
-            return shown;
-          }
-
-          @Override
-          public View latest() {
-            return mars.replica.latest();
-          }
-
-          @Override
-          public boolean mayAnswer() {
-            return true;
-          }
-        });
+    HeldBackViews views = new HeldBackViews(mars.replica);
+    mars.tickets.keepUpWith(views);
     world.link(true);
     world.settle();
     assertThat(mars.tickets.open()).isBetween(1L, 9_999L);
     assertThat(mars.replica.latest().position())
         .as("each slice makes a view")
-        .isGreaterThanOrEqualTo(awaited.getLast() + Stride.SLICES);
+        .isGreaterThanOrEqualTo(views.lastAwaited + Stride.SLICES);
 
-    shown.complete(mars.replica.latest());
+    views.letGo();
     world.settle();
     assertThat(mars.tickets.open()).isZero();
   }

@@ -1,4 +1,4 @@
-package interisland.ticket;
+package interisland.state;
 
 import interisland.time.Loop;
 import java.util.concurrent.CompletableFuture;
@@ -6,12 +6,13 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Keeps the leader from answering tickets faster than its followers can. The log does not wait for
- * them to apply it, and a node that is far behind can serve no ticket. The state loop owns it.
+ * Keeps the leader from proposing the slices of long work faster than its followers can apply them.
+ * The log does not wait for that, and a node that is far behind can serve nothing. The state loop
+ * owns it.
  */
-final class Stride {
+public final class Stride {
   /** A majority is never more than twice this many slices behind. */
-  static final int SLICES = 16;
+  public static final int SLICES = 16;
 
   /** The longest pause between slices, and so all that one slow node can cost the others. */
   static final long MAX_REST_MS = 100;
@@ -31,9 +32,14 @@ final class Stride {
   private boolean waiting;
 
   /** The task runs on the loop when a wait has ended. */
-  Stride(Loop loop, Runnable resume) {
+  public Stride(Loop loop, Runnable resume) {
     this.loop = loop;
     this.resume = resume;
+  }
+
+  /** Watches the followers through the read fence. Call it before the start. */
+  public void keepUpWith(Views views) {
+    keepUpWith(() -> views.readAtLeast(views.latest().position()), views::builtByAll);
   }
 
   /**
@@ -47,18 +53,26 @@ final class Stride {
     builtByAll = slowest;
   }
 
+  /** Does one slice, as part of a command. */
+  public void slice(Replica replica, Runnable work) {
+    long start = loop.nanos();
+    work.run();
+    replica.makeView();
+    sliceTook(replica.position(), loop.nanos() - start);
+  }
+
   void sliceTook(long position, long nanos) {
     sliceBefore = lastSlice;
     lastSlice = position;
     restedMs = 0;
-    restMs = Math.min(MAX_REST_MS, nanos / 1_000_000);
+    restMs = Math.min(MAX_REST_MS, restMs + nanos / 1_000_000);
   }
 
   /**
    * Whether the next slice may be proposed now. A rest as long as the last slice leaves the
    * processors to lookups, and it goes on until every node has applied the one before.
    */
-  boolean mayStep() {
+  public boolean mayStep() {
     if (waiting) {
       return false;
     }
@@ -69,6 +83,7 @@ final class Stride {
       waiting = true;
       restedMs += restMs;
       loop.schedule(restMs, this::carryOn);
+      restMs = 0;
     } else if (slices == SLICES && !reached.isDone()) {
       waiting = true;
       var _ = reached.whenCompleteAsync((_, _) -> carryOn(), loop);
@@ -84,7 +99,6 @@ final class Stride {
 
   private void carryOn() {
     waiting = false;
-    restMs = 0;
     resume.run();
   }
 }

@@ -1,4 +1,4 @@
-package interisland.ticket;
+package interisland.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
