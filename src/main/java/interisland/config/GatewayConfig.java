@@ -86,7 +86,7 @@ public record GatewayConfig(
     return new Tls(section.key("certificate").path(), section.key("key").path());
   }
 
-  /** Half of the processors, leaving the rest to the log and the link; four at most. */
+  /** One for each processor; four at most. */
   private static int defaultWorkers() {
     return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
   }

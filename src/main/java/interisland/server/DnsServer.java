@@ -39,8 +39,8 @@ public final class DnsServer implements AutoCloseable {
     OtherWork otherWork = new OtherWork();
     try {
       for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {
-        String name = "dns-" + (server.workers.size() + 1);
-        server.workers.add(new UdpWorker(name, share, answerer, port, otherWork));
+        server.workers.add(
+            new UdpWorker(server.workers.size(), workers, share, answerer, port, otherWork));
       }
     } catch (IOException e) {
       server.close();

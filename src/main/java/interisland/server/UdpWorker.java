@@ -8,6 +8,7 @@ import interisland.state.View;
 import interisland.udp.Batch;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
+import interisland.udp.Seats;
 import interisland.udp.SharedPort;
 import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
@@ -81,8 +82,14 @@ final class UdpWorker implements AutoCloseable {
       Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
   private final int[] slots = new int[BATCH_SLOTS];
 
+  /** The worker at this place, counted from 0, among so many. */
   UdpWorker(
-      String name, SharedPort.Share share, Answerer answerer, FencePort port, OtherWork otherWork)
+      int place,
+      int workers,
+      SharedPort.Share share,
+      Answerer answerer,
+      FencePort port,
+      OtherWork otherWork)
       throws IOException {
     this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
@@ -93,10 +100,12 @@ final class UdpWorker implements AutoCloseable {
     this.poller = new Poller(socket, probeSocket);
     this.respondent = answerer.newRespondent();
     this.rounds = answerer.fence.newRounds(port.from(probeSocket), this::settle);
-    this.thread = Thread.ofPlatform().name(name).daemon().start(this::run);
+    this.thread =
+        Thread.ofPlatform().name("dns-" + (place + 1)).daemon().start(() -> run(place, workers));
   }
 
-  private void run() {
+  private void run(int place, int workers) {
+    Seats.take(place, workers);
     Urgency.claim(SLICE_NANOS);
     while (!socket.isStopped()) {
       turn();
