@@ -89,8 +89,10 @@ final class Applier {
 
   /**
    * From the raft loop: reads this log from now on, from the checkpoint if the state is no good.
+   * The pin keeps its files from a later checkpoint's sweep, and is closed once they have been
+   * read.
    */
-  void load(LogStore source, Checkpoint checkpoint) {
+  void load(LogStore source, Checkpoint checkpoint, PinnedCheckpoint pin) {
     newestLog = source;
     committed = 0;
     held = false;
@@ -99,15 +101,11 @@ final class Applier {
         .state()
         .execute(
             () -> {
-              if (!source.equals(newestLog)) {
-                return;
+              try (pin) {
+                if (source.equals(newestLog)) {
+                  follow(source, checkpoint);
+                }
               }
-              log = source;
-              checkpointed = checkpoint.position();
-              if (!sound || applied < checkpoint.position()) {
-                guarded(source, () -> restore(checkpoint));
-              }
-              wake();
             });
   }
 
@@ -160,6 +158,22 @@ final class Applier {
               wanted = Math.max(wanted, position);
               wake();
             });
+  }
+
+  private void follow(LogStore source, Checkpoint checkpoint) {
+    log = source;
+    checkpointed = checkpoint.position();
+    if (!sound || applied < checkpoint.position()) {
+      try {
+        guarded(source, () -> restore(checkpoint));
+      } catch (RuntimeException e) {
+        // A folder that lost the node's trust is set aside, pinned or not. The next load restores.
+        if (source.equals(newestLog)) {
+          throw e;
+        }
+      }
+    }
+    wake();
   }
 
   private void restore(Checkpoint checkpoint) {

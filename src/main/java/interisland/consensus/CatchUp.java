@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 /** Fetches checkpoints, one at a time and with a pause after a failure. The raft loop owns it. */
 final class CatchUp {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SHORTCUT_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   private final DataFolder data;
@@ -18,6 +19,7 @@ final class CatchUp {
   private final BiConsumer<Checkpoint, Boolean> installer;
   private @Nullable CheckpointFetch fetch;
   private long retryNanos;
+  private long nextShortcutNanos;
 
   /** The installer is given each copy, and whether it is fresh. It may move the copy's folder. */
   CatchUp(
@@ -30,6 +32,7 @@ final class CatchUp {
     this.peers = peers;
     this.installer = installer;
     retryNanos = around.raft().nanos();
+    nextShortcutNanos = retryNanos;
   }
 
   void from(Member source, Message.Fetch request) {
@@ -51,6 +54,7 @@ final class CatchUp {
             around,
             peers,
             copy -> {
+              nextShortcutNanos = around.raft().nanos() + SHORTCUT_REST_NANOS;
               installer.accept(copy, request.fresh());
               end.run();
             },
@@ -61,8 +65,9 @@ final class CatchUp {
             });
   }
 
-  boolean isFetching() {
-    return fetch != null;
+  /** Not soon after a copy: a busy leader always has a later one, and the node would never join. */
+  boolean wantsShortcut() {
+    return fetch == null && around.raft().nanos() - nextShortcutNanos >= 0;
   }
 
   boolean isOnTime() {

@@ -139,7 +139,7 @@ final class CheckpointShelf {
         .reduce(stretches.getFirst().end(), Math::min);
   }
 
-  private PinnedCheckpoint pin(Checkpoint checkpoint) {
+  PinnedCheckpoint pin(Checkpoint checkpoint) {
     pins.add(checkpoint);
     return new PinnedCheckpoint(
         checkpoint,

@@ -289,7 +289,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       // What failed may have been a read of older entries, which a start does not check.
       opened.dropThrough(shelf.position());
     }
-    applier.load(opened, contents.checkpoint());
+    applier.load(opened, contents.checkpoint(), shelf.pin(contents.checkpoint()));
     condition = Condition.RUNNING;
     Trouble.DISK_FAILED.clear(alarms, self);
     Trouble.UNTRUSTED_FOLDER.clear(alarms, self);
@@ -395,7 +395,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
           catchUp.from(from, new Message.Fetch(random.nextLong(), false));
       case Message.Replaying(long applied) -> offerShortcut(from, applied);
       case Message.Shortcut(long checkpoint)
-          when !proposer.isCurrent() && reached() < checkpoint -> {
+          when !proposer.isCurrent() && catchUp.wantsShortcut() && reached() < checkpoint -> {
         catchUp.from(from, new Message.Fetch(random.nextLong(), false));
         holdReplay();
       }
@@ -440,7 +440,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void report() {
-    if (leader != null && !leader.equals(self) && !proposer.isCurrent() && !catchUp.isFetching()) {
+    if (leader != null
+        && !leader.equals(self)
+        && !proposer.isCurrent()
+        && catchUp.wantsShortcut()) {
       peers.send(leader, new Message.Replaying(reached()));
     }
     standing.report(condition, raft, term, leader, applier.applied());

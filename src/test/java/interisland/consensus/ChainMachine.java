@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class ChainMachine implements Machine {
   long count;
   volatile long hash;
   int restores;
+
+  /** What happens on other threads while the next restore has yet to read its folder. */
+  Consumer<Path> duringRestore = _ -> {};
 
   /** The commands that this process has applied itself. */
   long work;
@@ -105,6 +109,9 @@ final class ChainMachine implements Machine {
 
   @Override
   public void restore(Path folder, long at, List<Member> voters) {
+    Consumer<Path> meanwhile = duringRestore;
+    duringRestore = _ -> {};
+    meanwhile.accept(folder);
     byte[] saved;
     try {
       saved = Files.readAllBytes(folder.resolve(FILE));

@@ -2,15 +2,18 @@ package interisland.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.codec.MalformedException;
 import interisland.consensus.ReplicatedLog.Role;
 import interisland.consensus.SimulatedIsland.Node;
 import interisland.health.Refusal;
 import interisland.store.Folders;
 import interisland.time.Scheduler;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -229,6 +232,57 @@ class ClusterNodeTest {
     slow.await("its joining", follower::serves, 2000);
     assertThat(follower.machine.restores).isEqualTo(2);
     assertThat(follower.machine.work).isZero();
+  }
+
+  @Test
+  void aReturningNodeTakesOneShortcutThoughTheLeaderGoesOn() {
+    SimulatedIsland slow = slowToApply();
+    Node follower = slow.followers().getFirst();
+    missThousandCommands(slow, follower, () -> {});
+    follower.state.pause();
+    follower.background.resume();
+    slow.run(1000);
+    List<Path> fetched = new DataFolder(follower.disk).checkpoints();
+    slow.write(slow.leader(), 1000);
+    slow.run(2000);
+    assertThat(new DataFolder(follower.disk).checkpoints()).isEqualTo(fetched);
+    follower.state.resume();
+    slow.assertConverges();
+    assertThat(follower.machine.restores).isEqualTo(2);
+  }
+
+  @Test
+  void aCheckpointStaysUntilItsRestoreEnds() {
+    Path first = overtakeRestore(folder -> assertThat(folder).isDirectory());
+    assertThat(first).doesNotExist();
+  }
+
+  @Test
+  void theFailureOfARestoreThatWasOvertakenIsHarmless() {
+    overtakeRestore(
+        _ -> {
+          throw new MalformedException("its files were set aside");
+        });
+  }
+
+  /** Has a later checkpoint installed during a follower's restore, and gives the first's folder. */
+  private Path overtakeRestore(Consumer<Path> then) {
+    Node follower = island.followers().getFirst();
+    follower.kill();
+    island.write(island.leader(), 2000);
+    DataFolder data = new DataFolder(follower.disk);
+    Path first = data.checkpoints().getLast();
+    follower.start();
+    follower.machine.duringRestore =
+        folder -> {
+          follower.state.pause();
+          island.await("an install", () -> !data.checkpoints().getLast().equals(folder), 5000);
+          island.run(100);
+          follower.state.resume();
+          then.accept(folder);
+        };
+    island.assertConverges();
+    return first;
   }
 
   private static SimulatedIsland slowToApply() {
