@@ -43,6 +43,7 @@ public final class Scale {
     Set<String> dead = new TreeSet<>(List.of(given.getOrDefault("dead", "").split(",")));
     dead.forEach(party -> world.space().cutOff(party, true));
     Traffic traffic = new Traffic(world, dead);
+    Breakdown breakdown = new Breakdown(world);
     long started = System.nanoTime();
     traffic.planBulk(Integer.parseInt(given.getOrDefault("bulk", "0")));
     traffic.run(hours * World.HOUR);
@@ -50,6 +51,7 @@ public final class Scale {
     result.remove("dir");
     result.put("link_bytes", linkBytes(world));
     result.put("busiest_link_bytes", busiestLinkBytes(world));
+    result.put("hubs_to_orbiters", new TreeMap<>(breakdown.shares));
     result.put("log_entries", logEntries(world));
     result.put("seconds", (System.nanoTime() - started) / 1_000_000_000);
     result.put("converged", traffic.settle(12 * World.HOUR));
