@@ -265,6 +265,9 @@ final class Book {
   }
 
   private void save(Contents contents) {
+    if (isFounded()) {
+      RetiredKeys.record(store, contents().federation(), contents.federation());
+    }
     store.put(KEY, Cbor.encode(contents));
     known = index(contents);
     changed.run();
@@ -289,7 +292,8 @@ final class Book {
         new Topology(
             new Federation(stated.parties(), contacts, stated.versions()),
             routes,
-            new Keyring(self, own, keys, contents.switchedAt() != 0)));
+            new Keyring(
+                self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids())));
   }
 
   private Contents contents() {

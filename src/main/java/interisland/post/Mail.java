@@ -6,13 +6,11 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
-import interisland.health.FadingAlarms;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Parcel;
 import interisland.link.Ranges;
 import interisland.link.Topology;
-import interisland.link.Transit;
 import interisland.state.Replica;
 import interisland.trust.Keyring;
 import java.io.UncheckedIOException;
@@ -55,7 +53,7 @@ final class Mail {
   private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
 
   private final Replica replica;
-  private final FadingAlarms unknownKeys;
+  private final KeyAlarms keyAlarms;
   private final Correspondents correspondents;
   private final Enclosures enclosures;
   private final Supplier<Topology> topology;
@@ -72,12 +70,11 @@ final class Mail {
     this.topology = topology;
     this.dispatch = dispatch;
     enclosures = new Enclosures(replica.store(), this::keep);
-    unknownKeys = new FadingAlarms(replica.alarms(), "unknown-key", Transit.QUIET_MS);
+    keyAlarms = new KeyAlarms(replica.alarms());
   }
 
-  /** A late copy under a retired key may be the last that an idle correspondent sends. */
   void clearOldAlarms() {
-    unknownKeys.clearOld(replica.clock().now());
+    keyAlarms.clearOld(replica.clock().now());
   }
 
   static int priority(Post.Channel channel) {
@@ -163,11 +160,14 @@ final class Mail {
     }
     byte[] plain = known.keyring().open(from, Sheet.context(), parcel.sealed()).orElse(null);
     if (plain == null) {
-      unknownKeys.raise(
-          from, "its letters do not open with the keys listed here", replica.clock().now());
+      if (known.keyring().namesRetiredKey(from, parcel.sealed())) {
+        keyAlarms.underRetiredKey(from, replica.clock().now());
+      } else {
+        keyAlarms.underUnknownKey(from, replica.clock().now());
+      }
       return;
     }
-    replica.alarms().clear("unknown-key", from);
+    keyAlarms.opened(from);
     try {
       receive(correspondents.change(from), Sheet.read(plain));
     } catch (MalformedException e) {

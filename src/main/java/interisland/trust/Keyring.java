@@ -34,6 +34,7 @@ public final class Keyring {
   private final String self;
   private final List<PartyKey> privateKeys;
   private final PartyKey speaking;
+  private final Map<String, List<Integer>> retired;
   private final Map<String, List<PublicPartyKey>> publicKeys = new HashMap<>();
   private final Map<Pair, Optional<PairKey>> pairs = new ConcurrentHashMap<>();
 
@@ -44,15 +45,21 @@ public final class Keyring {
    * @param publicKeys each party's keys in text form, oldest first, ours among them
    */
   public Keyring(String self, List<PartyKey> privateKeys, Map<String, List<String>> publicKeys) {
-    this(self, privateKeys, publicKeys, false);
+    this(self, privateKeys, publicKeys, false, Map.of());
   }
 
-  /** As above. A party that has switched speaks with its newest key, which all have confirmed. */
+  /**
+   * As above. A party that has switched speaks with its newest key, which all have confirmed.
+   *
+   * @param retired for each party, the ids of keys that it once listed
+   */
   public Keyring(
       String self,
       List<PartyKey> privateKeys,
       Map<String, List<String>> publicKeys,
-      boolean switched) {
+      boolean switched,
+      Map<String, List<Integer>> retired) {
+    this.retired = Map.copyOf(retired);
     this.self = self;
     this.privateKeys = List.copyOf(privateKeys);
     publicKeys.forEach(
@@ -116,6 +123,18 @@ public final class Keyring {
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether a seal from that party claims a key, theirs or ours, that is no longer listed. */
+  public boolean namesRetiredKey(String from, byte[] sealed) {
+    if (sealed.length < SEAL_OVERHEAD_BYTES) {
+      return false;
+    }
+    var reader = new ByteReader(sealed);
+    int theirId = reader.u16();
+    int ourId = reader.u16();
+    return retired.getOrDefault(from, List.of()).contains(theirId)
+        || retired.getOrDefault(self, List.of()).contains(ourId);
   }
 
   /**

@@ -8,6 +8,8 @@ import interisland.directory.DirectoryCommand;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.feed.FeedCommand;
 import interisland.gateway.Genesis.OwnZone;
 import interisland.plan.Contact;
@@ -325,6 +327,33 @@ class WorldTest {
       shownAt[i] = world.now() - World.START - later.start();
     }
     assertThat(shownAt[0]).as("it is a quarter of the backlog").isLessThan(shownAt[1] / 2);
+  }
+
+  @Test
+  void parcelsUnderARetiredKeyRaiseNoAlarmUnlessTheyKeepComing() {
+    World world = start(byRelay(1, true));
+    world.run(5000);
+    update(world);
+    Machine tharsis = first(world, "tharsis");
+    List<String> newKeys = List.of(CheapCurves.key("new").publicKey().text());
+    List<Party> parties =
+        world.federation().parties().stream()
+            .map(party -> party.name().equals("earth") ? party.withKeys(newKeys) : party)
+            .toList();
+    order(
+        world,
+        "tharsis",
+        new DirectoryCommand.Replace(new Federation(parties, world.federation().contacts())));
+    world.run(500);
+    tharsis.kill();
+    tharsis.start();
+    BooleanSupplier alarmed =
+        () ->
+            tharsis.alarms().active().stream().anyMatch(each -> each.kind().equals("unknown-key"));
+
+    assertThat(world.runUntil(alarmed, 20_000)).isFalse();
+    world.skip(World.DAY);
+    assertThat(world.runUntil(alarmed, 20_000)).isTrue();
   }
 
   private static Blueprint islands(int nodes, boolean whole) {
