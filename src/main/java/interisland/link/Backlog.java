@@ -2,6 +2,7 @@ package interisland.link;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.plan.Leg;
 import interisland.plan.Route;
 import interisland.plan.Window;
 import interisland.time.MissionClock;
@@ -45,9 +46,12 @@ final class Backlog {
 
   private final Map<List<String>, Choice> choices = new HashMap<>();
   private final Set<String> silent = new TreeSet<>();
+  private final Outages outages;
+  private Set<Leg> failed = Set.of();
   private Topology topology;
 
-  Backlog(Topology topology, MissionClock clock) {
+  Backlog(Topology topology, MissionClock clock, Outages outages) {
+    this.outages = outages;
     this.topology = topology;
     this.clock = clock;
   }
@@ -62,6 +66,7 @@ final class Backlog {
     astray.clear();
     booked.clear();
     silent.clear();
+    outages.setSilent(silent);
     choices.clear();
   }
 
@@ -87,6 +92,7 @@ final class Backlog {
 
   synchronized void setSilent(String neighbour, boolean isSilent) {
     if (isSilent ? silent.add(neighbour) : silent.remove(neighbour)) {
+      outages.setSilent(silent);
       choices.clear();
     }
   }
@@ -97,6 +103,10 @@ final class Backlog {
 
   /** The lanes that wait for each custodian, by priority. */
   synchronized Map<String, List<Lane>> assign(long now) {
+    if (!failed.equals(outages.failed())) {
+      failed = outages.failed();
+      choices.clear();
+    }
     Map<String, List<Lane>> lanes = new TreeMap<>();
     for (Lane lane : List.copyOf(waiting.keySet())) {
       (lane.shared() ? sharedWay(lane, now) : way(lane.destination(), lane.previous(), now))
@@ -181,16 +191,43 @@ final class Backlog {
     List<String> key = List.of(destination, previous);
     Choice choice = choices.get(key);
     if (choice == null || now >= choice.until || now < choice.madeAt) {
-      Optional<Way> way = route(destination, previous, now).flatMap(this::start);
-      long soon = now + Math.max(ROUTE_MS, (long) (ROUTE_REAL_MS * clock.speed()));
-      long until =
-          way.map(Way::window)
-              .map(window -> Math.min(window.endMs(), Math.max(window.startMs(), soon)))
-              .orElse(soon);
-      choice = new Choice(way, now, until);
+      choice = choose(destination, previous, now);
       choices.put(key, choice);
     }
     return choice.way;
+  }
+
+  private Choice choose(String destination, String previous, long now) {
+    Optional<Route> usual = route(destination, previous, now);
+    Optional<Detour> detour =
+        usual
+            .filter(_ -> !previous.isEmpty() && !previous.equals(destination))
+            .map(route -> Detour.find(topology, outages, route, now))
+            .filter(found -> !found.obstacles().isEmpty());
+    detour.ifPresent(found -> spread(found, previous));
+    Optional<Way> way = detour.flatMap(Detour::route).or(() -> usual).flatMap(this::start);
+    long soon = now + Math.max(ROUTE_MS, (long) (ROUTE_REAL_MS * clock.speed()));
+    // A detour becomes worth taking as an outage goes on, also between contacts.
+    long until =
+        way.map(Way::window)
+            .map(
+                window ->
+                    Math.min(
+                        window.endMs(),
+                        detour.isPresent() ? soon : Math.max(window.startMs(), soon)))
+            .orElse(soon);
+    return new Choice(way, now, until);
+  }
+
+  /** Otherwise the custodians before and after us would send the parcels into the same outage. */
+  private void spread(Detour detour, String previous) {
+    if (!previous.equals(topology.self())) {
+      outages.concern(previous, detour.obstacles());
+    }
+    detour
+        .route()
+        .flatMap(topology::nextCustodian)
+        .ifPresent(next -> outages.concern(next, detour.obstacles()));
   }
 
   /**

@@ -3,7 +3,10 @@ package interisland.link;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
+import interisland.plan.Leg;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * What one bundle carries between neighbouring custodians. A sender numbers its parcels within a
@@ -57,6 +60,12 @@ sealed interface Frame {
   /** Asks a silent neighbour for a sign of life, or gives one. */
   record Probe(boolean answer) implements Frame {}
 
+  /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
+  record News(List<Outage> outages) implements Frame {}
+
+  /** Asks for the {@link News} again. */
+  record Query() implements Frame {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter();
     switch (this) {
@@ -82,8 +91,28 @@ sealed interface Frame {
               .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
               .raw(report.kept());
       case Probe probe -> out.u8(VERSION << 4 | (probe.answer() ? 4 : 3));
+      case News news -> write(news.outages(), out.u8(VERSION << 4 | 5));
+      case Query _ -> out.u8(VERSION << 4 | 6);
     }
     return out.toBytes();
+  }
+
+  private static void write(List<Outage> outages, ByteWriter out) {
+    for (Outage each : outages) {
+      ByteWriter entry = new ByteWriter().text(each.leg().from()).text(each.leg().to());
+      entry.varint(each.forMs()).u8(each.distance());
+      if (out.size() + entry.size() <= Parcel.MAX_BYTES) {
+        out.raw(entry.toBytes());
+      }
+    }
+  }
+
+  private static List<Outage> outages(ByteReader in) {
+    List<Outage> outages = new ArrayList<>();
+    while (in.remaining() > 0) {
+      outages.add(new Outage(new Leg(in.text(), in.text()), Ranges.number(in), in.u8()));
+    }
+    return outages;
   }
 
   static Frame read(byte[] bytes) {
@@ -104,6 +133,8 @@ sealed interface Frame {
       case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
       case 3 -> new Probe(false);
       case 4 -> new Probe(true);
+      case 5 -> new News(outages(new ByteReader(rest(in))));
+      case 6 -> new Query();
       default -> throw new MalformedException("a frame is of an unknown kind");
     };
   }

@@ -2,6 +2,7 @@ package interisland.link;
 
 import interisland.codec.MalformedException;
 import interisland.health.Alarms;
+import interisland.plan.Leg;
 import interisland.plan.Window;
 import interisland.time.Loop;
 import interisland.time.MissionClock;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,6 +54,7 @@ public final class Link {
   private final Surroundings node;
   private final Custody custody;
   private final Keeper keeper;
+  private final Outages outages;
   private final Backlog backlog;
   private final Envelopes envelopes;
   private final Map<String, Neighbour> neighbours = new TreeMap<>();
@@ -71,7 +74,8 @@ public final class Link {
     this.custody = custody;
     this.keeper = keeper;
     this.node = node;
-    this.backlog = new Backlog(topology, node.clock());
+    this.outages = new Outages(topology.self(), node.clock());
+    this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new Envelopes(node.alarms(), node.random());
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
@@ -163,6 +167,11 @@ public final class Link {
     return backlog.count(lane);
   }
 
+  /** The links, ours or further on, that are known to have failed. Any thread may call. */
+  public Set<Leg> failedLinks() {
+    return outages.failed();
+  }
+
   /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
   public Optional<String> receive(byte[] datagram) {
     long now = node.clock().now();
@@ -207,7 +216,8 @@ public final class Link {
                 name,
                 new Receiver(name, this::arrived),
                 newSender(name),
-                new Timing(topology, name, node.clock())));
+                new Timing(topology, name, node.clock()),
+                outages));
   }
 
   private Sender newSender(String name) {
@@ -250,6 +260,7 @@ public final class Link {
     long now = node.clock().now();
     Map<String, List<Lane>> lanes = backlog.assign(now);
     lanes.keySet().forEach(name -> active.put(name, neighbour(name)));
+    outages.due().forEach(name -> active.put(name, neighbour(name)));
     Deque<Neighbour> turns = new ArrayDeque<>();
     for (Neighbour neighbour : active.values()) {
       List<Lane> waiting = lanes.getOrDefault(neighbour.name, new ArrayList<>());
@@ -303,6 +314,7 @@ public final class Link {
   private void tidy() {
     long now = node.clock().now();
     envelopes.clearOldAlarms(now);
+    outages.pass(PROGRESS_MS);
     neighbours
         .values()
         .forEach(

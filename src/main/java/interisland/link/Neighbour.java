@@ -9,11 +9,13 @@ final class Neighbour {
   final Receiver receiver;
   Sender sender;
   Timing timing;
+  private final Outages outages;
   private long sentBytes;
   private long receivedBytes;
   private long heardAt;
 
-  Neighbour(String name, Receiver receiver, Sender sender, Timing timing) {
+  Neighbour(String name, Receiver receiver, Sender sender, Timing timing, Outages outages) {
+    this.outages = outages;
     this.name = name;
     this.receiver = receiver;
     this.sender = sender;
@@ -29,13 +31,16 @@ final class Neighbour {
       case Frame.Report report -> sender.report(report, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
       case Frame.Probe _ -> receiver.probed();
+      case Frame.News news -> outages.heard(name, news.outages());
+      case Frame.Query _ -> outages.asked(name);
     }
   }
 
   /** What should leave next in this open window, if anything. */
   @Nullable Frame next(Window window, long now) {
-    Frame report = receiver.next(window, timing, now);
-    return report != null ? report : sender.next(window, timing, now);
+    Frame first = outages.next(name);
+    first = first != null ? first : receiver.next(window, timing, now);
+    return first != null ? first : sender.next(window, timing, now);
   }
 
   void sent(int bytes) {

@@ -16,6 +16,7 @@ final class Direction {
 
   final String from;
   final String to;
+  final Leg leg;
   private final List<Contact> contacts;
 
   /** For each contact, the latest end among it and those before it, so the past can be skipped. */
@@ -27,6 +28,7 @@ final class Direction {
     contacts = unsorted.stream().sorted(Comparator.comparingLong(Contact::startMs)).toList();
     from = contacts.getFirst().from();
     to = contacts.getFirst().to();
+    leg = new Leg(from, to);
     typicalMs = contacts.stream().mapToLong(Direction::typicalMs).min().orElseThrow();
     latestEnds = contacts.stream().mapToLong(Direction::lastEnd).toArray();
     for (int i = 1; i < latestEnds.length; i++) {

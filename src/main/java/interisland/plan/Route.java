@@ -9,6 +9,10 @@ public record Route(List<Hop> hops) {
     return hops.getFirst().to();
   }
 
+  public List<Leg> legs() {
+    return hops.stream().map(hop -> new Leg(hop.from(), hop.to())).toList();
+  }
+
   public long departureMs() {
     return hops.getFirst().departureMs();
   }

@@ -22,7 +22,7 @@ public final class Routes {
   static final long SLOT_MS = 4000;
   private static final int MAX_CACHED_SEARCHES = 64;
 
-  private record Search(String from, long time, long bytes, Set<String> avoid) {}
+  private record Search(String from, long time, long bytes, Set<String> avoid, Set<Leg> barred) {}
 
   private final Plan plan;
   private final Map<Search, Tree> searches = new ConcurrentHashMap<>();
@@ -46,8 +46,18 @@ public final class Routes {
    * Empty if there is none, or if both ends are the same. Searches are shared between equal sizes.
    */
   public Optional<Route> route(String from, String to, long time, long bytes, Set<String> avoid) {
+    return route(from, to, time, bytes, Set.copyOf(avoid), Set.of());
+  }
+
+  /** The route on which a small message arrives first without crossing these links. */
+  public Optional<Route> routeWithout(String from, String to, long time, Set<Leg> barred) {
+    return route(from, to, time, 0, Set.of(), Set.copyOf(barred));
+  }
+
+  private Optional<Route> route(
+      String from, String to, long time, long bytes, Set<String> avoid, Set<Leg> barred) {
     long elapsed = Math.floorMod(time, SLOT_MS);
-    Tree shared = search(new Search(from, time - elapsed, bytes, Set.copyOf(avoid)));
+    Tree shared = search(new Search(from, time - elapsed, bytes, avoid, barred));
     if (shared.arrival(to) == Tree.NEVER || from.equals(to)) {
       return Optional.empty();
     }
@@ -55,7 +65,7 @@ public final class Routes {
     if (route.isPresent() && route.get().arrivalMs() <= shared.arrival(to) + SLOT_MS) {
       return route;
     }
-    return follow(search(new Search(from, time, bytes, Set.copyOf(avoid))).path(to), time, bytes);
+    return follow(search(new Search(from, time, bytes, avoid, barred)).path(to), time, bytes);
   }
 
   /** When a small message that is ready at this time arrives. */
@@ -105,7 +115,7 @@ public final class Routes {
     }
     Tree.Crossing crossing =
         (direction, time) ->
-            search.avoid.contains(direction.to)
+            search.avoid.contains(direction.to) || search.barred.contains(direction.leg)
                 ? Tree.NEVER
                 : direction.carry(time, search.bytes).map(Hop::arrivalMs).orElse(Tree.NEVER);
     return searches.computeIfAbsent(

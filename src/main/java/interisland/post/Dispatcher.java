@@ -97,9 +97,10 @@ final class Dispatcher {
   }
 
   private @Nullable PostCommand resend() {
+    Outlook outlook = new Outlook(topology.get().routes(), custody.silent(), link.failedLinks());
     for (Correspondent them : correspondents.busy()) {
       for (Reminder reminder : reminders(them)) {
-        var due = reminder.check(them, custody, topology.get().routes(), replica.clock());
+        var due = reminder.check(them, custody, outlook, replica.clock());
         if (due.isPresent()) {
           return due.get();
         }

@@ -3,20 +3,18 @@ package interisland.post;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Ranges;
-import interisland.plan.Routes;
 import interisland.time.MissionClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one channel's pieces are sent again from their source. Custodians repair their own
  * hops, so this is for what a custodian lost. The wait starts once the pieces have left our custody
- * and lasts a round trip by the plan, round our silent neighbours. Only the leader has one, on the
- * state loop.
+ * and lasts a round trip by the plan, round what is known to be down. Only the leader has one, on
+ * the state loop.
  */
 final class Reminder {
   private static final long MARGIN_MS = 10_000;
@@ -46,11 +44,7 @@ final class Reminder {
     }
   }
 
-  private record Trip(Routes routes, Set<String> silent, long start, OptionalLong end) {
-    boolean isBy(Routes plan, Set<String> avoided) {
-      return routes.equals(plan) && silent.equals(avoided);
-    }
-  }
+  private record Trip(Outlook outlook, long start, OptionalLong end) {}
 
   private final String island;
   private final Post.Channel channel;
@@ -74,14 +68,14 @@ final class Reminder {
 
   /** Ask only once the last command given has ended. */
   Optional<PostCommand> check(
-      Correspondent them, Custody custody, Routes routes, MissionClock clock) {
+      Correspondent them, Custody custody, Outlook outlook, MissionClock clock) {
     Correspondent.Streams streams = them.on(channel);
     if (toResend.isEmpty()) {
       watch(streams, custody, clock.now());
-      checkInherited(them, custody, routes, clock);
+      checkInherited(them, custody, outlook, clock);
       while (toResend.isEmpty()
           && !away.isEmpty()
-          && isOverdue(away.getFirst(), streams, routes, custody.silent(), clock)) {
+          && isOverdue(away.getFirst(), streams, outlook, clock)) {
         giveUp(away.removeFirst(), them);
       }
     }
@@ -99,20 +93,19 @@ final class Reminder {
    * spare because the log does not say when the pieces left.
    */
   private void checkInherited(
-      Correspondent them, Custody custody, Routes routes, MissionClock clock) {
+      Correspondent them, Custody custody, Outlook outlook, MissionClock clock) {
     Correspondent.Streams streams = them.on(channel);
     long since = streams.stalledSince;
     if (streams.unacknowledged.isEmpty() || (inherited != null && inherited.start != since)) {
       inherited = null;
-    } else if (!begun || (inherited != null && !inherited.isBy(routes, custody.silent()))) {
-      Set<String> silent = custody.silent();
+    } else if (!begun || (inherited != null && !inherited.outlook.equals(outlook))) {
       long slack = 2 * margin(clock);
-      OptionalLong once = routes.roundTrip(lane.previous(), island, since + slack, silent);
+      OptionalLong once = outlook.roundTrip(lane.previous(), island, since + slack);
       OptionalLong twice =
           once.isEmpty()
               ? once
-              : routes.roundTrip(lane.previous(), island, once.getAsLong() + slack, silent);
-      inherited = new Trip(routes, silent, since, twice);
+              : outlook.roundTrip(lane.previous(), island, once.getAsLong() + slack);
+      inherited = new Trip(outlook, since, twice);
     }
     begun = true;
     boolean stillHere = custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1);
@@ -175,11 +168,7 @@ final class Reminder {
   }
 
   private boolean isOverdue(
-      Batch batch,
-      Correspondent.Streams streams,
-      Routes routes,
-      Set<String> silent,
-      MissionClock clock) {
+      Batch batch, Correspondent.Streams streams, Outlook outlook, MissionClock clock) {
     // Unless later pieces have got there, these may just be queued behind those last acknowledged.
     boolean overtaken =
         streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
@@ -192,9 +181,8 @@ final class Reminder {
     if (latest < start) {
       return false;
     }
-    if (trip == null || trip.start != start || !trip.isBy(routes, silent)) {
-      trip =
-          new Trip(routes, silent, start, routes.roundTrip(lane.previous(), island, start, silent));
+    if (trip == null || trip.start != start || !trip.outlook.equals(outlook)) {
+      trip = new Trip(outlook, start, outlook.roundTrip(lane.previous(), island, start));
     }
     return trip.end.stream().anyMatch(end -> end + Dispatcher.receiptPause(end - start) < latest);
   }

@@ -61,7 +61,7 @@ class CodeTest {
     for (int i = 0; i < 200; i++) {
       byte[] bytes = new byte[random.nextInt(1, 24)];
       random.nextBytes(bytes);
-      bytes[0] = (byte) (0x10 + random.nextInt(6));
+      bytes[0] = (byte) (0x10 + random.nextInt(8));
       try {
         Frame frame = Frame.read(bytes);
         assertThat(Frame.read(frame.toBytes()).toBytes()).isEqualTo(frame.toBytes());
@@ -69,7 +69,7 @@ class CodeTest {
           case Frame.Source source -> inbound.source(source, 0);
           case Frame.Repair repair -> inbound.repair(repair, 0);
           case Frame.Report report -> Ranges.read(report.kept());
-          case Frame.Probe _ -> inbound.report(0);
+          case Frame.Probe _, Frame.News _, Frame.Query _ -> inbound.report(0);
         }
       } catch (MalformedException e) {
         assertThat(e).message().isNotBlank();

@@ -31,11 +31,14 @@ final class Space {
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
 
+  private static final byte SOURCE_FRAME = 0x10;
+
   /** One direction, and what was offered to it. */
   static final class Direction {
     final List<NoisyContact> contacts = new ArrayList<>();
     @Nullable LinkModel model;
     long bytes;
+    long parcels;
     long largest;
     long refused;
 
@@ -159,6 +162,7 @@ final class Space {
         direction.model = new LinkModel(direction.contacts, List.of(), List.of(), random.split());
       }
       direction.bytes += datagram.length;
+      direction.parcels += Bundle.decode(datagram).payload()[0] == SOURCE_FRAME ? 1 : 0;
       direction.largest = Math.max(direction.largest, datagram.length);
       direction.model.setDown(direction.down || direction.drop.getAsBoolean());
       if (recording) {
