@@ -21,6 +21,10 @@ public record Flight(
     return new Flight(neighbour, session, sequence, lane, index, count, Math.min(sentAt, time));
   }
 
+  Flight later(long ms) {
+    return new Flight(neighbour, session, sequence, lane, index, count, sentAt + ms);
+  }
+
   Flight extended(long now) {
     return new Flight(neighbour, session, sequence, lane, index, count + 1, now);
   }

@@ -54,6 +54,7 @@ public final class Link {
   private final Surroundings node;
   private final Custody custody;
   private final Keeper keeper;
+  private final ClockSteps steps;
   private final Outages outages;
   private final Backlog backlog;
   private final Envelopes envelopes;
@@ -74,6 +75,7 @@ public final class Link {
     this.custody = custody;
     this.keeper = keeper;
     this.node = node;
+    this.steps = new ClockSteps(node.loop(), node.clock());
     this.outages = new Outages(topology.self(), node.clock());
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new Envelopes(node.alarms(), node.random());
@@ -258,6 +260,10 @@ public final class Link {
       return;
     }
     long now = node.clock().now();
+    long step = steps.forward(now);
+    if (step > 0) {
+      active.values().forEach(neighbour -> neighbour.sender.clockStepped(step));
+    }
     Map<String, List<Lane>> lanes = backlog.assign(now);
     lanes.keySet().forEach(name -> active.put(name, neighbour(name)));
     outages.due().forEach(name -> active.put(name, neighbour(name)));

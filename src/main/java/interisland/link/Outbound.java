@@ -19,6 +19,9 @@ final class Outbound {
 
   private static final long MAX_FLIGHT_PAUSE_MS = 250;
 
+  /** So few cost less to send again, after a step of the clock, than to wait for. */
+  private static final int CHEAP_SYMBOLS = 64;
+
   /** Hears what becomes of parcels. */
   interface Outcomes {
     void begun(Flight flight);
@@ -42,6 +45,7 @@ final class Outbound {
   private long missed;
   private long unsaved = Ranges.LIMIT;
   private long reportedAt;
+  private long putOffBelow;
 
   Outbound(String neighbour, int session, Outcomes outcomes) {
     this.neighbour = neighbour;
@@ -163,6 +167,23 @@ final class Outbound {
       left -= run.to() - run.from();
     }
     return false;
+  }
+
+  /**
+   * The reports may still be on their way, so the step does not count towards the wait for them. A
+   * flight is put off only once, or a clock that kept stepping would hold it for ever.
+   */
+  void clockStepped(long forwardMs) {
+    closeFlight();
+    long symbols = 0;
+    for (var entry : flights.entrySet()) {
+      symbols += entry.getValue().count();
+      if (symbols > CHEAP_SYMBOLS && entry.getKey() >= putOffBelow) {
+        entry.setValue(entry.getValue().later(forwardMs));
+        putOffBelow = entry.getValue().end();
+      }
+    }
+    answers.clear();
   }
 
   void planChanged() {

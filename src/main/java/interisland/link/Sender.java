@@ -166,6 +166,10 @@ final class Sender implements Outbound.Outcomes {
     current.closeFlight();
   }
 
+  void clockStepped(long forwardMs) {
+    sessions.values().forEach(session -> session.clockStepped(forwardMs));
+  }
+
   void planChanged() {
     sessions.values().forEach(Outbound::planChanged);
   }

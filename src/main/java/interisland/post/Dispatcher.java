@@ -1,5 +1,6 @@
 package interisland.post;
 
+import interisland.link.ClockSteps;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Link;
@@ -33,6 +34,7 @@ final class Dispatcher {
   private final Chore resends;
   private final Map<String, Long> nextReceiptAt = new HashMap<>();
   private final Map<String, Watch> watches = new HashMap<>();
+  private final ClockSteps steps;
   private long remindedAt;
 
   Dispatcher(
@@ -46,6 +48,7 @@ final class Dispatcher {
     this.correspondents = correspondents;
     this.custody = custody;
     this.link = link;
+    steps = new ClockSteps(replica.loop(), replica.clock());
     deliveries = new Chore(replica, this::delivery);
     receipts = new Chore(replica, this::receipts);
     resends = new Chore(replica, this::resend);
@@ -97,6 +100,12 @@ final class Dispatcher {
   }
 
   private @Nullable PostCommand resend() {
+    long step = steps.forward(replica.clock().now());
+    if (step > 0) {
+      for (Correspondent them : correspondents.busy()) {
+        reminders(them).forEach(reminder -> reminder.clockStepped(them, step));
+      }
+    }
     Outlook outlook = new Outlook(topology.get().routes(), custody.silent(), link.failedLinks());
     for (Correspondent them : correspondents.busy()) {
       for (Reminder reminder : reminders(them)) {

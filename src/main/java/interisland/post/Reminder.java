@@ -27,6 +27,9 @@ final class Reminder {
   /** Past this many, later pieces wait to be watched together. */
   private static final int MAX_BATCHES = 256;
 
+  /** So few cost less to send again, after a step of the clock, than to wait for. */
+  private static final int CHEAP_PIECES = 16;
+
   private static final long NONE = -1;
 
   /** Pieces that are timed together. */
@@ -37,6 +40,7 @@ final class Reminder {
     long leftAt;
     long receiptsAtResend = NONE;
     long backoff;
+    boolean putOff;
 
     Batch(long from, long to) {
       this.from = from;
@@ -85,6 +89,27 @@ final class Reminder {
     long from = toResend.first();
     long to = toResend.remove(from, from + MAX_PIECES).getLast().to();
     return Optional.of(new PostCommand.Resend(island, channel, from, to));
+  }
+
+  /**
+   * The receipts may still be on their way, so the step does not count towards the wait for them. A
+   * batch is put off only once, or a clock that kept stepping would hold it for ever.
+   */
+  void clockStepped(Correspondent them, long forwardMs) {
+    Ranges unacknowledged = them.on(channel).unacknowledged;
+    long pieces = 0;
+    for (Batch batch : away) {
+      for (Ranges.Run run : unacknowledged.within(batch.from, batch.to)) {
+        pieces += run.to() - run.from();
+      }
+      if (pieces > CHEAP_PIECES && !batch.putOff) {
+        batch.putOff = true;
+        batch.leftAt += forwardMs;
+      }
+    }
+    if (unacknowledged.size() > CHEAP_PIECES) {
+      inherited = null;
+    }
   }
 
   /**
