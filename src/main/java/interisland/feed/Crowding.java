@@ -17,6 +17,9 @@ final class Crowding {
   /** One forwarder adds at most one part in so many of its staleness bound to a zone's age. */
   private static final int PARTS_OF_A_BOUND = 16;
 
+  /** Subscribers cannot know their number, so the pause stays well short of what makes them ask. */
+  private static final int MAX_COUNTED_SUBSCRIBERS = 16;
+
   private static final long RECOUNT_NANOS = 1_000_000_000;
 
   private final Context context;
@@ -57,10 +60,16 @@ final class Crowding {
         && listSent != Cursor.NONE
         && subscriber.due.isEmpty()
         && subscriber.state.epoch == feed.epoch()
-        && (context.since(subscriber.pipeline.bulletinAt)
-                < pause(feed, toSubscriber.getOrDefault(subscriber.island, 0))
+        && (context.since(subscriber.pipeline.bulletinAt) < pause(feed, crowd(feed, subscriber))
             || unhurried.computeIfAbsent(subscriber.island, this::wouldWaitOnTheWay))
         && !feed.catalog.hasChangedAfter(listSent);
+  }
+
+  /** Each subscriber gets a sheet of its own, so many of them crowd a link as many feeds do. */
+  private int crowd(Feed feed, Subscriber subscriber) {
+    return Math.max(
+        toSubscriber.getOrDefault(subscriber.island, 0),
+        Math.min(MAX_COUNTED_SUBSCRIBERS, feed.subscribers.size()));
   }
 
   /** Whether a heartbeat would only lie at a relay until a later one caught up with it. */

@@ -49,6 +49,11 @@ final class Encoder {
     return window.size();
   }
 
+  /** How long the oldest symbol has been in the window, or 0. */
+  long ageMs(long now) {
+    return window.isEmpty() ? 0 : Math.abs(now - window.getFirst().addedAt());
+  }
+
   void retireBelow(long sequence) {
     for (; start < sequence && !window.isEmpty(); start++) {
       window.removeFirst();

@@ -19,6 +19,12 @@ final class Inbound {
 
   private static final int MAX_REPEATS = 160;
 
+  /** On a short hop these last repeats are left out, as spare repair asks for a lost report. */
+  private static final int SPARED_REPEATS = 32;
+
+  /** And that parcels are still being saved is said only after so many intervals. */
+  private static final int SAVING_INTERVALS = 8;
+
   /** Takes a parcel towards durable storage, or turns it away. */
   interface Intake {
     boolean accept(long sequence, byte[] parcel);
@@ -35,6 +41,8 @@ final class Inbound {
   private long missed;
   private long unreported = Ranges.LIMIT;
   private int reportsOwed;
+  private boolean asked;
+  private long savedAllAt;
   private long reportedAt;
   private long activeAt;
 
@@ -44,6 +52,7 @@ final class Inbound {
   }
 
   void source(Frame.Source source, long now) {
+    savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
     long sequence = source.sequence();
     if (expected >= 0 && sequence >= expected && sequence - expected <= MAX_BURST) {
       missed += sequence - expected;
@@ -62,6 +71,8 @@ final class Inbound {
   }
 
   void repair(Frame.Repair repair, long now) {
+    savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
+    asked |= kept.contains(repair.start());
     decoder(now).repair(repair);
   }
 
@@ -79,15 +90,18 @@ final class Inbound {
   }
 
   boolean owesReport() {
-    return reportsOwed > 0 || !unsaved.isEmpty();
+    return reportsOwed > 0 || asked || !unsaved.isEmpty();
   }
 
-  boolean reportDue(long now, long intervalMs) {
-
-    return owesReport() && Math.abs(now - reportedAt) >= intervalMs;
+  boolean reportDue(long now, long intervalMs, boolean shortHop) {
+    asked &= shortHop;
+    boolean saving =
+        !unsaved.isEmpty()
+            && (!shortHop || Math.abs(now - savedAllAt) >= SAVING_INTERVALS * intervalMs);
+    return (reportsOwed > 0 || asked || saving) && Math.abs(now - reportedAt) >= intervalMs;
   }
 
-  Frame.Report report(long now) {
+  Frame.Report report(long now, boolean shortHop) {
     Ranges part = new Ranges();
     kept.within(Math.min(unreported, kept.startOfLast(REPEATED_RUNS)), Ranges.LIMIT)
         .forEach(run -> part.add(run.from(), run.to()));
@@ -95,7 +109,9 @@ final class Inbound {
     Ranges.read(bytes).runs().forEach(run -> part.remove(run.from(), run.to()));
     boolean advanced = part.first() > unreported;
     unreported = advanced ? part.first() : unreported;
-    reportsOwed = Math.max(advanced && !part.isEmpty() ? MIN_REPEATS : 0, reportsOwed - 1);
+    int repeats = shortHop && reportsOwed <= SPARED_REPEATS ? 0 : reportsOwed - 1;
+    reportsOwed = Math.max(advanced && !part.isEmpty() ? MIN_REPEATS : 0, repeats);
+    asked = false;
     reportedAt = now;
     return new Frame.Report(
         session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);

@@ -59,8 +59,8 @@ final class Receiver {
             Math.max(timing.real(REPORT_REAL_MS), REPORT_SHARE * window.sendingMs(reportBytes)),
             Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
     for (Inbound session : sessions.values()) {
-      if (session.reportDue(now, interval)) {
-        Frame.Report report = session.report(now);
+      if (session.reportDue(now, interval, timing.isShort())) {
+        Frame.Report report = session.report(now, timing.isShort());
         reportBytes = report.kept().length + Envelopes.MAX_PACKET_BYTES - Parcel.MAX_BYTES;
         return report;
       }

@@ -40,6 +40,7 @@ final class Redundancy {
   private int spares;
   private int tail;
   private int awaitedRepairs;
+  private boolean prompt;
 
   void contactOpened() {
     loss = Math.max(loss, ASSUMED_LOSS);
@@ -76,6 +77,7 @@ final class Redundancy {
     owed += share();
     tail = Math.min(MAX_TAIL, Math.max(tail, tailFor(parcel, roundTripMs)) + 1);
     awaitedRepairs = parcel.awaited() ? MIN_TAIL : awaitedRepairs;
+    prompt |= parcel.priority() > Parcel.ROUTINE_PRIORITY;
     earn(parcel.sealed().length * SHARE_OF_TRAFFIC, MAX_FROM_TRAFFIC_BYTES);
   }
 
@@ -104,7 +106,16 @@ final class Redundancy {
     return tail == 0 && spares >= MIN_TAIL;
   }
 
+  /**
+   * Where asking is quick, all but acknowledgements get one spare at once. The rest wait: four
+   * times as many may have gone for each further report that has failed to come.
+   */
+  boolean isSpareEarned(long missedReports) {
+    return prompt || (missedReports > 0 && spares < Math.pow(4, (double) missedReports));
+  }
+
   void nothingToCover() {
+    prompt = false;
     tail = 0;
   }
 
@@ -117,6 +128,7 @@ final class Redundancy {
 
   void spareSent(int symbolBytes) {
     spares++;
+    prompt = false;
     tail--;
     awaitedRepairs = Math.max(0, awaitedRepairs - 1);
     allowance -= symbolBytes + Envelopes.MAX_PACKET_BYTES - Parcel.MAX_BYTES;

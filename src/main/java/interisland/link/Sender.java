@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * All that goes to one neighbour: it chooses each next frame, and notices when none is answered.
  */
 final class Sender implements Outbound.Outcomes {
-  /** Below this round trip, waiting for an answer costs less than sending blind. */
-  private static final long SHORT_HOP_MS = 2000;
+  /** On a short hop, so few parcels get little repair until their report is late. */
+  private static final int FEW = 32;
+
+  /** Allows a receiver to make a parcel durable. */
+  private static final long REPORT_REAL_MS = 100;
 
   /** How far a receiver may fall behind, about 22 MB, before only urgent parcels leave. */
   private static final int MAX_BEHIND = 16_384;
@@ -107,7 +110,7 @@ final class Sender implements Outbound.Outcomes {
       redundancy.contactOpened();
     }
     redundancy.passTime(now, window.bitsPerSecond());
-    boolean shortHop = timing.roundTrip() < SHORT_HOP_MS;
+    boolean shortHop = timing.isShort();
     if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
       probedAt = now;
       return new Frame.Probe(false);
@@ -128,7 +131,8 @@ final class Sender implements Outbound.Outcomes {
     if (covered == 0) {
       redundancy.nothingToCover();
     }
-    if (redundancy.takeRepair() && covered > 0) {
+    boolean quiet = shortHop && covered <= FEW && !isEnding(window, now);
+    if (redundancy.takeRepair() && covered > 0 && !quiet) {
       return current.encoder.repair();
     }
     boolean ending = !shortHop && isEnding(window, now);
@@ -146,7 +150,9 @@ final class Sender implements Outbound.Outcomes {
       return next(window, timing, now);
     }
     inherited = null;
-    return covered > 0 ? spare(ending, now) : null;
+    long reportMs = 1 + timing.roundTrip() + timing.real(REPORT_REAL_MS);
+    boolean patient = quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs);
+    return covered > 0 && !patient ? spare(ending, now) : null;
   }
 
   void report(Frame.Report report, long now) {

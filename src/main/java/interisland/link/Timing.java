@@ -16,6 +16,9 @@ final class Timing {
    */
   record Answer(long earliest, long margin, long overdue) {}
 
+  /** Below this round trip, waiting for an answer costs less than sending blind. */
+  private static final long SHORT_HOP_MS = 2000;
+
   private static final long MARGIN_MS = 3000;
   private static final long MARGIN_REAL_MS = 1500;
   private static final int PACKETS_THERE = 12;
@@ -54,6 +57,10 @@ final class Timing {
   /** Twice the time that the last {@link #window}'s datagrams travel. */
   long roundTrip() {
     return roundTrip;
+  }
+
+  boolean isShort() {
+    return roundTrip < SHORT_HOP_MS;
   }
 
   /** Empty if the plan has no way there and back. */

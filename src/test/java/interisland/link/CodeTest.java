@@ -69,7 +69,7 @@ class CodeTest {
           case Frame.Source source -> inbound.source(source, 0);
           case Frame.Repair repair -> inbound.repair(repair, 0);
           case Frame.Report report -> Ranges.read(report.kept());
-          case Frame.Probe _, Frame.News _, Frame.Query _ -> inbound.report(0);
+          case Frame.Probe _, Frame.News _, Frame.Query _ -> inbound.report(0, false);
         }
       } catch (MalformedException e) {
         assertThat(e).message().isNotBlank();

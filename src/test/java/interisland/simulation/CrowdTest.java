@@ -10,8 +10,10 @@ import interisland.zone.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,27 @@ class CrowdTest {
               var zone = requireNonNull(zones.get(Name.of("outpost" + number + ".")));
               assertThat(zones.ageMs(zone, world.now())).isLessThan(70 * World.MINUTE);
             });
+  }
+
+  @Test
+  void manySubscribersOfOneFeedGetItsIdleHeartbeatsMinutesApart(@TempDir Path folder)
+      throws IOException {
+    World world = world(folder, 20, 60);
+    var outpost = world.site("outpost1").machines().getFirst().gateway().island();
+    Map<String, Long> heard = new HashMap<>();
+    List<Long> gaps = new ArrayList<>();
+    for (int step = 0; step < 4 * 120; step++) {
+      world.run(250);
+      for (var origin : outpost.feeds().status().origins()) {
+        long beat = origin.lastHeartbeat();
+        Long last = heard.put(origin.origin(), beat);
+        if (origin.origin().equals("earth") && last != null && last != beat) {
+          gaps.add(beat - last);
+        }
+      }
+    }
+    assertThat(gaps.stream().sorted().toList().get(gaps.size() / 2))
+        .isBetween(3 * World.MINUTE, 6 * World.MINUTE);
   }
 
   @Test

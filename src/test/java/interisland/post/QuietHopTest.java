@@ -1,0 +1,57 @@
+package interisland.post;
+
+import static interisland.post.Space.Hours.ALWAYS;
+import static interisland.post.Space.MINUTE;
+import static interisland.post.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.config.Scenario.Noise;
+import interisland.post.Post.Channel;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lone letters on a hop so short that repair can wait to be needed. */
+class QuietHopTest {
+  private final Space space =
+      new Space(1, 1).islands("a", "b").link("a", "b", ALWAYS, 2_000_000, 10, Noise.NONE).publish();
+  private final Island a = new Island(space, "a");
+  private final Island b = new Island(space, "b");
+  private final AtomicInteger there = new AtomicInteger();
+  private final AtomicInteger back = new AtomicInteger();
+
+  private void loseFirst(int onTheWayThere, int onTheWayBack) {
+    space.direction("a", "b").drop = () -> there.incrementAndGet() <= onTheWayThere;
+    space.direction("b", "a").drop = () -> back.incrementAndGet() <= onTheWayBack;
+  }
+
+  @Test
+  void aLetterTakesOneSpareAndItsReceiptNoneAndEachOneReport() {
+    loseFirst(0, 0);
+    for (int minute = 0; minute < 20; minute++) {
+      a.write("b", Channel.DELTA, 1, 150);
+      space.run(MINUTE);
+    }
+    assertThat(b.read("a", Channel.DELTA)).isEqualTo(20);
+    assertThat(there).hasValue(20 * 3);
+    assertThat(back).hasValue(20 * 2);
+  }
+
+  @Test
+  void aLostReportIsAskedForAndNothingIsSentAgain() {
+    loseFirst(0, 2);
+    a.write("b", Channel.DELTA, 1, 150);
+    space.run(MINUTE);
+    assertThat(space.direction("a", "b").parcels).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 100})
+  void aRequestOutlivesABurstWithoutBeingSentAgain(int burst) {
+    loseFirst(burst, 0);
+    a.write("b", Channel.REQUEST, 1, 60);
+    assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 2 * SECOND)).isTrue();
+    assertThat(space.direction("a", "b").parcels).isOne();
+  }
+}
