@@ -66,7 +66,7 @@ final class Backlog {
     astray.clear();
     booked.clear();
     silent.clear();
-    outages.setSilent(silent);
+    outages.setSilent(List.of());
     choices.clear();
   }
 
@@ -92,9 +92,17 @@ final class Backlog {
 
   synchronized void setSilent(String neighbour, boolean isSilent) {
     if (isSilent ? silent.add(neighbour) : silent.remove(neighbour)) {
-      outages.setSilent(silent);
+      outages.setSilent(silent.stream().map(this::firstLegTo).toList());
       choices.clear();
     }
+  }
+
+  /** It ends at an agent, if the neighbour is behind one. */
+  private Leg firstLegTo(String neighbour) {
+    return topology
+        .between(topology.self(), neighbour, clock.now())
+        .map(route -> route.legs().getFirst())
+        .orElseGet(() -> new Leg(topology.self(), neighbour));
   }
 
   synchronized List<String> silent() {

@@ -49,7 +49,7 @@ final class Outages {
 
   private final String self;
   private final MissionClock clock;
-  private final Map<String, Long> silentSince = new TreeMap<>();
+  private final Map<Leg, Long> silentSince = new HashMap<>();
   private final Map<String, Peer> peers = new TreeMap<>();
   private Map<Leg, Belief> beliefs = Map.of();
   private Set<Leg> failed = Set.of();
@@ -67,9 +67,9 @@ final class Outages {
     }
   }
 
-  synchronized void setSilent(Set<String> neighbours) {
-    silentSince.keySet().retainAll(neighbours);
-    neighbours.forEach(neighbour -> silentSince.putIfAbsent(neighbour, time));
+  synchronized void setSilent(List<Leg> ours) {
+    silentSince.keySet().retainAll(ours);
+    ours.forEach(leg -> silentSince.putIfAbsent(leg, time));
     reconsider();
   }
 
@@ -149,8 +149,7 @@ final class Outages {
   private void reconsider() {
     Map<Leg, Belief> nearest = new HashMap<>();
     silentSince.forEach(
-        (neighbour, since) -> {
-          Leg leg = new Leg(self, neighbour);
+        (leg, since) -> {
           long lasts = Math.max(least(), Math.min(MOST_MS, time - since));
           nearest.put(leg, new Belief(leg, time + lasts, 0, self));
         });

@@ -8,13 +8,17 @@ import static interisland.post.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.config.Scenario.Noise;
+import interisland.federation.Party;
 import interisland.post.Post.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that fail though both of their ends are alive, and the plan does not show it. */
@@ -140,5 +144,67 @@ class FailedLinkTest {
     space.setDown("r", "t", true);
     a.write("b", Channel.DELTA, 1, 10_000);
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aFailedHopThroughAnAgentIsPassedToo() {
+    Space space = new Space(1, 1).islands("a", "b").relays("r").party("ion", Party.Kind.AGENT);
+    space
+        .link("a", "ion", ALWAYS, RATE, 10, Noise.NONE)
+        .link("ion", "b", ALWAYS, RATE, 10, Noise.NONE);
+    space.link("a", "r", ALWAYS, RATE, 99, Noise.NONE).link("r", "b", ALWAYS, RATE, 99, Noise.NONE);
+    Island a = new Island(space.publish(), "a");
+    Island b = new Island(space, "b");
+    var _ = new Orbiter(space, "r");
+    space.setDown("ion", "b", true);
+    a.write("b", Channel.DELTA, 1, 10_000);
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 20 * SECOND)).isTrue();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 12));
+  }
+
+  /**
+   * One way through a few of the relays works. Each other link is dead, one way or both, or not.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void lettersAndReceiptsFindAnyWayThatWorks(long seed) {
+    Space space = new Space(seed, 100).islands("a", "b").relays("p", "q", "r", "s", "t", "u");
+    SplittableRandom random = space.random.split();
+    String working = "a" + "pqr".substring(random.nextInt(3)) + "b";
+    String all = "abpqrstu";
+    for (int i = 0; i < all.length(); i++) {
+      for (int j = i + 1; j < all.length(); j++) {
+        String one = all.substring(i, i + 1);
+        String other = all.substring(j, j + 1);
+        boolean works = working.contains(one + other) || working.contains(other + one);
+        if (works || random.nextBoolean()) {
+          long start = random.nextLong(HOUR);
+          var passes = new Space.Hours(start, start + 20 * MINUTE, HOUR);
+          long delay = random.nextBoolean() ? 10 : random.nextLong(5 * MINUTE);
+          Noise noise = new Noise(random.nextDouble(0.05), 1, 0, 0);
+          space.link(one, other, random.nextBoolean() ? ALWAYS : passes, RATE, delay, noise);
+          space.direction(one, other).down = !works && random.nextBoolean();
+          space.direction(other, one).down = !works && random.nextBoolean();
+        }
+      }
+    }
+    Island a = new Island(space.publish(), "a");
+    Island b = new Island(space, "b");
+    "pqrstu".chars().forEach(name -> new Orbiter(space, Character.toString(name)));
+    a.write("b", Channel.DELTA, 3, 5000);
+    space.run(2 * HOUR);
+    for (int hour = 0; hour < 48 && !isAcknowledged(a); hour++) {
+      space.run(HOUR);
+    }
+    assertThat(b.read("a", Channel.DELTA)).isEqualTo(3);
+    assertThat(isAcknowledged(a)).isTrue();
+  }
+
+  private static boolean isAcknowledged(Island source) {
+    return source.hasWrittenAll()
+        && source.status().destinations().getFirst().unacknowledgedPieces() == 0;
   }
 }
