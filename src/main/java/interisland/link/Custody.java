@@ -113,6 +113,7 @@ public final class Custody {
   }
 
   void apply(Progress progress) {
+    flush(); // a crash must not keep a flight, and then give its indexes to other parcels
     progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
     release(progress.released());
     progress.ended().forEach(flight -> store.delete(key(flight)));
