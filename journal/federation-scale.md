@@ -53,9 +53,7 @@ Seed 217763 then showed another circle, far from the destination. Custodians who
 short hops uses up 32 in a second, and the alarm blamed the plans for six hours. The first guess, that the two neighbours of a silent destination
 pass it round, was wrong, and a fix for that left the seed failing. After 20 hops a parcel now keeps to the plan, and waits (`740d0ef`).
 
-The test for the wrong guess found a fault that is **still open**. Silence is held against a party, so a relay whose link to the destination has
-failed sees no way round, though its twin has one. Avoiding the link instead would send every parcel for a dead island on a tour of its
-neighbours. That trade has not been measured.
+The test for the wrong guess found another fault: a relay whose link to the destination had failed saw no way round. [Failed links](failed-links.md) has the cure.
 
 ## Short paths
 
