@@ -139,6 +139,43 @@ survivors refused everything, and then held another election, which suggests tha
 cores, and neither had a collection pause over 30 ms. One machine's CPU samples skip that second, which would fit a stall of that
 machine, but does not prove one. It counts as a miss.
 
+## Why a gateway stayed behind
+
+Nine machines ran 3f8b1e4 through 11 faults at Tharsis. Twice a second, each gateway's threads were read from
+`/proc/PID/task/*/schedstat`, and its log positions from `/metrics`. `worst_late_share` was 0.32.
+
+**The state loop waited for a processor.** The lagging node had the log, and was 50 to 1,600 entries behind in applying it. Its
+`state` thread ran for 13 to 20% of each second and was runnable for 65 to 85%, so it waited neither for peers nor for the disk. Of the
+two cores, the host withheld 30 to 45% of one, and the process got about 85, which five or six busy threads shared equally. The log
+needed about 17%: just the thread's share.
+
+Raising its priority helps less than that suggests, as it only divides what the process gets. Eight restarts of the slowest gateway,
+in the order of these columns and back; its peers were still warming during the first three:
+
+| | as it was | `state` at nice -5 | and `fence` | `state` at -10; `fence`, `raft` and `peer-in` at -5 |
+|---|---|---|---|---|
+| `state` running, % | 23, 20 | 25, 23 | 29, 22 | 28, 24 |
+| `state` runnable, % | 66, 67 | 58, 60 | 60, 59 | 51, 48 |
+| first answer, s | over 14, 9.3 | over 14, 5.1 | over 14, 11.4 | 8.6, 7.9 |
+
+At -10 the lookup workers waited about twice as long. The product took -5 for `state` and `fence` (ded28c7).
+
+**A restarted node never counted as caught up.** That needed a ping to find it level, but nobody waits for a node that is 250 ms behind.
+One refused nearly everything for 27 s, though for the last 10 it trailed by about a second or less. It answered for a moment in between,
+which made the 0.32. The same state gave a silence of 304 ms when the leader was cut off: the node could not build the floor until the
+election, and refused where it could have passed queries on. Trailing by half a second now counts (3eb0999).
+
+**A restart could crash.** Five of eight restarted nodes fetched a second checkpoint straight after the first. In another trial the second
+replaced the first while the starved state loop was still reading it, and the process stopped. A checkpoint is now kept until it has been
+restored, and no second shortcut is taken within 30 s (de3fb9a).
+
+With the first two changes, 22 other faults at Tharsis on the same machines (a08c57d) gave a `worst_late_share` of 0.065, silences of
+at most 42 ms, and gaps of at most 760 ms in updates and 844 ms in tickets. No gap over 1 s came in these two runs, so its cause is still a
+guess: replacing a silent leader takes 500 to 760 ms, and a survivor that is behind must then catch up.
+
+**Stricter rules.** A reply from another address than the one asked had counted only as unanswered, and any REFUSED without an
+Extended Error had passed. Both now break a rule, as does a link's outage that brings no stale answer (9fdca28).
+
 ## Wrong guesses
 
 - The first huge run made no kill at the replica: it had applied the transaction while the origin was restarting.
