@@ -27,8 +27,8 @@ final class Register {
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
-   * How far it may lag while it keeps building and no read awaits a later view. A node that is left
-   * behind serves nobody, and is left behind when the island is busiest.
+   * How far it may lag while no read awaits a later view. A node that is left behind serves nobody,
+   * and is left behind when the island is busiest.
    */
   private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -216,8 +216,7 @@ final class Register {
 
   /** The highest position built by a majority, and by every peer that is worth waiting for. */
   private long builtWidely(long now) {
-    long due = overdue.at(now);
-    long dueIfBuilding = Math.max(longOverdue.at(now), Math.min(due, awaited));
+    long due = Math.max(longOverdue.at(now), Math.min(overdue.at(now), awaited));
     List<Member> voters = latest().voters();
     long[] positions = new long[voters.size()];
     long slowest = built();
@@ -227,8 +226,7 @@ final class Register {
       } else {
         Peer peer = peer(voters.get(i));
         positions[i] = peer.built;
-        boolean building = now - peer.builtAt <= PATIENCE_NANOS;
-        if (peer.responsive() && peer.built >= (building ? dueIfBuilding : due)) {
+        if (peer.responsive() && peer.built >= due) {
           slowest = Math.min(slowest, peer.built);
         }
       }

@@ -95,7 +95,7 @@ class FenceTest {
     island.node("b").applyMicros = 10_000_000;
     island.scheduler.runFor(5);
     long position = island.commit();
-    island.scheduler.runFor(100);
+    island.scheduler.runFor(2900);
     assertThat(within(1, island.node("a").lookUp()).join()).isZero();
     island.scheduler.runFor(200);
     assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
@@ -159,6 +159,7 @@ class FenceTest {
     island.node("b").applyMicros = 10_000_000;
     island.scheduler.runFor(5);
     long position = island.commit();
+    var _ = island.node("a").fence.readAtLeast(position);
     island.scheduler.runFor(300);
     assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
     assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
