@@ -42,6 +42,12 @@ lookups until it has once built its peers' floor.
 Part of any gain in the checker's figures is that the node says later that it is back: the checker does not time a
 fault that strikes while another node has yet to answer.
 
+That first rule was too strict: a ping had to find the node level. Under steady updates nobody waits for a node that
+lags by 250 ms, so on slow machines one refused for 27 s, for the last ten of them less than a second behind. It also answered whenever
+it touched the floor, and then refused again. Now it has caught up, for good, once it has built the floor of half a second
+ago (3eb0999). Its state loop also got the workers' priority (ded28c7), since it had been runnable without a core for 65 to 85% of the time.
+That gained little in a trial by `renice`: the whole JVM had only half of its two cores to divide.
+
 ## Collection pauses (28a0dda)
 
 The first guess for the huge transaction was a floor ahead of both survivors. Reading the code ruled that out for a

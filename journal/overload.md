@@ -20,6 +20,36 @@ Nobody waits for a replica's delta to show, so hurrying was pointless. Patience 
 keeps building and no read awaits the view (`6a739f0`). Plain 3 s was rejected because an update is acknowledged
 when it is visible. The same run then had no refusal.
 
+The condition that the peer keeps building went later (`ba1b89a`). At full size a cold node needs over 250 ms for one
+of the drain's first segments, and so looked stopped. Two days at 400,000 and 480,000 a second had 4,500 and 287,000
+refusals in the drain's first seven seconds. One at 440,000 without the condition had none. The condition had bought nothing: a
+paused peer is given up after 600 ms anyway, and an update still waits only 250 ms.
+
+## Two workers on one core (a08c57d)
+
+At 400,000 a second nearly every late second had a compaction or the compiler in it, yet the two workers together used
+only one core. RocksDB's compactions already ran at niceness 19, so priority could not be the cause. The likely one is placement: with no
+idle core, Linux wakes both workers on the same one, whatever holds the other. It was inferred from the CPU times, not traced.
+
+Each row is a share of one run, changing every 4 s, on two survivors at a quarter of the size:
+
+| | rate | late lookups | worst second's p99, ms |
+|---|---|---|---|
+| workers free, compactions at ordinary priority | 430,000 | 368 | 42 |
+| compactions, checkpoints and the compiler in the idle class | 430,000 | 136 | 35 |
+| workers pinned | 430,000 | 1,982 | 34 |
+| both | 430,000 | 599 | 26 |
+| workers free, at niceness -15 | 430,000 | 12,421 | 52 |
+| workers free | 480,000 | 187,161 | 135 |
+| workers pinned (chosen) | 480,000 | 3,259 | 43 |
+
+At 430,000 there was room, and the counts say little. At 480,000 pinning decided it. An earlier trial, below, had found no
+difference. The idle class was left out, as a Java thread in it can hold up a collection.
+A worker is pinned only if the node has exactly one processor for each, so that nodes which share a large machine do not all crowd onto its first cores.
+
+At 20,000 a second, none of pinning, niceness -10 or the idle class moved the p99. Two runs beside other work gave 2.4 and 5.4 ms,
+and in the second the generator itself was often 5 ms late.
+
 ## Rounds
 
 Waking a thread costs about 30 µs on these virtual machines, and a round wakes three. CPU µs a lookup, two runs each:
@@ -63,7 +93,7 @@ kernel drops for free (`6ff1199`). Two cold one-core nodes at 200,000 a second:
 
 ## What did not help
 
-- Pinning each worker to a core, niceness -10 for workers, and -20 for the probes' thread: no difference beyond the
+- In the first trials, pinning each worker to a core, niceness -10 for workers, and -20 for the probes' thread: no difference beyond the
   noise, in three turns each within one run.
 - Niceness 10 for the compiler and 15 for RocksDB and checkpoints: the one run with it failed, and the one without passed.
 - The workers' priority for the log and the state loop: misses were a little quicker, and a cold start took 3 s longer to settle.
