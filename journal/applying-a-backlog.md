@@ -65,11 +65,18 @@ The chosen flag makes a step one region. One transaction of 2.4 million edits st
 needs, and finished in 70 s (89 and 100 s before, under other load).
 
 After a drain a node kept about 140 MiB more than after a restart. Of that, 60 were gaps in the tables, which are now
-[given back](zone-table.md#giving-memory-back-93e8788). It still holds 419 to 454 MiB, against a target of 375. The rest is not the
-drain's: a young generation that lookups have been through, RocksDB's cache and write buffers once filled, and up to 20 MiB of spare socket
-batches. `-Xms48m -XX:MaxNewSize=24m` took the heap from 72 to 41 MiB and the node to 404, in one run of 9.2 s; its effect at the highest lookup
-rates was not measured, so it was not adopted. The runs at 454 were those after c6b4eda, which gives a busy
-node more heap. Not relocating the start-up cache made no difference to what is resident.
+[given back](zone-table.md#giving-memory-back-93e8788). It still held 450 MiB, against a target of 375:
+
+| a follower, 12 s after the drain, MiB | before | after | change |
+|---|---|---|---|
+| tables | 168 | 152 | [less spare room](zone-table.md#giving-memory-back-93e8788) |
+| heap | 94 | 44 | [room by the rate of allocation](jvm.md#the-heap-of-a-busy-node-fd3e46e-5559729) |
+| start-up cache | 63 | 53 | no profiles |
+| malloc: RocksDB, the compilers, sockets | 56 | 46 | not separated |
+| code, libraries and the rest | 69 | 74 | more is optimised |
+| all | 450 | 369 | |
+
+Not relocating the start-up cache made no difference to what is resident.
 
 One run found a worse case. A node that shared its cores with a busy program fell behind, and handed
 every lookup to its fence loop to be passed on. The limit of 512 was checked only on that loop, after
@@ -91,8 +98,29 @@ were made cheaper at the same time, from 7.4–9.1 s to 2.6–2.8 s, so not all 
 We expected packed edits to halve the first row, and they took off a quarter before the other changes. What is left is mostly waiting for memory, and SHA-256, of
 which the digest needs one block for each record. The JDK's usual compiler thresholds (4.5 against 4.3 s, in a noisy set of runs) and huge pages for the heap (4.5 s) gained nothing.
 
-History still goes through RocksDB: 0.4 s on the state loop, and 1.8 s in flushes and compactions, most of it at the lowest priority. Files of its own
-would need their own checkpoints and repair, and were not built.
+## History, and a dead follower (3930832, ea68603)
+
+History cost 0.4 s on the state loop, 0.45 s in flushes and 1.4 s in compactions. Files of its own would need their own checkpoints and repair.
+RocksDB's blob files need neither, and took compactions to 0.12 s and flushes to 0.5 s. Its default, to rewrite the oldest quarter of them at each
+compaction, would cost in proportion to the whole history, so the share is 3%.
+
+A fifth of a leader's garbage was a megabyte of log, read and encoded again and again for the dead node. A silent follower is now sent no entries.
+With smaller savings in the ledger, a leader's garbage in a drain went from 2.5 to 1.6 GB.
+
+One follower of the old build and one of the new ran in one island, at 2 Mbit/s and 100,000 lookups a second:
+
+| CPU s in the 68 s of the drain | 1d5dc9a | 3f8b1e4 |
+|---|---|---|
+| state loop | 15.7 | 12.8 |
+| log | 12.4 | 9.7 |
+| checkpoints | 3.9 | 3.3 |
+| RocksDB's flushes and compactions | 3.0 | 1.6 |
+| compilers | 4.0 | 4.9 |
+| all but lookups | 42.4 | 35.8 |
+
+In the first 12 s they were level, 8.3 against 8.8. Most of the gain in the first two rows came from
+[lower thresholds for the compiler](jvm.md#the-compilers-thresholds-3f8b1e4), which were then taken back. The backlog itself is only about 4.5 s of the state loop, with a flat profile; the rest is tickets. The log's cost goes by the
+number of entries, and half of it is the sync. A log of preallocated files would spare the sync of the inode, about a sixth, and was not built.
 
 ## Two deliveries in flight
 

@@ -100,12 +100,31 @@ a read, a round trip and a write in turn.
 | eight of 256 KiB (chosen) | 1.0, 1.1, 1.1 |
 | and AES compiled after a hundredth of the usual calls | 1.0, 1.3, 1.5 |
 
-The last row was a wrong guess: that a cold JVM would decrypt without the processor's AES instructions for most of it.
+The last row seemed to clear the cipher. It had not: see below.
 
-Under load the node then answered after 3.5 s in one run and 6.3 s in another. A node killed just as the drain ended took
-7.3 s, 5.1 of them in the transfer; older code, replaying alone, had once taken 5.2 s. So the shortcut may lose where the
-replay is short. Why a transfer beside a replay takes up to three times as long for each byte was not found. The first suspect is the
-replay's own checkpoints, which use the same two threads and the same disk; holding them back during a fetch is untried.
+Under load the node then answered after 3.5 s in one run and 6.3 s in another, and after 7.3 s when killed as the drain ended.
+
+## Why a transfer beside a replay was slow (ac694d4, ea68603, e5b32aa)
+
+We had suspected the replay's own checkpoints. A start of 3.95 s used 7.5 s of CPU on two cores: 2.6 in the compilers, 1.7 in a
+replay that was then thrown away, and 0.75 in the checkpoint threads. A profile showed half of the receiving thread in
+`GHASH.blockMult` and its like. Only optimised code uses the processor's AES instructions, and there is one optimising compiler,
+which the start-up cache's profiles kept busy with all that the rehearsal had run. So the earlier trial of lower thresholds had only put the cipher in a queue.
+
+| an emptied node fetches 150 MB under 20,000 lookups a second, three runs in turn | the fetch, s | start to first answer, s |
+|---|---|---|
+| profiles | 0.85, 0.88, 0.90 | 2.15, 2.18, 2.17 |
+| profiles, and a low threshold for the cipher | 0.74, 0.83, 0.92 | 2.07, 2.10, 2.20 |
+| neither | 1.74, 1.78, 1.92 | 2.77, 2.79, 3.33 |
+| the low threshold alone (chosen) | 0.69, 0.58, 0.55 | 2.04, 1.32, 1.63 |
+
+The replay now stops while a fetch keeps to the time that justified it, so a fetch that fails costs at most that time. This alone took
+the fetch from 2.35 to 1.3 s. The leader doubles its own time for the log, since the asker's code is cold, and counts what it has not yet saved:
+at the end of a drain that is most of it, and the old rule offered nothing.
+
+That made shortcuts so attractive that a starved node took them in a row, and the history checker saw one stop itself: the second
+install deleted the first checkpoint under its restore. The race was older, but had needed two fetches. A checkpoint is now pinned
+until it is restored, and a node takes one shortcut in 30 s.
 
 ## Not done
 

@@ -43,11 +43,41 @@ much from this, and got little.
 | a cold node on one core, 6,700 lookups a second | CPU s in 0-2 s | 2-5 s | 5-10 s | 10-15 s |
 |---|---|---|---|---|
 | classes only | 1.50 | 1.79 | 2.92 | 2.64 |
-| with profiles (chosen) | 1.66 | 1.63 | 2.77 | 2.42 |
+| with profiles | 1.66 | 1.63 | 2.77 | 2.42 |
 | and the usual thresholds for the optimising compiler | 1.84 | 2.21 | 3.02 | 2.65 |
 
-Profiles move compiling earlier, and save about 4%. None of the three had more than 13 late lookups, so cold code alone does not explain
+Profiles move compiling earlier, and save about 4%. They were later dropped (ac694d4): they cost 9 MiB, and
+[slowed a returning node](failover.md#why-a-transfer-beside-a-replay-was-slow-ac694d4-ea68603-e5b32aa). None of the three had more than 13 late lookups, so cold code alone does not explain
 the 10 to 15 s of refusals once seen on two-core machines. Those also carried network tunnels, and had a log to replay.
+
+## The compilers' thresholds (3f8b1e4)
+
+Ten times the usual thresholds suited a drain of ten seconds. But the code of a log entry runs a few hundred times a second, so it
+stayed for minutes in the first compiler's form, which counts every branch. Two followers of one island were started with different flags, under 60,000
+lookups a second:
+
+| CPU s | optimising compiler, first 51 s | state loop and log, first 17 s | the same, third 17 s |
+|---|---|---|---|
+| ten times (kept) | 3.1, 2.8 | 7.3, 5.3 | 4.0, 4.3 |
+| ten times, with profiles in the cache | 2.6 | 6.2 | 4.2 |
+| three times | 5.3 | 4.3 | 2.7 |
+| the usual | 5.7 | 4.5 | 2.5 |
+| the usual, with less inlining | 3.6 | 5.0 | 3.1 |
+
+Three times was adopted, and then taken back. In alternating runs an unthrottled drain took 14.2 and 15.0 s with it, against 11.5 and 12.8 s:
+the code for each bundle crossed the threshold too late to repay its compiling, on the relay too. On the worst day it gained nothing in the first
+12 s, which hold the kill, and a node that has run for some minutes gets the same code either way.
+
+Less inlining in the first compiler took its code from 22 to 19 MiB, and was kept.
+
+## The heap of a busy node (fd3e46e, 5559729)
+
+A node that only answered lookups kept the 56 MiB of room that a drain needs, in a heap of 94. The room now follows the rate of allocation, and the
+heap is 40 to 47 MiB twelve seconds after a drain. The first version left the survivors out of its sum, so the heap never fitted, and it marked
+every 5 s. G1 then marked the tighter heap by itself, 19 times in a drain against 8, until it was given a fixed threshold.
+
+We had blamed pauses for the survivors' p99 of 3 to 5 ms. They are 2 to 4 ms each, and 0.3% of a node's time in a drain at 2 Mbit/s.
+The p99 was 3 to 4 ms in the seconds before the first light too, so most of it has another cause.
 
 ## An idle node
 

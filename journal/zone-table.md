@@ -55,7 +55,8 @@ shard into one stretch, and the regions then hold 164 to 166 MiB.
 
 Releasing the gaps in small pages was not built: the kernel would gather them into huge pages again, unless we gave those up.
 
-Since room can now be taken back, a shard that fills gets a third more in place of an eighth. Room also differs by shard. Changes
+Since room can now be taken back, a shard that fills gets a third more in place of an eighth. That made the eighth of a calm table pointless, and a thirty-second (b6a3397) saves 16 MiB; an unthrottled drain
+may cost the state loop 0.3 s more, which is within the noise. Room also differs by shard. Changes
 fall evenly, so with equal room all 1,024 shards filled in the same few segments. Letting half of the tables be garbage before asking for a
 collection was a mistake: a node peaked at 756 MiB, so it is a quarter again (d1db38a).
 
