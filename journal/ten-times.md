@@ -17,7 +17,7 @@ afresh, 1.4 GB. It showed as a data folder that swung between 1.8 and 3.4 GB.
 | option | verdict |
 |---|---|
 | Link the one file while the snapshot is the same | Not built. Any local update or heartbeat would rewrite the 20 million remote names. |
-| A file for each zone of 100,000 names or more | Chosen. Small zones stay together, so 40,000 of them are not 40,000 files. |
+| A file for each zone of 100,000 names or more | Chosen. Small zones stay together in one such file, so 40,000 of them are not 40,000 files. |
 | Write only the shards that changed | Not built. It is what a large zone with a trickle of edits needs: that is still written whole. |
 
 The file's name comes from its contents, and only the version that was saved or loaded knows it. So a
@@ -59,13 +59,20 @@ failed too, presumably because the fence needs a majority to have built the view
 | Peers report what they have applied, and long work waits for a majority | Not built: the fence already carries such reports. |
 | Wait on the fence between slices | Alone it says nothing, as a slice changes no zone and made no view. |
 | Each slice makes a view, and every sixteenth waits on the fence for the view sixteen before | Chosen, on top of the next. A majority is then at most 32 slices behind, however slow. |
-| The leader rests as long as each slice took (`85a2952`) | Chosen first, and kept for a slow minority. It allows followers of half its speed, and leaves the loop to misses. 603,000 names went from 48 to 56 s. |
+| The leader rests as long as each slice took (`85a2952`) | Chosen first, and kept, as it leaves the loop to misses. It allows followers of only half its speed. 603,000 names went from 48 to 56 s. |
+| The rest goes on, for up to 100 ms, until every live node has built the slice before last (`78daa8b`) | Chosen for a slow minority. The fence's own wait would not do: it gives up on a peer after 250 ms, and one that is slower than the leader never returns. |
 
-With the rest alone, five nodes stayed within four slices of each other over 1.27 million tickets. We did not run that size without it.
+We thought that was all, and a tenth of the size passed. At the full size an inbox call timed out again, within two minutes of the
+link's opening. We did not catch the nodes' positions then, but only the tickets were paced, and not the 2 million requests and replies before them.
+
+| option | verdict |
+|---|---|
+| Pace the requests alone | Not built. With minutes of light time all have left before the first reply, and those then come at the link's rate. |
+| Park long replies, and pace them and full requests like tickets | Chosen. A parked letter costs one write. The next full run had no timeout. |
+
 The simulation cannot show this fault, since applying takes no time there.
 
 ## Left as found
 
-- With 300,000 hosts, a third of the answering is reads of their counts, of which only 32,768 are cached.
 - Requests and replies each take about 40 bytes of link a name, as [names cross uncompressed](tickets.md#answering).
 - A returning node fetches the whole checkpoint, though it already has the same file of 1.4 GB.

@@ -13,6 +13,17 @@ durable within 50 ms at p99. IDs must be unguessable, and the same on every node
 | A keyed hash of requester and question | Not built. It needs no index for repeats, but a second `confirm` of one name needs a second ticket. |
 | One AES block of epoch and number | Chosen. Tickets are appended in order and referred to by a small number. A restore changes the epoch, and so every new ID. |
 
+A removed machine has the secret, so it could list every ID. From the lookup networks it could then fetch each ticket's question
+and answer, though not who asked: a running record of the island's misses, which `keys renew-peers` did not end.
+
+| Option | Verdict |
+|---|---|
+| Fetch a ticket only from its requester | Not built. A ticket that came over DNS is often fetched from another address. |
+| The leader proposes a new key when its secret changes | Not built. Tickets issued before that entry would be open, and a leader with the old file could change it back. |
+| A node sends a secret that the island has not used with its next misses | Chosen (`2be11d0`). The next key is a hash of the last and of that secret, so their order does not matter. A ticket's number selects its key. |
+
+Earlier IDs must stay valid, so they stay open to that machine, which had most of those tickets on its disk anyway.
+
 One index with random keys remains, from requester and question to the latest ticket. It outlives the answer, because a miss
 seen just before a reply lands would otherwise get a second ticket and a second inbox entry.
 
@@ -104,12 +115,44 @@ names took 2.7 MB of link, receipts for the backlog included.
 
 The spread between runs is wider than the differences between these rules, so the CPU figures are the better evidence.
 
+## The slow runs at 20,000 a second
+
+We had blamed the shared disk. A trace of each slow miss beside a probe's syncs, the collector's pauses and the checkpoints
+showed two other causes. In two runs here (p99 of 71 and 127 ms), the probe's syncs passed 15 ms only in one half second, and no pause passed 18 ms.
+
+- Most stalls began with a checkpoint on the node that was asked. One came every 1.5 s, and four fifths of its CPU went to
+  writing 40,000 small zones that had not changed. They now share a file that is linked, as a large zone's is.
+- A node needs 1.2 to 1.3 of its 2 cores, of which the state loop has 0.45 to 0.5 and the DNS port and the fence 0.3 to 0.4. On
+  otherwise idle guests of slower hosts the same work took 1.4 to 1.7 cores. There the state loop was running or waiting for a core
+  76 to 91% of the time, and stalls came between checkpoints too.
+
+| p99 in ms on those guests, in alternating runs | before | after |
+|---|---|---|
+| the linked file alone, three runs each | 1,030, 677, 848 | 539, 872, 232 |
+| `6286c67` and `eeb8280`, five runs each | 844, 1,188, 1,839, 942, 763 | 496, 959, 1,541, 812, 737 |
+
+So the second cause stands. Removing it takes the cheaper layout above, or filters in memory.
+
 ## Answering
 
 A name cost the state loops 88 µs from its request to its ticket's answer. Reading long queues ahead, and not pinning a name
-that its reply has just pinned, made it 70 (`1faf24f`). What is left is a seek for each name and a random read for each
-ticket. A sweep in ticket order would avoid both, but one slow origin would block it. At 2 Mbit/s the link is slower than
-either, since names cross it uncompressed. A letter is replicated state, so zstd would need every node to compress alike,
+that its reply has just pinned, made it 70 (`1faf24f`).
+
+With 300,000 hosts, 40% of the answering was reads of each host's two counts, and 26% was reads of the tickets. Three changes
+were measured together (`78daa8b`). The waiting row holds its ticket. An address's pending tickets are counted as those issued
+less those answered, so each step changes one count. The counts' cache is one array, not 32,768 objects. One run each of
+`TicketBenchmark`, with 4 million tickets for 800,000 names:
+
+| | before | after |
+|---|---|---|
+| answering, once the names have come: µs of the loop | 34 to 42 | 12 to 14 |
+| the same, of the process | 49 to 60 | 24 to 26 |
+| issuing: µs of the loop | 15 to 20 | 15 to 20 |
+| bytes of disk a ticket | 66 | 74 |
+
+We had expected issuing to gain too, as the counts were 23% of its profile. The larger row seems to have taken that back.
+What is left is a seek for each name, and the writes. A sweep in ticket order would avoid the seek, but one slow origin
+would block it. At 2 Mbit/s the link is slower than all this, since names cross it uncompressed. A letter is replicated state, so zstd would need every node to compress alike,
 across versions; that is why it is not used there.
 
 ## A limit on names

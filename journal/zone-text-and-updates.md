@@ -44,5 +44,19 @@ What is left is spread thin: some 25 µs a transaction, mostly cache misses in t
 zone. The collector takes as much again, since every zone's newest version outlives the young generation. Before the change, more free heap
 (`-XX:MinHeapFreeRatio=60`, or `-Xms600m`) gave 19,400 to 22,300 a second. It was not adopted, as it costs memory.
 
+A second profile found no part over a sixth of the loop: the store's write 11%, the shard's first read 10%, the feed's
+bookkeeping about 14%, the new snapshot 8%. These were then tried on an idle guest, with the third and fourth passes of three labs
+each, three labs running side by side. One zone took 123,000 to 180,000 a second.
+
+| | thousands a second across zones |
+|---|---|
+| as it was (`1d5dc9a`) | 13 to 15 |
+| the reply's serials gathered once, not after every command | 12 to 16. Kept, though it shows no gain |
+| `-XX:MaxTenuringThreshold=1`, both builds | 14 to 18. Not adopted: it is within the spread, and its effect on lookups was not measured |
+| `-XX:MaxGCPauseMillis=40`, both builds | 15 to 21. Not adopted: lookups would pay for it |
+
+The gap is that between a commit for each transaction and one for 2,000. Closing it needs one record for each zone, shared by
+the tables, the ledger, the feed and the guard, and kept off the heap. That was not built.
+
 `bench/peers` had reported 13,900 RFC 2136 updates a second on a busy machine. It also gave the origin's three nodes only the processors
 that were left over, which can be a single one (0d835c1). The path needed no work of its own.
