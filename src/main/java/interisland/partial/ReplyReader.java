@@ -57,8 +57,7 @@ final class ReplyReader {
 
   void read(Origin origin, byte[] letter) {
     Reply reply = Reply.read(letter);
-    int items = reply.sections().stream().mapToInt(section -> section.items().size()).sum();
-    boolean light = items + reply.homeless().size() < HEAVY_ITEMS;
+    boolean light = items(reply) < HEAVY_ITEMS;
     if (light && origin.parked.isEmpty() && lists.accepts(origin.island, reply.epoch())) {
       take(origin, reply);
     } else {
@@ -66,13 +65,21 @@ final class ReplyReader {
     }
   }
 
+  private static int items(Reply reply) {
+    return reply.homeless().size()
+        + reply.sections().stream().mapToInt(section -> section.items().size()).sum();
+  }
+
   boolean canRelease(Origin origin) {
     return canUnpark(origin) || (!origin.early.isEmpty() && isOver(origin, replica.clock().now()));
   }
 
   void release(Origin origin) {
-    if (canUnpark(origin)) {
-      take(origin, Reply.read(origin.parked.take()));
+    // One at a time, light replies could come faster than they leave, and the queue never empty.
+    for (int taken = 0; taken < HEAVY_ITEMS && canUnpark(origin); ) {
+      Reply reply = Reply.read(origin.parked.take());
+      take(origin, reply);
+      taken += Math.max(1, items(reply) + reply.sections().size());
     }
     for (int i = 0; i < EARLY_AT_ONCE; i++) {
       if (origin.early.isEmpty() || !isOver(origin, replica.time())) {

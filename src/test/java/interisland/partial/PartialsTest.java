@@ -62,6 +62,31 @@ class PartialsTest {
   }
 
   @Test
+  void smallRepliesThatARelayHeldBehindALargeOneAreTakenInTogether() {
+    HeldBackViews views = new HeldBackViews(mars.replica);
+    views.letGo();
+    views.slowest = -1;
+    mars.partials.keepUpWith(views);
+    mars.replica.entry(
+        () ->
+            IntStream.range(0, 500)
+                .forEach(i -> mars.partials.want(Name.of("n" + i + ".earth"), Type.A, false)));
+    world.network.delayMs = 500;
+    world.scheduler.runFor(400);
+
+    world.network.notBeforeNanos = mars.replica.state.loop().nanos() + 21_000_000_000L;
+    for (int i = 0; i < 100; i++) {
+      earth.edit("earth.", "-" + (i % 2 == 0 ? WWW : MOVED), "+" + (i % 2 == 0 ? MOVED : WWW));
+      world.scheduler.runFor(200);
+    }
+    assertThat(mars.zone("earth.").size()).isOne();
+    world.settle();
+
+    assertThat(mars.zone("earth.").size()).isEqualTo(501);
+    assertThat(Serials.of(mars.zone("earth.").soa())).isEqualTo(101);
+  }
+
+  @Test
   void aBlackoutsChangesShowAllAtOnceThoughTheyTakeManyLetters() {
     earth.edit("earth.", "+*.earth. 60 IN A 192.0.2.3");
     List<String> names = IntStream.range(0, 3000).mapToObj(i -> "n" + i + ".earth").toList();

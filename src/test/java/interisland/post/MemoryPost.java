@@ -21,6 +21,10 @@ public final class MemoryPost implements Post {
   public static final class Network {
     public final List<Letter> sent = new ArrayList<>();
     public long delayMs = 50;
+
+    /** Letters that are sent from now on lie at a relay until this time. */
+    public long notBeforeNanos;
+
     public BiPredicate<String, String> open = (from, to) -> true;
     private final Map<String, MemoryPost> posts = new HashMap<>();
 
@@ -84,7 +88,8 @@ public final class MemoryPost implements Post {
     assertThat(bytes.length).isLessThanOrEqualTo(MAX_LETTER_BYTES);
     Letter letter = new Letter(replica.state.island(), to, channel, bytes);
     network.sent.add(letter);
-    queued.add(new Waiting(replica.state.loop().nanos() + network.delayMs * 1_000_000, letter));
+    long dueNanos = replica.state.loop().nanos() + network.delayMs * 1_000_000;
+    queued.add(new Waiting(Math.max(dueNanos, network.notBeforeNanos), letter));
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 /** The views of a leader whose followers apply nothing until they are let go. */
 public final class HeldBackViews implements Views {
   public long lastAwaited;
+  public long slowest = Long.MAX_VALUE;
   private final Views own;
   private final CompletableFuture<View> shown = new CompletableFuture<>();
 
@@ -25,6 +26,11 @@ public final class HeldBackViews implements Views {
   @Override
   public View latest() {
     return own.latest();
+  }
+
+  @Override
+  public long builtByAll() {
+    return Math.min(slowest, latest().position());
   }
 
   @Override
