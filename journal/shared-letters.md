@@ -48,11 +48,37 @@ outpost after another: resends. Both excesses were old faults of the source's ti
 - It waited a round trip by the plan, through the dead orbiter. It now goes round silent neighbours (`42db75b`).
 - A gap in a receipt counted as certain loss at once, though the last hop was about to repair it (`78c796d`).
 
-## What is left
+## Quiet links
 
-Without a burst the ratio is still 2. Of 6.5 MB on both links, before changes were hurried, the feed's letters were 0.8 MB, receipts and
-acknowledgements 0.4, reports 1.2, and repair 4.1: each parcel in a lull gets a spare repair or more, as long as the longest parcel in flight.
-Each outpost's sheet of a heartbeat, and the reports on its receipts, cannot be shared. Fewer spares on short hops would help, but each loss there
-would then wait seconds for selective repair. The link carries 0.03% of what it could, so the spares stayed.
+Without a burst the ratio was still 2. Reading each datagram's kind showed that parcels were a sixth of the bytes. A spare repair is as long as the longest
+parcel in flight, and each parcel got three or more before its report could be back. Each also got four reports or more.
 
-A clock that steps forward past the receipts' arrival still has the source send everything again. That is not fixed.
+| MB from the hub to both orbiters | before | one subscriber | now (`4ba7b75`) | one subscriber |
+|---|---|---|---|---|
+| the feed's letters | 0.79 | 0.06 | 0.62 | 0.06 |
+| receipts, acknowledgements, notices | 0.42 | 0.38 | 0.42 | 0.38 |
+| reports | 1.22 | 0.89 | 0.21 | 0.19 |
+| repair | 4.62 | 2.27 | 0.33 | 0.08 |
+
+The steps were tried on a working copy, in this order.
+
+| step | busiest link, MB | one subscriber |
+|---|---|---|
+| as it was | 3.85 | 1.88 |
+| on a short hop, one spare and the rest once the report is late; requests and notices as before | 2.65 | 1.34 |
+| those too, and one report | 1.05 | 0.42 |
+| idle heartbeats to many subscribers take turns | 0.87 | 0.42 |
+| no spare at all until the report is late: **not kept**, as a short path took 18 times its bound | 0.77 | 0.37 |
+| no proportional repair while few are unconfirmed | 1.18 | 0.38 |
+| and late spares in growing rounds | 0.80 | 0.37 |
+
+The sixth was worse than the fourth, probably because one late report let a notice's 192 spares go at once; the rounds removed it. Enclosing bodies from 100 bytes, not 200, changed nothing.
+
+The link carries a fifth of what it did, but **the ratio rose**, from 2.04 to 2.17: the waste was in both runs. The price is that a loss which one spare does not repair
+waits 0.1 to 0.2 s longer. What remains is a sheet for each outpost, for each heartbeat and cover. Only a multicast stream would remove that, and it was not built.
+
+## A clock that steps forward
+
+A step past the acknowledgements' arrival had the hop, or the source, send everything again. A node cannot tell whether its clock was wrong before or is wrong now.
+Timing waits by the monotonic clock alone would ignore a lab's skips, which are real. So a step is left out of each wait once, and a few parcels go at once all the same, in case
+a lost heartbeat holds up its channel. In `ClockStepTest`, under 100 of 1,000 pieces go again after a step of three hours.

@@ -45,9 +45,9 @@ These seeds replay on the commits named. [The totals](../docs/simulation.md#the-
 | 217763 | 78c796d | false alarm | A notice for a relay was [handed to and fro](federation-scale.md#parcels-in-circles) up to the hop limit. | It comes to rest: `PostTest.aParcelWhoseWays…` |
 | 328135, 382815 | f8be0c1 | false alarm | The check was wrong. In the first, the island had shown a seeded replica, and was backed up before any log entry had been judged. Two restores of the origin then leapt over half of the serials, and the bar was right. | The check counts what is shown at founding (a3e47de), and both pass. |
 | 348750 | f8be0c1 | false alarm | `unknown-key` stood at the end of a year's cut, between two idle islands with nothing unacknowledged. As in 140450, a late parcel came under a retired key. The alarm fades after six hours, and at speed 200 the check waits five and a half. | A shorter fade would only suit the check. Retired keys are remembered, and alarm only if used for a day, as by an island on an old backup: `WorldTest.parcelsUnderARetiredKey…` |
-| 604811 | the one before "Store a lane's contents…" | false alarm | A relay's crash kept a flight, but not that its parcel's index was used. Another parcel took the index, and after a further crash the inherited repairs decoded to garbage. | The lane is stored first: `CustodyTest`. Printing the flights at each start showed the cause; the fix changes this seed's crashes. |
+| 604811 | a working copy of 155b77e | false alarm | A relay's crash kept a flight, but not that its parcel's index was used. Another parcel took the index, and after a further crash the inherited repairs decoded to garbage. | The lane is stored first: `CustodyTest`. Printing the flights at each start showed the cause; the fix changes this seed's crashes. |
 
-Each fixed seed passes on its own commit with only its fix applied. Before the campaign on f8be0c1, 94,000 seeds ran on 16
+Each fixed seed but 604811 passes on its own commit with only its fix applied. Before the campaign on f8be0c1, 94,000 seeds ran on 16
 commits, and the first six above failed. The checks of P4 and P7 were weaker before seed 130000, and those of barred replicas before 300000.
 
 ### Seed 110000
