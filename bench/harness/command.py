@@ -64,8 +64,8 @@ def folder(options: Namespace) -> Iterator[Path]:
             note(f"logs and data are in {home}")
 
 
-def highest_passing(start: int, trial: Callable[[int], Figures]) -> Figures:
-    """Doubles or halves the rate, then bisects to within 10%. Gives the best passing trial.
+def highest_passing(start: int, trial: Callable[[int], Figures], step: float = 2) -> Figures:
+    """Raises or lowers the rate by the step, then bisects to within 10%. Gives the best passing trial.
 
     Only lateness lowers the rate: any other fault ends the search as a failure.
     """
@@ -75,6 +75,8 @@ def highest_passing(start: int, trial: Callable[[int], Figures]) -> Figures:
         result = trial(rate)
         trials.append({key: result[key] for key in ("rate", "passed", "generator_kept_up")})
         note(f"{rate:,}/s: worst p99 {result['worst_window_p99_ms']} ms {result['faults']}")
+        if not result["generator_kept_up"]:
+            note(f"the generator sent {result['generator_lapses']:,} lookups late")
         if result["passed"]:
             best = result
         elif result["on_time"] or len(result["faults"]) > 1 or rate <= LOWEST_RATE:
@@ -83,7 +85,10 @@ def highest_passing(start: int, trial: Callable[[int], Figures]) -> Figures:
             failed = rate
         if best and failed <= best["rate"] * SEARCH_PRECISION:
             return best | {"trials": trials}
-        rate = round(min(2 * rate, math.sqrt(best["rate"] * failed))) if best else rate // 2
+        if best:
+            rate = math.floor(min(step * rate, math.sqrt(best["rate"] * failed)))
+        else:
+            rate = math.ceil(rate / step)
 
 
 def cell(values: list[float]) -> str:

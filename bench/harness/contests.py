@@ -115,7 +115,12 @@ def catch_up(system: str, options: Namespace, workload: Workload) -> Figures:
 
 
 def worst_day(system: str, options: Namespace, workload: Workload) -> Figures:
-    result = command.highest_passing(options.rate, lambda r: _day(system, options, workload, r))
+    near = dict(zip(options.systems, options.near)).get(system)
+    result = command.highest_passing(
+        near or options.rate,
+        lambda rate: _day(system, options, workload, rate),
+        command.SEARCH_PRECISION if near else 2,
+    )
     return {"worst_day_per_s": result["rate"] if result["passed"] else 0}
 
 
