@@ -65,7 +65,7 @@ def folder(options: Namespace) -> Iterator[Path]:
 
 
 def highest_passing(start: int, trial: Callable[[int], Figures], step: float = 2) -> Figures:
-    """Raises or lowers the rate by the step, then bisects to within 10%. Gives the best passing trial.
+    """Moves the rate by the step, then bisects to within 10%. Gives the best passing trial.
 
     Only lateness lowers the rate: any other fault ends the search as a failure.
     """
