@@ -20,9 +20,9 @@ Nobody waits for a replica's delta to show, so hurrying was pointless. Patience 
 keeps building and no read awaits the view (`6a739f0`). Plain 3 s was rejected because an update is acknowledged
 when it is visible. The same run then had no refusal.
 
-The condition that the peer keeps building went later (`ba1b89a`). At full size a cold node needs over 250 ms for one
+The condition that the peer keeps building went later (`ba1b89a`). At full size a cold node seems to need over 250 ms for one
 of the drain's first segments, and so looked stopped. Two days at 400,000 and 480,000 a second had 4,500 and 287,000
-refusals in the drain's first seven seconds. One at 440,000 without the condition had none. The condition had bought nothing: a
+refusals in the drain's first seven seconds (in the second, the generator also fell behind). One at 440,000 without the condition had none. The condition had bought nothing: a
 paused peer is given up after 600 ms anyway, and an update still waits only 250 ms.
 
 ## Two workers on one core (a08c57d)
