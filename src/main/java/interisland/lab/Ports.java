@@ -1,14 +1,18 @@
 package interisland.lab;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -25,6 +29,7 @@ public final class Ports implements Sockets, AutoCloseable {
   private static final int FIRST = 10_240;
   private static final int END = 32_768;
   private static final int BLOCK = 64;
+  private static final Path OUTGOING = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   private final List<Integer> untried =
       IntStream.iterate(FIRST, base -> base < END, base -> base + BLOCK)
@@ -35,7 +40,21 @@ public final class Ports implements Sockets, AutoCloseable {
   private final Deque<Integer> free = new ArrayDeque<>();
 
   public Ports() {
+    this(firstOutgoing());
+  }
+
+  /** Blocks that outgoing sockets may also be given are the last resort. */
+  Ports(int firstOutgoing) {
     Collections.shuffle(untried);
+    untried.sort(Comparator.comparing(base -> base + BLOCK <= firstOutgoing));
+  }
+
+  private static int firstOutgoing() {
+    try {
+      return Integer.parseInt(Files.readAllLines(OUTGOING).getFirst().split("\\s+", 2)[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** An address that is free for both TCP and UDP. */

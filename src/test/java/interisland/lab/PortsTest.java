@@ -20,6 +20,15 @@ class PortsTest {
   }
 
   @Test
+  void portsStayBelowAnUnusuallyLowRangeOfOutgoingSockets() throws IOException {
+    try (Ports ports = new Ports(16_384)) {
+      for (int i = 0; i < 500; i++) {
+        assertThat(ports.next().getPort()).isLessThan(16_384);
+      }
+    }
+  }
+
+  @Test
   void labsThatStartTogetherOrRunShareNoPort() throws IOException {
     List<ServerSocketChannel> emulator = new ArrayList<>();
     List<InetSocketAddress> all = new ArrayList<>();
