@@ -49,6 +49,7 @@ These seeds replay on the commits named. [The totals](../docs/simulation.md#the-
 
 Each fixed seed but 604811 passes on its own commit with only its fix applied. Before the campaign on f8be0c1, 94,000 seeds ran on 16
 commits, and the first six above failed. The checks of P4 and P7 were weaker before seed 130000, and those of barred replicas before 300000.
+Seed 604811 was the one failure among 600000 to 604999. With its fix, 700000 to 705999 passed, and so did 800000 to 801999 at `9ac092c`.
 
 ### Seed 110000
 
