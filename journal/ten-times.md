@@ -68,7 +68,7 @@ link's opening. We did not catch the nodes' positions then, but only the tickets
 | option | verdict |
 |---|---|
 | Pace the requests alone | Not built. With minutes of light time all have left before the first reply, and those then come at the link's rate. |
-| Park long replies, and pace them and full requests like tickets | Chosen. A parked letter costs one write. The next full run had no timeout. |
+| Park long replies, and pace them and full requests like tickets | Chosen (`eeb8280`). A parked letter costs one write. The next full run had no timeout. |
 
 The simulation cannot show this fault, since applying takes no time there.
 
