@@ -29,6 +29,8 @@ still got it.
 | nine machines, on 45961bc and f8be0c1 | 101 each | nothing |
 | 2.4 million edits, on 725aaa4 and f8be0c1 | 12 and 10 | nothing |
 | one machine, seed 5, on f8be0c1 | 27 | nothing |
+| nine machines, trials on 3f8b1e4 and a08c57d | 11 and 22 | nothing; in another trial [a restart crashed](#why-a-gateway-stayed-behind) |
+| nine machines, 2.4 million edits, and seed 5, on 6c788a6 | 104, 12 and 27 | nothing |
 
 **A ticket behind its name.** After a power cut of Tharsis, a lookup of a name gave NXDOMAIN, and 2.2 s later its
 ticket still gave 202. A reply makes the name visible at once, but tickets are answered by later log entries, 256 at
@@ -175,6 +177,39 @@ guess: replacing a silent leader takes 500 to 760 ms, and a survivor that is beh
 
 **Stricter rules.** A reply from another address than the one asked had counted only as unanswered, and any REFUSED without an
 Extended Error had passed. Both now break a rule, as does a link's outage that brings no stale answer (9fdca28).
+
+## The run on 6c788a6
+
+| | nine machines, f8be0c1 | 6c788a6 | 2.4 million edits, f8be0c1 | 6c788a6 | seed 5, f8be0c1 | 6c788a6 |
+|---|---|---|---|---|---|---|
+| faults | 101 | 104 | 10 | 12 | 27 | 27 |
+| lookups, millions | 16.5 | 17.6 | 3.5 | 7.4 | 4.0 | 5.1 |
+| refused, unanswered, % | 5.9, 5.0 | 8.5, 8.6 | 3.6, 1.8 | 5.2, 2.5 | 7.5, 6.9 | 7.6, 6.3 |
+| updates saved | 201,625 | 201,171 | 48,012 | 56,695 | 56,185 | 53,142 |
+| tickets | 90,210 | 85,886 | 24,878 | 43,704 | 25,868 | 29,487 |
+| `silence_ms`: median, worst | 22, 433 | 28, 47 | 9, 12 | 31, 43 | 10, 20 | 15, 32 |
+| `updates_ms`: median, worst | 317, 1,122 | 385, 3,267 | 334, 349 | 375, 393 | 270, 533 | 274, 1,227 |
+| `tickets_ms`: median, worst | 223, 1,221 | 448, 4,118 | | | 90, 524 | 164, 435 |
+| faults that stopped either for over 1 s | 1 of 76 | 4 of 75 | 0 of 5 | 0 of 5 | 0 of 15 | 1 of 15 |
+| `worst_late_share` | 0.12 | 0.22 | 0.018 | 0.17 | 0 | 0.001 |
+| first answer after a power cut, s | 2.5 to 11 | 2.6 to 10, or 21 if struck again | | | | |
+| first update with two nodes, s: Tharsis, Earth | 8.1, 4.7 | 9.0, 4.8 | | | | |
+
+The long silences are gone, but **the late share and the stops are worse**. Whether the product or the machines made them so is not
+known, as the old commit was not run on these. The workload, its seed and the limits were the same. The machines were new, and the faults were
+drawn anew, with the same kinds and about the same spacing: 2 s without power, 3 s for the rest, and about 5 s between. On the nine machines each host ran
+a package with a start-up cache of its own.
+
+One change does move the late share by itself. A restarted node now answers once it trails by half a second, and is counted as sound a second later,
+while it still passes queries on and refuses many. Before, it refused everything for longer, and that was not counted.
+
+Three quarters of the late lookups were at one gateway, whose machine was 94 to 100% busy. It was a survivor in all four long stops, and late
+with lookups at the time, which fits the guess above. In the longest, a large transaction was under way too. The stop at seed 5 lay wholly
+within a large transaction of the same zone.
+
+**The huge run was started twice.** The first broke off with no verdict: after its tenth kill a gateway could not listen, as one of its
+ports was in use. The lab takes ports up to 32,767, and expects outgoing sockets to lie above them. That machine's begin at 16,384, so a client
+had probably taken the port. The second start was on the same machine, unchanged.
 
 ## Wrong guesses
 
