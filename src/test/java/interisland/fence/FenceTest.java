@@ -104,6 +104,16 @@ class FenceTest {
   }
 
   @Test
+  void anUpdateWaitsAQuarterOfASecondForAStalledPeer() {
+    island.node("b").applyMicros = 10_000_000;
+    island.scheduler.runFor(5);
+    CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(240);
+    assertThat(shown).isNotDone();
+    within(35, shown).join();
+  }
+
+  @Test
   void theSlowestPeerIsKnownWhileItLivesAndBuilds() {
     Fence fence = island.node("a").fence;
     long last = outrunB(1000);
