@@ -346,8 +346,6 @@ static void prepare(struct batch *batch, bool sending) {
 
 struct client *client_new(struct run *run, int index, struct second *tally) {
   struct client *client = zeroed(1, sizeof *client);
-  // A virtual machine can take milliseconds over the first touch of a page.
-  explicit_bzero(client, sizeof *client);
   client->run = run;
   client->tally = tally;
   client->random = run->seed << 32 | index;

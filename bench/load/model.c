@@ -6,6 +6,14 @@
 // No line of a zone file or edit is shorter, which bounds the number of names.
 enum { MIN_TEXT_PER_NAME = 24, ARENA_BYTES = 16 << 20 };
 
+// A busy name's history is cut into eras, so that judging one answer never reads all of it.
+enum { CHANGES_PER_ERA = 32 };
+
+struct era {
+  uint32_t until;
+  struct fact *facts;
+};
+
 struct zone zones[MAX_ZONES];
 static int zone_count;
 static struct node **table;
@@ -71,8 +79,22 @@ static bool holds(const struct fact *fact, uint16_t type, uint32_t serial) {
   return fact->type == type && fact->from <= serial && serial < fact->until;
 }
 
+static struct fact *facts_at(const struct node *node, uint32_t serial) {
+  if (!node)
+    return NULL;
+  uint32_t ended = node->changes / CHANGES_PER_ERA, low = 0;
+  for (uint32_t high = ended; low < high;) {
+    uint32_t middle = (low + high) / 2;
+    if (node->eras[middle].until <= serial)
+      low = middle + 1;
+    else
+      high = middle;
+  }
+  return low < ended ? node->eras[low].facts : node->facts;
+}
+
 static struct fact *match(const struct node *node, const struct record *record, uint32_t serial) {
-  struct fact *fact = node ? node->facts : NULL;
+  struct fact *fact = facts_at(node, serial);
   while (fact && !(holds(fact, record->type, serial) && fact->length == record->length &&
                    !memcmp(fact->data, record->data, fact->length)))
     fact = fact->next;
@@ -86,14 +108,33 @@ const struct fact *model_match(const struct node *node, const struct record *rec
 
 int model_count(const struct node *node, uint16_t type, uint32_t serial) {
   int count = 0;
-  for (const struct fact *fact = node ? node->facts : NULL; fact; fact = fact->next)
+  for (const struct fact *fact = facts_at(node, serial); fact; fact = fact->next)
     count += holds(fact, type, serial);
   return count;
 }
 
 static const struct record EXISTS = {.type = TYPE_EXISTS};
 
+// The next era begins with copies of the facts that still hold.
+static void end_era(struct node *node, uint32_t serial) {
+  uint32_t ended = node->changes / CHANGES_PER_ERA;
+  if (!(node->eras = reallocarray(node->eras, ended, sizeof *node->eras)))
+    die("the model", "is out of memory");
+  const struct fact *fact = node->facts;
+  node->eras[ended - 1] = (struct era){serial, node->facts};
+  for (node->facts = NULL; fact; fact = fact->next) {
+    if (fact->until == UINT32_MAX) {
+      size_t bytes = sizeof *fact + fact->length;
+      struct fact *copy = memcpy(allocate(bytes), fact, bytes);
+      copy->next = node->facts;
+      node->facts = copy;
+    }
+  }
+}
+
 static void begin_fact(struct node *node, const struct record *record, uint32_t serial) {
+  if (serial && ++node->changes % CHANGES_PER_ERA == 0)
+    end_era(node, serial);
   struct fact *fact = allocate(sizeof *fact + record->length);
   *fact = (struct fact){node->facts, serial, UINT32_MAX, record->ttl, record->type, record->length};
   memcpy(fact->data, record->data, record->length);

@@ -37,7 +37,9 @@ struct fact {
 
 struct node {
   struct fact *facts;
+  struct era *eras; // those that have ended, oldest first
   struct node *parent;
+  uint32_t changes;
   uint32_t living; // records and existing children, while loading
   uint8_t name[];
 };
