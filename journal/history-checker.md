@@ -31,6 +31,7 @@ still got it.
 | one machine, seed 5, on f8be0c1 | 27 | nothing |
 | nine machines, trials on 3f8b1e4 and a08c57d | 11 and 22 | nothing; in another trial [a restart crashed](#why-a-gateway-stayed-behind) |
 | nine machines, 2.4 million edits, and seed 5, on 6c788a6 | 104, 12 and 27 | nothing |
+| nine machines, twice each on 8e87202 and 6286c67 | 15 each | nothing |
 
 **A ticket behind its name.** After a power cut of Tharsis, a lookup of a name gave NXDOMAIN, and 2.2 s later its
 ticket still gave 202. A reply makes the name visible at once, but tickets are answered by later log entries, 256 at
@@ -195,8 +196,8 @@ Extended Error had passed. Both now break a rule, as does a link's outage that b
 | first answer after a power cut, s | 2.5 to 11 | 2.6 to 10, or 21 if struck again | | | | |
 | first update with two nodes, s: Tharsis, Earth | 8.1, 4.7 | 9.0, 4.8 | | | | |
 
-The long silences are gone, but **the late share and the stops are worse**. Whether the product or the machines made them so is not
-known, as the old commit was not run on these. The workload, its seed and the limits were the same. The machines were new, and the faults were
+The long silences did not recur, but **the late share and the stops are worse**. The old commit was not run on these machines, but
+[a later comparison](#old-and-new-on-the-same-machines) points the same way. The workload, its seed and the limits were the same. The machines were new, and the faults were
 drawn anew, with the same kinds and about the same spacing: 2 s without power, 3 s for the rest, and about 5 s between. On the nine machines each host ran
 a package with a start-up cache of its own.
 
@@ -210,6 +211,40 @@ within a large transaction of the same zone.
 **The huge run was started twice.** The first broke off with no verdict: after its tenth kill a gateway could not listen, as one of its
 ports was in use. The lab takes ports up to 32,767, and expects outgoing sockets to lie above them. That machine's begin at 16,384, so a client
 had probably taken the port. The second start was on the same machine, unchanged.
+
+## Old and new on the same machines
+
+Nine further machines of the same shape ran 8e87202 (6c788a6 but for the lab's choice of ports) and 6286c67 (the product of f8be0c1) in turn.
+Each run had a new lab, its commit's launcher and start-up cache, and the checker of 8e87202, for 145 s at 20,000 lookups a second. The same
+15 faults struck Tharsis from second 15 on: a pause of 3 s, a partition of 3 s and a power cut of 2 s, five times over, starting 7, 7 and 11 s apart.
+Each gateway took five; `tharsis-2` had one power cut and the others two. No run broke a rule.
+
+| in the order run | new | old | new | old |
+|---|---|---|---|---|
+| local lookups late, refused or unanswered, struck periods included, %: `tharsis-1` | 21.4 | 28.1 | 23.0 | 27.3 |
+| `tharsis-2` | 12.8 | 14.2 | 17.0 | 15.5 |
+| `tharsis-3` | 33.9 | 18.7 | 21.7 | 22.2 |
+| all Tharsis | 22.7 | 20.3 | 20.6 | 21.6 |
+| all Tharsis, without the first 10 s | 22.8 | 20.1 | 21.6 | 21.3 |
+| `worst_late_share` | 0.22 | 0.10 | 0.15 | 0.061 |
+| `silence_ms`: median, worst | 33, 51 | 28, 79 | 30, 71 | 29, 40 |
+| `updates_ms`: median, worst | 643, 2,643 | 348, 771 | 524, 1,418 | 343, 1,081 |
+| `tickets_ms`: median, worst | 619, 2,790 | 280, 1,007 | 492, 3,092 | 247, 575 |
+| faults that stopped either for over 1 s | 3 of 14 | 1 of 15 | 1 of 15 | 1 of 14 |
+| faults known to have struck the leader | 9 | 6 | 8 | 7 |
+| updates saved | 37,457 | 39,866 | 38,288 | 39,149 |
+| tickets | 15,971 | 17,363 | 16,526 | 17,066 |
+
+**Clients lost about as many lookups with either:** 21.6% against 21.0%, a gap smaller than that between two runs of one commit. So the changes made
+[for a gateway that stayed behind](#why-a-gateway-stayed-behind) show no gain here. `worst_late_share` was over twice as high in both pairs. Both of the new code's
+worst windows hold a restarted node's return, which fits its being counted as sound sooner.
+
+**The stops are probably worse.** The longest was about 3 s in both new runs and about 1 s in both old ones, as in the long runs, and the new code saved 4% fewer
+updates and issued 6% fewer tickets. The change that causes it was not looked for.
+
+Two runs each do not prove it. The new code went first in both pairs, and more of its faults met the leader, which raises the medians. Hosts withheld up to 20% of a
+gateway's processor time, unevenly. Both commits also had gaps of 3 to 5 s on one gateway that `tickets_ms` does not count: in a lab's first 10 s, or just after
+that gateway's own fault.
 
 ## Wrong guesses
 
