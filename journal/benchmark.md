@@ -57,3 +57,21 @@ takes about 14 s. The harness skipped from 2,100 to 2,779 s, over the arrival of
 timers fired before the emulator had delivered them, and it sent all 17 MB again: 34.7 MB on its link. The harness then waited
 in silence for both hops to fall idle, 70 s each. Left alone, that run passed, with 20,226 tickets. Skips now cross each
 multiple of the light time in steps of 20 s (`c3f7d84`).
+
+## The generator stalled itself
+
+At 20,000 lookups a second the survivors' p99 stayed at 4 to 5 ms, whatever was done to the collector or to priorities. It was as high
+before first light as in the drain, and 2.4 ms at a quarter of the size. And a generator with a core of its own still sent 900 to 4,000 lookups
+over 5 ms late, which no server can cause.
+
+| guess | test | result |
+|---|---|---|
+| the host takes the core away | a bare loop for 10 s, twice | no gap over 2 ms |
+| first touches of the generator's tables | touch them before the start | 2,772 lapses, and a p99 of 5.2 ms |
+| the model | count each name's edits | some names have over 10,000, and judging an answer walked all of them |
+
+A name's history is now cut into eras of 32 changes. The same product then had no lapse, and a p99 of 2.7 ms. At 440,000 a second the old generator
+had sent 943,000 lookups late; at 484,000 the new one sent 202. **This changes the method, not the product**, and applies to the peers too.
+Every earlier latency and worst-day rate at full size includes these stalls. The count of lapses had said so all along, and was put down to busy neighbours.
+
+The searches with the old generator, on `e790237`, gave Interisland 400,000, NSD 220,000 and Knot 198,000. With its tables touched first, NSD had 182,000.

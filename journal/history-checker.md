@@ -246,6 +246,10 @@ Two runs each do not prove it. The new code went first in both pairs, and more o
 gateway's processor time, unevenly. Both commits also had gaps of 3 to 5 s on one gateway that `tickets_ms` does not count: in a lab's first 10 s, or just after
 that gateway's own fault.
 
+In the longest stop of the first of these runs the new leader stood within a second, and one survivor had started 21 s before. So that node's lag is
+the likely cause, not the election. The first suspects are the start-up cache without profiles (ac694d4), the state loop's priority over the compiler and
+the log (ded28c7), and pinned workers (a08c57d). None has been tried alone.
+
 ## Wrong guesses
 
 - The first huge run made no kill at the replica: it had applied the transaction while the origin was restarting.

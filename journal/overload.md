@@ -48,7 +48,7 @@ difference. The idle class was left out, as a Java thread in it can hold up a co
 A worker is pinned only if the node has exactly one processor for each, so that nodes which share a large machine do not all crowd onto its first cores.
 
 At 20,000 a second, none of pinning, niceness -10 or the idle class moved the p99. Two runs beside other work gave 2.4 and 5.4 ms,
-and in the second the generator itself was often 5 ms late.
+but the second was spoilt by [the generator's own stalls](benchmark.md#the-generator-stalled-itself), so the comparison says little.
 
 ## Rounds
 
@@ -100,10 +100,13 @@ kernel drops for free (`6ff1199`). Two cold one-core nodes at 200,000 a second:
 
 ## Where it ended
 
-At full size the search gave 337,000 a second, against 219,000 for NSD, with a simulation on the other cores. At 368,000 the run had
+Before the pinning, the search at full size gave 337,000 a second, against 219,000 for NSD, with a simulation on the other cores. At 368,000 the run had
 169,000 refusals, so a node was left behind again; why was not traced. Two survivors at 460,000, on a quarter of the size and a quiet
 machine, each spent 105% of a core on lookups, 22% on the state loop, 10% on the log, and bursts of 25% on RocksDB's flushes. Twice
 NSD's rate would have to come out of the last three.
+
+With pinning and the plain patience, the same generator gave 400,000 against NSD's 220,000. With its stalls removed the search gave 440,000
+against 200,000. So part of the step from 1.5 to 2.2 times is the method's, and part may be chance.
 
 The cold start is not cured. Six more runs on a guest whose host was overloaded, at 360,000 to 520,000 with the kernel dropping,
 did not recover either. The generator fell behind in all of them and no peer was run there, so they do not say whose limit that was.
