@@ -212,7 +212,7 @@ final class Gossip {
     if (hasNews(peer) || now < peer.sentAt) {
       return true;
     }
-    long margin = MARGIN_MS + (long) (MARGIN_REAL_MS * clock.speed());
+    long margin = MARGIN_MS + clock.during(MARGIN_REAL_MS);
     long wait = MARGIN_MS * ((1L << Math.min(peer.repeats, MAX_DOUBLINGS)) - 1);
     return now > peer.sentAt + margin + wait
         && now

@@ -36,7 +36,7 @@ record Context(Replica replica, Ledger ledger, Post post, Directory directory) {
 
   /** A stretch of mission time, lengthened in a fast lab so that it lasts a real minimum. */
   long atLeast(long missionMs, long realMs) {
-    return Math.max(missionMs, (long) (realMs * replica.clock().speed()));
+    return Math.max(missionMs, replica.clock().during(realMs));
   }
 
   /** Mission time since then. A clock that was set back counts as time gone by. */

@@ -183,7 +183,7 @@ final class Backlog {
   }
 
   private long ownRoom(String destination, int priority, Window window, long now) {
-    long ahead = Math.max(AHEAD_MS, (long) (AHEAD_REAL_MS * clock.speed()));
+    long ahead = Math.max(AHEAD_MS, clock.during(AHEAD_REAL_MS));
     if (window.startMs() > now + ahead) {
       return 0;
     }
@@ -214,7 +214,7 @@ final class Backlog {
             .filter(found -> !found.obstacles().isEmpty());
     detour.ifPresent(found -> spread(found, previous));
     Optional<Way> way = detour.flatMap(Detour::route).or(() -> usual).flatMap(this::start);
-    long soon = now + Math.max(ROUTE_MS, (long) (ROUTE_REAL_MS * clock.speed()));
+    long soon = now + Math.max(ROUTE_MS, clock.during(ROUTE_REAL_MS));
     // A detour becomes worth taking as an outage goes on, also between contacts.
     long until =
         way.map(Way::window)

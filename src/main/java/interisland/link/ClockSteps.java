@@ -26,9 +26,9 @@ public final class ClockSteps {
   /** How far the clock, which has just read this, has stepped forward since the last call, or 0. */
   public long forward(long now) {
     long passed = loop.nanos() - nanos;
-    long step = now - time - (long) ((double) passed / 1e6 * clock.speed());
+    long step = now - time - clock.during(passed / 1000) / 1000;
     nanos += passed;
     time = now;
-    return step > LEAST_REAL_MS * clock.speed() ? step : 0;
+    return step > clock.during(LEAST_REAL_MS) ? step : 0;
   }
 }

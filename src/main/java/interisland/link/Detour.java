@@ -26,8 +26,12 @@ record Detour(Set<Leg> obstacles, Optional<Route> route) {
     List<Leg> blocking = among(failed, usual);
     obstacles.addAll(blocking);
     Optional<Route> clear = routes.route(topology.self(), destination, now);
-    while (clear.isPresent() && !among(failed, clear.get()).isEmpty()) {
-      obstacles.addAll(among(failed, clear.get()));
+    while (clear.isPresent()) {
+      List<Leg> met = among(failed, clear.get());
+      if (met.isEmpty()) {
+        break;
+      }
+      obstacles.addAll(met);
       clear = routes.routeWithout(topology.self(), destination, now, obstacles);
     }
     return new Detour(

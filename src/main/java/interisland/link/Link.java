@@ -325,7 +325,7 @@ public final class Link {
         .values()
         .forEach(
             neighbour ->
-                neighbour.receiver.restBefore(now - REST_MS - neighbour.timing.real(PROGRESS_MS)));
+                neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
     active.values().forEach(neighbour -> neighbour.sender.closeFlight());
     if (leading) {
       reportProgress();

@@ -61,7 +61,7 @@ final class Outages {
   }
 
   synchronized void pass(long realMs) {
-    time += (long) ((double) realMs * clock.speed());
+    time += clock.during(realMs);
     if (!beliefs.isEmpty() || !peers.isEmpty()) {
       reconsider();
     }
@@ -194,7 +194,7 @@ final class Outages {
   }
 
   private long least() {
-    return Math.max(LEAST_MS, (long) (LEAST_REAL_MS * clock.speed()));
+    return Math.max(LEAST_MS, clock.during(LEAST_REAL_MS));
   }
 
   private Peer peer(String neighbour) {

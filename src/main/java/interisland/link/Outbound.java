@@ -19,7 +19,6 @@ final class Outbound {
 
   private static final long MAX_FLIGHT_PAUSE_MS = 250;
 
-  /** So few cost less to send again, after a step of the clock, than to wait for. */
   private static final int CHEAP_SYMBOLS = 64;
 
   /** Hears what becomes of parcels. */
@@ -39,13 +38,13 @@ final class Outbound {
   private final NavigableMap<Long, Flight> flights = new TreeMap<>();
   private final Ranges unconfirmed = new Ranges();
   private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
+  private final Respite<Long> respite = new Respite<>(CHEAP_SYMBOLS);
   Encoder encoder;
   private @Nullable Flight growing;
   private long arrived = -1;
   private long missed;
   private long unsaved = Ranges.LIMIT;
   private long reportedAt;
-  private long putOffBelow;
 
   Outbound(String neighbour, int session, Outcomes outcomes) {
     this.neighbour = neighbour;
@@ -169,19 +168,11 @@ final class Outbound {
     return false;
   }
 
-  /**
-   * The reports may still be on their way, so the step does not count towards the wait for them. A
-   * flight is put off only once, or a clock that kept stepping would hold it for ever.
-   */
   void clockStepped(long forwardMs) {
     closeFlight();
-    long symbols = 0;
-    for (var entry : flights.entrySet()) {
-      symbols += entry.getValue().count();
-      if (symbols > CHEAP_SYMBOLS && entry.getKey() >= putOffBelow) {
-        entry.setValue(entry.getValue().later(forwardMs));
-        putOffBelow = entry.getValue().end();
-      }
+    for (long first :
+        respite.grant(flights.keySet(), key -> requireNonNull(flights.get(key)).count())) {
+      flights.computeIfPresent(first, (_, flight) -> flight.later(forwardMs));
     }
     answers.clear();
   }

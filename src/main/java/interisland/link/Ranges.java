@@ -114,6 +114,11 @@ public final class Ranges {
     return found;
   }
 
+  /** How many of the numbers lie in this stretch. */
+  public long count(long from, long to) {
+    return within(from, to).stream().mapToLong(run -> run.to() - run.from()).sum();
+  }
+
   public List<Run> runs() {
     return within(0, Long.MAX_VALUE);
   }

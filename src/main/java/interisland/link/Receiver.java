@@ -56,7 +56,9 @@ final class Receiver {
   @Nullable Frame next(Window window, Timing timing, long now) {
     long interval =
         Math.max(
-            Math.max(timing.real(REPORT_REAL_MS), REPORT_SHARE * window.sendingMs(reportBytes)),
+            Math.max(
+                timing.clock().during(REPORT_REAL_MS),
+                REPORT_SHARE * window.sendingMs(reportBytes)),
             Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
     for (Inbound session : sessions.values()) {
       if (session.reportDue(now, interval, timing.isShort())) {

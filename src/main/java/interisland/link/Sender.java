@@ -150,7 +150,7 @@ final class Sender implements Outbound.Outcomes {
       return next(window, timing, now);
     }
     inherited = null;
-    long reportMs = 1 + timing.roundTrip() + timing.real(REPORT_REAL_MS);
+    long reportMs = 1 + timing.roundTrip() + timing.clock().during(REPORT_REAL_MS);
     boolean patient = quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs);
     return covered > 0 && !patient ? spare(ending, now) : null;
   }
@@ -257,7 +257,7 @@ final class Sender implements Outbound.Outcomes {
 
   private static long probePause(Window window, Timing timing) {
     return Math.max(
-        Math.max(timing.real(PROBE_REAL_MS), timing.roundTrip() / 16),
+        Math.max(timing.clock().during(PROBE_REAL_MS), timing.roundTrip() / 16),
         window.sendingMs(PROBE_SHARE * PROBE_BYTES));
   }
 

@@ -72,7 +72,7 @@ final class Timing {
     }
     long margin =
         MARGIN_MS
-            + real(MARGIN_REAL_MS)
+            + clock.during(MARGIN_REAL_MS)
             + (there.arrivalMs() - there.departureMs()) / 25
             + PACKETS_THERE * slowestPacket(there)
             + PACKETS_BACK * slowestPacket(back);
@@ -80,9 +80,8 @@ final class Timing {
     return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));
   }
 
-  /** The mission time that passes in so much real time. */
-  long real(long millis) {
-    return (long) (millis * clock.speed());
+  MissionClock clock() {
+    return clock;
   }
 
   private Optional<Route> back(long time) {

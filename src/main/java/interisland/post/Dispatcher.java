@@ -82,7 +82,7 @@ final class Dispatcher {
   /** A receipt is written only when it can leave, so none queues behind an older one. */
   private @Nullable PostCommand receipts() {
     long now = replica.clock().now();
-    long least = (long) (RECEIPT_REAL_MS * replica.clock().speed());
+    long least = replica.clock().during(RECEIPT_REAL_MS);
     List<String> due = new ArrayList<>();
     for (Correspondent them : correspondents.busy()) {
       long wait = nextReceiptAt.getOrDefault(them.island, now) - now;

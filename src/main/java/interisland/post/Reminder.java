@@ -3,6 +3,7 @@ package interisland.post;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Ranges;
+import interisland.link.Respite;
 import interisland.time.MissionClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,7 +28,6 @@ final class Reminder {
   /** Past this many, later pieces wait to be watched together. */
   private static final int MAX_BATCHES = 256;
 
-  /** So few cost less to send again, after a step of the clock, than to wait for. */
   private static final int CHEAP_PIECES = 16;
 
   private static final long NONE = -1;
@@ -40,7 +40,6 @@ final class Reminder {
     long leftAt;
     long receiptsAtResend = NONE;
     long backoff;
-    boolean putOff;
 
     Batch(long from, long to) {
       this.from = from;
@@ -55,6 +54,7 @@ final class Reminder {
   private final Lane lane;
   private final Deque<Batch> inCustody = new ArrayDeque<>();
   private final Deque<Batch> away = new ArrayDeque<>();
+  private final Respite<Batch> respite = new Respite<>(CHEAP_PIECES);
   private final Ranges toResend = new Ranges();
   private @Nullable Batch resending;
   private @Nullable Trip trip;
@@ -91,22 +91,11 @@ final class Reminder {
     return Optional.of(new PostCommand.Resend(island, channel, from, to));
   }
 
-  /**
-   * The receipts may still be on their way, so the step does not count towards the wait for them. A
-   * batch is put off only once, or a clock that kept stepping would hold it for ever.
-   */
   void clockStepped(Correspondent them, long forwardMs) {
     Ranges unacknowledged = them.on(channel).unacknowledged;
-    long pieces = 0;
-    for (Batch batch : away) {
-      for (Ranges.Run run : unacknowledged.within(batch.from, batch.to)) {
-        pieces += run.to() - run.from();
-      }
-      if (pieces > CHEAP_PIECES && !batch.putOff) {
-        batch.putOff = true;
-        batch.leftAt += forwardMs;
-      }
-    }
+    respite
+        .grant(away, batch -> unacknowledged.count(batch.from, batch.to))
+        .forEach(batch -> batch.leftAt += forwardMs);
     if (unacknowledged.size() > CHEAP_PIECES) {
       inherited = null;
     }
@@ -142,7 +131,7 @@ final class Reminder {
   }
 
   private static long margin(MissionClock clock) {
-    return MARGIN_MS + (long) (MARGIN_REAL_MS * clock.speed());
+    return MARGIN_MS + clock.during(MARGIN_REAL_MS);
   }
 
   private void watch(Correspondent.Streams streams, Custody custody, long now) {

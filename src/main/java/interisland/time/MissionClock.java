@@ -14,4 +14,9 @@ public interface MissionClock {
   default double speed() {
     return 1;
   }
+
+  /** The mission time that passes in so much real time, in the same unit. */
+  default long during(long real) {
+    return (long) ((double) real * speed());
+  }
 }

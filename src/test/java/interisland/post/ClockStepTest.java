@@ -24,20 +24,24 @@ class ClockStepTest {
 
   /** In the first case the source awaits its hop's reports, and in the second, receipts. */
   @ParameterizedTest
-  @CsvSource({"600000, 10", "10, 600000"})
-  void littleIsSentAgainWhileItsAcknowledgementIsOnTheWay(long firstHopMs, long secondHopMs) {
+  @CsvSource({"600000, 10, 1", "10, 600000, 1", "600000, 10, 3", "10, 600000, 3"})
+  void littleIsSentAgainWhileItsAcknowledgementIsOnTheWay(
+      long firstHopMs, long secondHopMs, int steps) {
     Space space = byRelay(firstHopMs, secondHopMs);
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
     var _ = new Orbiter(space, "r");
     a.write("b", Channel.DELTA, 10, PIECES / 10 * Mail.PIECE_BYTES);
     space.run(5 * MINUTE);
-    space.skip(3 * HOUR);
+    for (int step = 0; step < steps; step++) {
+      space.skip(3 * HOUR);
+      space.run(MINUTE);
+    }
     space.run(HOUR);
 
     assertThat(b.read("a", Channel.DELTA)).isEqualTo(10);
-    assertThat(space.direction("a", "r").parcels).isLessThan(PIECES + 100);
-    assertThat(space.direction("r", "b").parcels).isLessThan(PIECES + 100);
+    assertThat(space.direction("a", "r").parcels).isLessThan(PIECES + 100L * steps);
+    assertThat(space.direction("r", "b").parcels).isLessThan(PIECES + 100L * steps);
   }
 
   @Test
