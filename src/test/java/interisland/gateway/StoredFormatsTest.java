@@ -16,8 +16,6 @@ import interisland.trust.Curves;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,10 +27,13 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens bytes that an earlier build stored. A failure means that a disk format has changed: keep
- * reading the old one, or raise its version and run {@code bin/regenerate-formats}.
+ * Opens bytes that earlier builds stored. A failure means that a disk format has changed: keep
+ * reading the old one, and add a sample of the new with {@code bin/regenerate-formats}.
  */
 class StoredFormatsTest {
   private static final Name THARSIS = Name.of("tharsis.");
@@ -42,15 +43,23 @@ class StoredFormatsTest {
   private Path folder = Path.of("");
 
   @BeforeEach
-  void unpack(@TempDir Path empty) throws IOException {
+  void useFolder(@TempDir Path empty) {
     folder = empty;
-    try (FileSystem zip = FileSystems.newFileSystem(FormatFixture.FILE)) {
-      Folders.copy(zip.getPath("/"), folder);
-    }
   }
 
-  @Test
-  void theCheckpointAndTheLogGiveZonesHistoryTicketsAndLetters() {
+  @ParameterizedTest
+  @CsvSource({
+    "formats.zip, 95a112ab867e4fdad4e707db26c8295c74eb922627f17dffc12f8e0d605fa35c",
+    "formats-0.1.0.zip, 9438dddb04cdbec10f54f63a3eca23caf865e583f6bca53a35029c7f54c476d2",
+  })
+  void aReleasedSampleNeverChanges(String name, String sha256) {
+    assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);
+  }
+
+  @ParameterizedTest
+  @MethodSource("interisland.gateway.Samples#all")
+  void theCheckpointAndTheLogGiveZonesHistoryTicketsAndLetters(Path sample) throws IOException {
+    Samples.unpack(sample, folder);
     try (RocksDisk disk = new RocksDisk(folder.resolve("data"))) {
       Path first = Folders.list(disk.root().resolve("checkpoints")).getLast();
       open(disk, first, island -> check(island, List.of("checkpoint")));
@@ -59,8 +68,10 @@ class StoredFormatsTest {
     }
   }
 
-  @Test
-  void theBackupRestoresAlikeOnEveryNodeWithSerialsThatWrap() throws IOException {
+  @ParameterizedTest
+  @MethodSource("interisland.gateway.Samples#all")
+  void theBackupRestoresAlikeOnEveryNodeWithSerialsThatWrap(Path sample) throws IOException {
+    Samples.unpack(sample, folder);
     Path checkpoint = folder.resolve("unpacked");
     BackupFile.Label label = BackupFile.unpack(folder.resolve("backup"), checkpoint);
     long epoch = label.takenAt() + 1000;
@@ -96,6 +107,7 @@ class StoredFormatsTest {
 
   @Test
   void aBackupThatIsCutOrAlteredIsRefusedOrUnharmed() throws IOException {
+    Samples.unpack(Samples.FIRST, folder);
     byte[] whole = Files.readAllBytes(folder.resolve("backup"));
     BackupFile.Label label = BackupFile.unpack(folder.resolve("backup"), folder.resolve("sound"));
     Path bad = folder.resolve("bad");
