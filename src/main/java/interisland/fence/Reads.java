@@ -91,17 +91,17 @@ final class Reads {
       promptsWaiting |= early.element().prompt();
       gathered.add(early.remove());
     }
-    if (!gathered.isEmpty()) {
+    if (!gathered.isEmpty() && rounds.nanosToGather(now) <= 0) {
       begun.add(gathered);
       gathered = new ArrayList<>();
       rounds.begin(now);
     }
     rounds.tick(now);
-    if (promptsWaiting && register.leftBehind(now)) {
+    if (promptsWaiting && gathered.isEmpty() && register.leftBehind(now)) {
       promptsWaiting = false;
       begun.forEach(reads -> reads.removeIf(read -> read.prompt() && end(read, Optional.empty())));
     }
-    if (rounds.waiting() > 0 && !timerSet) {
+    if ((rounds.waiting() > 0 || !gathered.isEmpty()) && !timerSet) {
       timerSet = true;
       loop.schedule(
           1,

@@ -21,10 +21,10 @@ public final class Rounds {
   /** What {@link #nanosUntilTick} gives when no read is waiting. */
   public static final long NEVER = -1;
 
-  /** A peer that takes longer is slow, and another is asked. */
-  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** A peer may be slow for this long between two tries of a round. */
+  private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  private static final int MAX_DOUBLINGS = 3;
+  private static final long VIEW_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** About 200 ms. Counted in tries, not time, so that a pause of this node refuses nothing. */
   private static final int MAX_RETRIES = 27;
@@ -40,6 +40,7 @@ public final class Rounds {
 
   private static final class Round {
     long number;
+    long startedAt;
     Register.@Nullable Offer offer;
     long firstPhaseThrough;
     long secondPhaseThrough;
@@ -54,6 +55,7 @@ public final class Rounds {
   private final Listener listener;
   private final Wire wire;
   private final long channel;
+  private final RoundTrip trip = new RoundTrip();
   private final Round[] rounds = new Round[MAX_ROUNDS];
   private long oldestRound = 1;
   private long nextRound = 1;
@@ -96,6 +98,14 @@ public final class Rounds {
 
   public int waiting() {
     return (int) (begun - settled);
+  }
+
+  /**
+   * How long new reads had better gather for one round: until the round under way has ended, or is
+   * late. Zero or less if they need not.
+   */
+  public long nanosToGather(long now) {
+    return begun == settled ? 0 : round(nextRound - 1).startedAt + trip.usualNanos() - now;
   }
 
   /** Whether the waiting reads would be better passed to a peer, after {@link #abandon}. */
@@ -158,7 +168,7 @@ public final class Rounds {
       giveUpOnSlowPeers(now);
       refuseAll();
     } else {
-      tickAt = now + (SLOW_NANOS << Math.min(retries, MAX_DOUBLINGS));
+      tickAt = now + Math.min(trip.slowNanos() << retries, MAX_RETRY_NANOS);
       start(now, true);
     }
   }
@@ -169,6 +179,7 @@ public final class Rounds {
     long position = offer.view().position();
     Round round = round(nextRound);
     round.number = nextRound++;
+    round.startedAt = now;
     round.offer = offer;
     round.firstPhaseThrough = begun;
     round.secondPhaseThrough =
@@ -208,12 +219,12 @@ public final class Rounds {
   }
 
   private boolean isSlow(int index, long now) {
-    return (owing & Quorum.bit(index)) != 0 && now - owingSince[index] >= SLOW_NANOS;
+    return (owing & Quorum.bit(index)) != 0 && now - owingSince[index] >= trip.slowNanos();
   }
 
   private void giveUpOnSlowPeers(long now) {
     for (int index = 0; timed != null && index < timed.peers.length; index++) {
-      if (now - owingSince[index] > SLOW_NANOS << MAX_DOUBLINGS && isSlow(index, now)) {
+      if (now - owingSince[index] > MAX_RETRY_NANOS && isSlow(index, now)) {
         timed.peers[index].giveUp();
       }
     }
@@ -227,6 +238,9 @@ public final class Rounds {
     round.highestFloor = Math.max(round.highestFloor, floor);
     if (!quorum.metBy(round.replied)) {
       return;
+    }
+    if (!round.concluded) {
+      trip.took(now - round.startedAt);
     }
     if (quorum.spansChange()) {
       register.seal(view.position());
@@ -253,8 +267,8 @@ public final class Rounds {
   }
 
   private void secondPhase(long now) {
-    progress(now);
     awaitingView = register.built() < learnedFloor;
+    progress(now);
     if (!awaitingView) {
       register.reconsider();
       start(now, false);
@@ -286,7 +300,7 @@ public final class Rounds {
 
   private void progress(long now) {
     retries = 0;
-    tickAt = now + SLOW_NANOS;
+    tickAt = now + (awaitingView ? VIEW_POLL_NANOS : trip.slowNanos());
   }
 
   private Round round(long number) {

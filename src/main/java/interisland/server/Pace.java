@@ -11,7 +11,6 @@ final class Pace {
   /** For each query of the last batch but the first, so one question at a time never waits. */
   private static final long CALM_NANOS_PER_QUERY = 25_000;
 
-  /** Also how long a round may take before the next one starts without it. */
   private static final long MAX_CALM_NANOS = 500_000;
 
   private static final long BUSY_NANOS = 500_000;
@@ -25,10 +24,14 @@ final class Pace {
     takenAt = now;
   }
 
-  /** Zero or less if the next batch may be taken now. */
-  long nanosToGather(long now, boolean roundUnderWay) {
-    boolean overlaps = roundUnderWay && !backlog;
-    return takenAt - now + (overlaps ? Math.max(gapNanos, MAX_CALM_NANOS) : gapNanos);
+  /**
+   * Zero or less if the next batch may be taken now.
+   *
+   * @param roundNanos how long the round under way is worth waiting for
+   */
+  long nanosToGather(long now, long roundNanos) {
+    long gap = takenAt - now + gapNanos;
+    return backlog ? gap : Math.max(gap, roundNanos);
   }
 
   /**

@@ -153,7 +153,7 @@ final class UdpWorker implements AutoCloseable {
   }
 
   private long nanosToGather(long now) {
-    return pace.nanosToGather(now, rounds.waiting() > 0);
+    return pace.nanosToGather(now, rounds.nanosToGather(now));
   }
 
   private void receive(long now) {
