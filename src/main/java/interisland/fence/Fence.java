@@ -43,6 +43,7 @@ public final class Fence implements Views {
   private final Wire wire;
   private final Reads reads;
   private final Passing passing;
+  private final Packer answers;
   private long announced;
   private boolean recheckSet;
 
@@ -56,7 +57,13 @@ public final class Fence implements Views {
     this.wire = new Wire(register);
     this.beatChannel = random.nextLong();
     this.reads = new Reads(register, loop, network, random.nextLong());
-    this.passing = new Passing(register, loop, network, wire, random.nextLong());
+    this.passing =
+        new Passing(
+            register,
+            loop,
+            new Packer(Message.Kind.QUERIES, loop, network, wire),
+            random.nextLong());
+    this.answers = new Packer(Message.Kind.ANSWERS, loop, network, wire);
     loop.repeat(BEAT_MS, this::beat);
   }
 
@@ -112,12 +119,15 @@ public final class Fence implements Views {
           peer.replied();
         }
       }
-      case QUERY -> {
+      case QUERIES -> {
         if (peer != null) {
-          loop.execute(() -> answerFor(peer, message));
+          loop.execute(
+              () ->
+                  Packer.unpack(message)
+                      .forEach(query -> answerFor(peer, message.channel(), query)));
         }
       }
-      case ANSWER -> loop.execute(() -> passing.receive(message));
+      case ANSWERS -> loop.execute(() -> passing.receive(message));
       case BUILT -> {}
     }
     return null;
@@ -180,18 +190,16 @@ public final class Fence implements Views {
 
   /** The answer goes to the peer's own address, so a replayed query tells its sender nothing. */
   @SuppressWarnings("FutureReturnValueIgnored") // without an answer, the peer times out
-  private void answerFor(Peer peer, Message query) {
+  private void answerFor(Peer peer, long channel, Packer.Item query) {
     answerer
-        .apply(query.body())
+        .apply(query.bytes())
         .thenAcceptAsync(
             answer ->
-                network.send(
-                    peer.member.address(),
-                    wire.write(
-                        Message.Kind.ANSWER,
-                        query.channel(),
+                answers.add(
+                    peer,
+                    channel,
+                    new Packer.Item(
                         query.number(),
-                        0,
                         answer.length > MAX_PASSED_BYTES ? Message.NO_BODY : answer)),
             loop);
   }

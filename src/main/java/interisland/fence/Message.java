@@ -28,9 +28,9 @@ record Message(
     FLOOR(2),
     /** I have built a new view. It needs no reply. */
     BUILT(3),
-    /** Answer this for me, as I am behind. */
-    QUERY(4),
-    ANSWER(5);
+    /** Answer these for me, as I am behind. The body is a {@link Packer}'s. */
+    QUERIES(6),
+    ANSWERS(7);
 
     final byte code;
 

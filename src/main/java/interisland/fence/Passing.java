@@ -24,16 +24,15 @@ final class Passing {
   private static final long SECOND_TRY_MS = 10;
 
   /** A peer is not keeping up if the next query in its queue is this old. */
-  private static final long CONGESTED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long CONGESTED_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
-  private static final int MAX_QUEUED_WHEN_CONGESTED = 16;
+  private static final int MAX_QUEUED_WHEN_CONGESTED = 64;
 
   private record Passed(long since, CompletableFuture<byte[]> answer) {}
 
   private final Register register;
   private final Loop loop;
-  private final FenceNetwork network;
-  private final Wire wire;
+  private final Packer queries;
   private final long channel;
   private final Map<Long, Passed> outstanding = new LinkedHashMap<>();
   private long number;
@@ -46,11 +45,10 @@ final class Passing {
   private long lastAnswerer;
   private long lastAnswerAt;
 
-  Passing(Register register, Loop loop, FenceNetwork network, Wire wire, long channel) {
+  Passing(Register register, Loop loop, Packer queries, long channel) {
     this.loop = loop;
     this.register = register;
-    this.network = network;
-    this.wire = wire;
+    this.queries = queries;
     this.channel = channel;
     lastAnswerAt = loop.nanos();
   }
@@ -66,16 +64,16 @@ final class Passing {
     }
     long own = ++number;
     outstanding.put(own, new Passed(now, answer));
-    byte[] message = wire.write(Message.Kind.QUERY, channel, own, 0, query);
-    network.send(first.get().member.address(), message);
+    Packer.Item item = new Packer.Item(own, query);
+    queries.add(first.get(), channel, item);
     loop.schedule(
         SECOND_TRY_MS,
         () -> {
-          if (outstanding.containsKey(own)) {
+          if (outstanding.containsKey(own) && lastAnswerAt - now <= 0) {
             register.peers().stream()
                 .filter(
                     peer -> !peer.equals(first.get()) && peer.responsive() && peer.built > built)
-                .forEach(peer -> network.send(peer.member.address(), message));
+                .forEach(peer -> queries.add(peer, channel, item));
           }
         });
   }
@@ -97,18 +95,24 @@ final class Passing {
                 .thenComparingLong(peer -> peer.built));
   }
 
-  void receive(Message answer) {
-    Passed passed = answer.channel() == channel ? outstanding.remove(answer.number()) : null;
+  void receive(Message answers) {
+    if (answers.channel() == channel) {
+      Packer.unpack(answers).forEach(answer -> receive(answers.sender(), answer));
+    }
+  }
+
+  private void receive(long sender, Packer.Item answer) {
+    Passed passed = outstanding.remove(answer.number());
     if (passed == null) {
       return;
     }
     dequeued = Math.max(dequeued, answer.number());
-    lastAnswerer = answer.sender();
+    lastAnswerer = sender;
     lastAnswerAt = loop.nanos();
-    if (answer.body().length == 0) {
+    if (answer.bytes().length == 0) {
       passed.answer().completeExceptionally(unanswered());
     } else {
-      passed.answer().complete(answer.body());
+      passed.answer().complete(answer.bytes());
     }
   }
 

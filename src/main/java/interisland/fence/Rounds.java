@@ -105,7 +105,9 @@ public final class Rounds {
    * late. Zero or less if they need not.
    */
   public long nanosToGather(long now) {
-    return begun == settled ? 0 : round(nextRound - 1).startedAt + trip.usualNanos() - now;
+    return begun == settled && !leftBehind(now)
+        ? 0
+        : round(nextRound - 1).startedAt + trip.usualNanos() - now;
   }
 
   /** Whether the waiting reads would be better passed to a peer, after {@link #abandon}. */
