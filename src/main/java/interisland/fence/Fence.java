@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class Fence implements Views {
   private final AtomicBoolean stepQueued = new AtomicBoolean();
   private final long beatChannel;
   private volatile long beats;
+  private volatile Consumer<Boolean> lagWatcher = _ -> {};
   private volatile Function<byte[], CompletableFuture<byte[]>> answerer =
       query -> CompletableFuture.failedFuture(Reads.noMajority());
 
@@ -70,6 +72,12 @@ public final class Fence implements Views {
   /** Takes each new view, in order, from the state loop. */
   public void publish(View view) {
     register.add(view);
+    lagWatcher.accept(register.farBehind(loop.nanos()));
+  }
+
+  /** Sets what hears after each view, on the state loop, whether the node is still far behind. */
+  public void watchLag(Consumer<Boolean> watcher) {
+    lagWatcher = watcher;
   }
 
   /**

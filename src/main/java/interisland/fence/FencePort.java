@@ -31,7 +31,7 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   }
 
   private void run(Fence fence) {
-    Urgency.claim(SLICE_NANOS);
+    Urgency.claimMost(SLICE_NANOS);
     Batch batch = new Batch(BATCH, MAX_DATAGRAM_BYTES);
     while (!socket.isStopped()) {
       socket.awaitAndReceive(batch);

@@ -78,6 +78,7 @@ public final class GatewayProcess {
                 Clock.systemUTC(),
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
+    gateway.fence().watchLag(Urgency.gear());
     gateway.start();
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,9 @@ public final class Urgency {
 
   /** Three times an ordinary thread's share. More would starve the compiler of a cold node. */
   private static final int NICE = -5;
+
+  /** Three times that again. */
+  private static final int NICE_MOST = -12;
 
   // struct sched_attr
   private static final int ATTRIBUTE_BYTES = 48;
@@ -40,8 +45,27 @@ public final class Urgency {
    * @param sliceNanos from Linux 6.12, a waking thread preempts one whose slice is longer
    */
   public static void claim(long sliceNanos) {
+    claim(NICE, sliceNanos);
+  }
+
+  /** As {@link #claim}, for a thread that even the other urgent ones wait for. */
+  public static void claimMost(long sliceNanos) {
+    claim(NICE_MOST, sliceNanos);
+  }
+
+  /** For one thread, which calls it: the most urgency while given true, and otherwise the usual. */
+  public static Consumer<Boolean> gear() {
+    AtomicBoolean engaged = new AtomicBoolean();
+    return most -> {
+      if (engaged.getAndSet(most) != most) {
+        claim(most ? NICE_MOST : NICE, USUAL_SLICE);
+      }
+    };
+  }
+
+  private static void claim(int nice, long sliceNanos) {
     Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
-    if (number != null && !set(number, NICE, sliceNanos)) {
+    if (number != null && !set(number, nice, sliceNanos)) {
       set(number, 0, sliceNanos);
     }
   }

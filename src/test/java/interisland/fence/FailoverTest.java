@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,72 @@ class FailoverTest {
     load(20);
 
     assertThat(load(100).slowestMs()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void roundsOnALongNetworkAskOnePeerOnceARoundTrip() {
+    island.leastDelayMicros = 1500;
+    load(200);
+    long before = island.datagrams;
+
+    Service service = load(900);
+
+    assertThat(island.datagrams - before).isLessThan(2 * 900 / 3 + 100);
+    assertThat(service.slowestMs()).isLessThanOrEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1500", "c, 1500", "a, 6000", "c, 6000"})
+  void aDeathOnALongNetworkCostsLittle(String dying, int oneWayMicros) {
+    island.leastDelayMicros = oneWayMicros;
+    load(500);
+    island.node(dying).host.kill();
+
+    Service service = load(1000);
+
+    assertThat(service.slowestMs()).isLessThan(30);
+    assertThat(service.answered()).isGreaterThan(970 * LOOKUPS_PER_MS);
+  }
+
+  @Test
+  void passedQueriesShareDatagrams() {
+    leaveBehind();
+    long before = island.datagrams;
+
+    int answered = load(100).answered();
+
+    assertThat(answered).isEqualTo(100 * LOOKUPS_PER_MS);
+    assertThat(island.datagrams - before).isLessThan(answered);
+  }
+
+  @Test
+  void morePassedQueriesThanADatagramHoldsAreAllAnswered() {
+    leaveBehind();
+    List<CompletableFuture<Long>> answers =
+        Stream.generate(island.node("b")::lookUp).limit(500).toList();
+
+    island.scheduler.runFor(2);
+
+    long shown = island.node("a").fence.latest().position();
+    assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(shown));
+  }
+
+  @Test
+  void aNodeKnowsWhileItIsFarBehind() {
+    List<Boolean> heard = new ArrayList<>();
+    FenceIsland.Node slow = island.node("b");
+    slow.fence.watchLag(heard::add);
+    update(10);
+    slow.host.pause();
+    slow.applyMicros = 30_000;
+    slow.fetchesCheckpoints = false;
+    update(150);
+    island.scheduler.runFor(1000);
+    slow.host.resume();
+
+    load(1000);
+
+    assertThat(heard).startsWith(false).containsSequence(true, true, true).endsWith(true, false);
   }
 
   /** Commits every 10 ms for so long, and a waits for each to show. */

@@ -31,6 +31,7 @@ final class FenceIsland {
   final Set<String> cutLinks = new HashSet<>();
   final List<Runnable> recording = new ArrayList<>();
   double loss;
+  int leastDelayMicros = 1;
   int delayMicros = 100;
   long datagrams;
 
@@ -160,6 +161,6 @@ final class FenceIsland {
     if (recording.size() < 5000) {
       recording.add(arrive);
     }
-    world.scheduleNanos(1000L * (1 + random.nextInt(delayMicros)), arrive);
+    world.scheduleNanos(1000L * (leastDelayMicros + random.nextInt(delayMicros)), arrive);
   }
 }

@@ -12,6 +12,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.fence.Fence;
 import interisland.fence.FencePort;
+import interisland.lab.Ports;
 import interisland.ledger.Draft;
 import interisland.ledger.StoredLedger;
 import interisland.state.View;
@@ -53,6 +54,7 @@ final class SocketIsland implements AutoCloseable {
   volatile CompletableFuture<TicketDesk.Pending> ticket =
       CompletableFuture.completedFuture(new TicketDesk.Pending("t1", OptionalLong.empty()));
 
+  private final Ports ports = new Ports();
   private final ThreadLoop stateLoop = new ThreadLoop("state");
   private final ZoneTables zones = new ZoneTables();
   private final StoredLedger ledger = new StoredLedger(new MemoryStore(), zones);
@@ -85,7 +87,9 @@ final class SocketIsland implements AutoCloseable {
             return ticket;
           };
       answerer = new Answerer(fence, loop, access, desk, exchange, () -> 0, _ -> {});
-      server = DnsServer.start(new InetSocketAddress(listen, 0), 2, answerer, port, limits);
+      server =
+          DnsServer.start(
+              new InetSocketAddress(listen, ports.next().getPort()), 2, answerer, port, limits);
     }
 
     InetSocketAddress address() {
@@ -168,5 +172,6 @@ final class SocketIsland implements AutoCloseable {
       node.close();
     }
     stateLoop.close();
+    ports.close();
   }
 }
