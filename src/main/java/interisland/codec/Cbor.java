@@ -1,7 +1,10 @@
 package interisland.codec;
 
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -10,7 +13,20 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  */
 public final class Cbor {
   private static final CBORMapper MAPPER =
-      CBORMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
+      CBORMapper.builder(
+              CBORFactory.builder().recyclerPool(JsonRecyclerPools.sharedHybridPool()).build())
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .addModule(new DirectConstruction())
+          .build();
+
+  /** A reader knows its deserializer, which the mapper would look up in two caches each time. */
+  private static final ClassValue<ObjectReader> READERS =
+      new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+          return MAPPER.readerFor(type);
+        }
+      };
 
   private Cbor() {}
 
@@ -25,7 +41,7 @@ public final class Cbor {
   public static <T> T decode(byte[] bytes, int offset, Class<T> type) {
     T value;
     try {
-      value = MAPPER.readValue(bytes, offset, bytes.length - offset, type);
+      value = type.cast(READERS.get(type).readValue(bytes, offset, bytes.length - offset));
     } catch (JacksonException e) {
       throw new MalformedException("not a valid " + type.getSimpleName(), e);
     }

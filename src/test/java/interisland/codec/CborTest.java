@@ -37,6 +37,24 @@ class CborTest {
     assertThat(Cbor.decode(Cbor.encode(new Order.Stop()), Order.class)).isEqualTo(new Order.Stop());
   }
 
+  record Loose(int count) {}
+
+  record Strict(int count) {
+    Strict {
+      if (count < 0) {
+        throw new IllegalArgumentException("negative");
+      }
+    }
+  }
+
+  @Test
+  void whatAConstructorRefusesIsMalformed() {
+    assertThat(Cbor.decode(Cbor.encode(new Loose(1)), Strict.class)).isEqualTo(new Strict(1));
+    assertThatThrownBy(() -> Cbor.decode(Cbor.encode(new Loose(-1)), Strict.class))
+        .isInstanceOf(MalformedException.class)
+        .hasRootCauseMessage("negative");
+  }
+
   @Test
   void junkIsMalformed() {
     assertThatThrownBy(() -> Cbor.decode(new byte[] {(byte) 0xbf, 1}, Order.class))
