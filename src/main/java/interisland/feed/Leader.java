@@ -32,7 +32,7 @@ final class Leader {
     this.inbox = inbox;
     copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
     crowding = new Crowding(context);
-    sender = new Sender(context, copyMaker, crowding);
+    sender = new Sender(context, () -> registry.get().own(), copyMaker, crowding);
   }
 
   /**

@@ -8,11 +8,14 @@ import interisland.ledger.Ledger;
 import interisland.ledger.Step;
 import interisland.zone.Zone;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,12 @@ final class Sender {
   /** Bounds the work of one command, which writes the letter to each one's outbox. */
   private static final int MAX_ALIKE = 64;
 
+  /**
+   * How long a subscriber that has been sent everything waits for more. A letter costs a signature,
+   * and log entries at each island, and a stream of changes would otherwise make one for each.
+   */
+  private static final long REST_MS = 250;
+
   private record Alike(Pipeline.Plan plan, List<Subscriber> subscribers) {}
 
   private record Stretch(
@@ -43,8 +52,13 @@ final class Sender {
   private final Context context;
   private final CopyMaker copyMaker;
   private final Crowding crowding;
+  private final Supplier<Feed> own;
 
-  Sender(Context context, CopyMaker copyMaker, Crowding crowding) {
+  /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
+  private final Set<Pipeline> resting = new HashSet<>();
+
+  Sender(Context context, Supplier<Feed> own, CopyMaker copyMaker, Crowding crowding) {
+    this.own = own;
     this.crowding = crowding;
     this.context = context;
     this.copyMaker = copyMaker;
@@ -113,7 +127,7 @@ final class Sender {
           ? bulletin(feed, listSent)
           : null;
     }
-    if (beat.number() < state.beat) {
+    if (beat.number() < state.beat || resting.contains(subscriber.pipeline)) {
       return null;
     }
     List<Long> owedCopies = new ArrayList<>();
@@ -162,9 +176,9 @@ final class Sender {
     Pipeline pipeline = subscriber.pipeline;
     List<Stretch> stretches = new ArrayList<>();
     long room = SEGMENT_BYTES;
-    for (int left = subscriber.due.size();
-        left > 0 && room > ZONE_BYTES && owedCopies.size() < MAX_SMALL_COPIES;
-        left--) {
+    boolean toHeads = true;
+    int left = subscriber.due.size();
+    for (; left > 0 && room > ZONE_BYTES && owedCopies.size() < MAX_SMALL_COPIES; left--) {
       Long next = subscriber.due.ceiling(pipeline.nextZone);
       long id = next == null ? subscriber.due.first() : next;
       pipeline.nextZone = id + 1;
@@ -209,8 +223,31 @@ final class Sender {
       }
       stretches.add(stretch);
       room -= bytes + ZONE_BYTES;
+      toHeads &= stretch.steps().getLast().sequence() == zone.head().sequence();
     }
-    return stretches.isEmpty() ? null : write(feed, stretches);
+    if (stretches.isEmpty()) {
+      return null;
+    }
+    if (feed.own && toHeads && left == 0 && owedCopies.isEmpty()) {
+      rest(pipeline);
+    }
+    return write(feed, stretches);
+  }
+
+  /** All rests end together, so that those who are current go on sharing their letters. */
+  private void rest(Pipeline pipeline) {
+    if (resting.isEmpty()) {
+      context
+          .replica()
+          .loop()
+          .schedule(
+              REST_MS,
+              () -> {
+                resting.clear();
+                pump(own.get());
+              });
+    }
+    resting.add(pipeline);
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */

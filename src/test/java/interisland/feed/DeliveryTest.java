@@ -55,6 +55,21 @@ class DeliveryTest {
   }
 
   @Test
+  void aStreamOfChangesSharesFourLettersASecond() {
+    sea.awaitEqual("earth", earth, mars);
+    sea.run(1000);
+    sea.network.sent.clear();
+    for (int i = 0; i < 1000; i++) {
+      earth.edit("earth");
+      sea.run(2);
+    }
+    sea.awaitEqual("earth", earth, mars);
+    assertThat(sea.network.sent)
+        .filteredOn(letter -> letter.channel() == Post.Channel.DELTA)
+        .hasSizeBetween(8, 10);
+  }
+
+  @Test
   void sendsALargeCopyInPartsWhileItsZoneChangesAndBothEndsRestart() {
     earth.add("big.earth", 90_000);
     for (int i = 0; i < 60; i++) {
