@@ -14,9 +14,7 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
-import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
@@ -66,8 +64,6 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   private static final int MAX_UNCOMMITTED_ENTRIES = 64;
   private static final int MAX_ENTRIES_FROM_DISK = 256;
-  private static final long FIRST_TURN_MS = 3;
-  private static final long TURN_MS = 20;
   private static final long QUIET_NANOS = 50_000_000;
 
   private final LogStore log;
@@ -78,6 +74,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private final RaftStorage storage;
   private final RaftNodeImpl node;
   private final RaftState state;
+  private final Elections elections;
 
   private @Nullable AppendEntriesSuccessResponse acknowledged;
   private long acknowledgedNanos;
@@ -110,6 +107,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
                 .setClock(clock)
                 .build();
     state = node.state();
+    elections =
+        new Elections(node, clock, (delayMs, task) -> loop.schedule(delayMs, () -> step(task)));
   }
 
   void start() {
@@ -161,30 +160,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     node.transferLeadership(RaftModels.endpoint(successor));
   }
 
-  /**
-   * If the peer is the leader, takes its heartbeats for overdue now. The voters stand in turn, so
-   * that they do not split the vote. Those who still hear the leader refuse, as in any pre-vote.
-   */
+  /** See {@link Elections#suspect}. */
   void suspect(Member peer) {
-    if (!peer.equals(leader())) {
-      return;
-    }
-    clock.skip(silenceMillis());
-    int turn =
-        voters().stream()
-            .filter(voter -> !voter.equals(peer))
-            .toList()
-            .indexOf(RaftModels.member(state.localEndpoint()));
-    Runnable stand =
-        () -> {
-          if (peer.equals(leader()) && node.isLeaderHeartbeatTimeoutElapsed()) {
-            node.leader(null);
-            node.runPreVote();
-          }
-        };
-    if (turn >= 0) {
-      loop.schedule(FIRST_TURN_MS + turn * TURN_MS, () -> step(stand));
-    }
+    elections.suspect(peer);
   }
 
   void receive(Member sender, byte[] bytes) {
@@ -195,11 +173,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         && hinted.hint() > last()) {
       stop();
       owner.forgot();
-    } else if (message instanceof PreVoteResponse && message.getTerm() > term() + 1) {
-      // MicroRaft ignores this term. The node with the longer log would then never get a vote from
-      // the node with the later term, nor give it one.
-      execute(() -> node.toFollower(message.getTerm()));
-    } else if (!isBallotForNonVoter(message)) {
+    } else if (elections.admits(sender, message)) {
       node.handle(
           message instanceof AppendEntriesFailureResponse refusal
               ? skipBack(refusal, hinted.hint())
@@ -212,6 +186,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     if (RaftModels.isPhantom(target) || repeatsAcknowledgement(message)) {
       return;
     }
+    elections.sent(RaftModels.member(target), message);
     storage.attempt(
         () -> {
           RaftMessage sent =
@@ -252,7 +227,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   /** MicroRaft's own jitter is too small at our speed to break a tie between candidates. */
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    long millis = clock.realMillis(unit.toMillis(delay));
+    long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
     loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
   }
 
@@ -287,15 +262,6 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     } else {
       owner.stepped();
     }
-  }
-
-  /**
-   * MicroRaft counts a candidate's own vote even when its log holds its removal, as does that of a
-   * node which is catching up to be added again. It could then lead with a log that is too short.
-   */
-  private boolean isBallotForNonVoter(RaftMessage message) {
-    return (message instanceof PreVoteResponse || message instanceof VoteResponse)
-        && !state.effectiveGroupMembers().isVotingMember(state.localEndpoint());
   }
 
   /**
