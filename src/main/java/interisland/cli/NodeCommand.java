@@ -23,7 +23,11 @@ final class NodeCommand implements Callable<Integer> {
   private Path file = Path.of("");
 
   @Override
-  public Integer call() throws Exception {
+  public Integer call() throws IOException {
+    return run(file);
+  }
+
+  static int run(Path file) throws IOException {
     NodeConfig config = NodeConfig.read(file);
     config
         .unaddressedNeighbours()

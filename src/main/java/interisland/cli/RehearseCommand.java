@@ -6,23 +6,39 @@ import interisland.lab.LabStarter;
 import interisland.lab.Spawner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /**
- * Runs a small lab and the client commands in one process, so that the launcher can record the
- * classes that they load.
+ * Runs a small lab and the client commands, so that the launcher can record the classes that they
+ * load. The nodes share a second process, which is recorded apart.
  */
 @Command(name = "rehearse", hidden = true)
 final class RehearseCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR")
+  @Parameters(index = "0", paramLabel = "DIR")
   private Path folder = Path.of("");
+
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "JAVA")
+  private List<String> java = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    try (RehearsalNodes nodes = new RehearsalNodes(java)) {
+      rehearse(
+          Spawner.through(
+              command ->
+                  command.getFirst().equals("node")
+                      ? nodes.start(command.getLast())
+                      : RehearsalNodes.inThread(command.toArray(String[]::new))));
+    }
+    return 0;
+  }
+
+  private void rehearse(Spawner spawner) throws IOException, InterruptedException {
     Path file = Main.home().resolve("examples/small.toml");
-    Lab lab = LabStarter.up(Scenario.read(file), folder, 1, Spawner.inThreads(Main::run), _ -> {});
+    Lab lab = LabStarter.up(Scenario.read(file), folder, 1, spawner, _ -> {});
     String dir = "--dir=" + folder;
     Main.run("check", file.toString());
     Main.run("update", "--zone=earth.", "--add=new.earth. 60 IN A 10.0.0.9", dir, "--island=earth");
@@ -30,6 +46,5 @@ final class RehearseCommand implements Callable<Integer> {
     Main.run("status", dir);
     Main.run("lab", "status", dir);
     new RehearsalTraffic(lab.endpoints()).run();
-    return 0;
   }
 }

@@ -3,6 +3,7 @@ package interisland.lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -30,16 +31,14 @@ public final class Spawner {
         });
   }
 
-  /** Each is a thread that runs this command line, until this process ends. */
-  public static Spawner inThreads(Function<String[], Integer> command) {
+  /** Each is left to a function, which takes its command line and gives its status in the end. */
+  public static Spawner through(Function<List<String>, CompletableFuture<Integer>> command) {
     return new Spawner(
         process -> {
           Files.createFile(process.log());
-          String[] arguments = {process.spec().command(), process.config().toString()};
           return new Child(
               ProcessHandle.current().pid(),
-              CompletableFuture.supplyAsync(
-                  () -> command.apply(arguments), Thread.ofPlatform().daemon()::start));
+              command.apply(List.of(process.spec().command(), process.config().toString())));
         });
   }
 
