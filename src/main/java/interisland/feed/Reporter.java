@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 final class Reporter {
   private static final long REPORT_PAUSE_MS = 5000;
   private static final long REPORT_PAUSE_REAL_MS = 500;
+  private static final long BUSY_PAUSE_MS = 30_000;
+  private static final long BUSY_PAUSE_REAL_MS = 1000;
   private static final long RETRY_PAUSE_MS = 30_000;
   private static final long RETRY_PAUSE_REAL_MS = 2000;
 
@@ -62,14 +64,19 @@ final class Reporter {
         state.unreported.isEmpty()
             ? context.since(Math.max(state.heardAt, state.reportedAt))
                 >= context.atLeast(SILENCE_MS, SILENCE_REAL_MS) + 2 * quietMs
-            : state.unreported.size() >= ZONES_A_REPORT
-                || context.since(state.reportedAt)
-                    >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS);
+            : state.unreported.size() >= ZONES_A_REPORT || hasGathered(state);
     due |=
         state.parkedBytes > 0
             && context.since(state.reportedAt)
                 >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
     return due && context.post().room(upstream, Post.Channel.CONTROL) > 0;
+  }
+
+  /** Acknowledgements only free history, so while letters keep coming they are few. */
+  private boolean hasGathered(Feed.State state) {
+    return context.since(Math.max(state.heardAt, state.reportedAt))
+            >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS)
+        || context.since(state.reportedAt) >= context.atLeast(BUSY_PAUSE_MS, BUSY_PAUSE_REAL_MS);
   }
 
   void report(Feed feed) {

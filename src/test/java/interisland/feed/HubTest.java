@@ -39,6 +39,24 @@ class HubTest {
   }
 
   @Test
+  void aStreamOfChangesIsAcknowledgedSeldomAndItsEndSoon() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub", "earth.");
+    sea.awaitEqual("earth", earth, hub);
+    sea.run(40_000);
+    sea.network.sent.clear();
+    for (int second = 0; second < 100; second++) {
+      earth.edit("earth");
+      sea.run(1000);
+    }
+    sea.run(6000);
+    assertThat(sea.network.sent)
+        .filteredOn(letter -> letter.from().equals("hub"))
+        .hasSizeBetween(4, 6);
+    assertThat(earth.feeds.trace(Name.of("earth"), 101).confirmed()).contains("hub");
+  }
+
+  @Test
   void aHubPassesOnLargeTransactionsWhileEveryoneRestarts() {
     Island earth = sea.found("earth");
     Island hub = sea.found("hub");
