@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,12 @@ public final class Scale {
     Map<String, Object> summary = new LinkedHashMap<>();
     summary.put("count", ratios.length);
     summary.put("over_target", Arrays.stream(ratios).filter(ratio -> ratio > 1.2).count());
+    DoubleSummaryStatistics inTurn =
+        arrivals.stream().mapToDouble(Traffic.Arrival::ratioInTurn).summaryStatistics();
+    summary.put(
+        "over_target_in_turn", arrivals.stream().filter(each -> each.ratioInTurn() > 1.2).count());
+    summary.put("ratio_in_turn_p100", Math.round(inTurn.getMax() * 1000) / 1000.0);
+    summary.put("ratio_in_turn_p0", Math.round(inTurn.getMin() * 1000) / 1000.0);
     for (int percent : new int[] {50, 99, 100}) {
       int rank = (ratios.length - 1) * percent / 100;
       summary.put("ratio_p" + percent, Math.round(ratios[rank] * 1000) / 1000.0);

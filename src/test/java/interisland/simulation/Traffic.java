@@ -8,6 +8,8 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.gateway.Genesis.OwnZone;
 import interisland.ledger.Ledger;
+import interisland.plan.Hop;
+import interisland.plan.Plan;
 import interisland.plan.Routes;
 import interisland.update.Transaction;
 import interisland.zone.Head;
@@ -28,10 +30,16 @@ final class Traffic {
    * One transaction at one subscriber.
    *
    * @param leastMs the earliest arrival that the plan allows, round the dead parties
+   * @param inTurnMs the same, given that the origin's earlier transactions cross the last hop first
    */
-  record Arrival(String origin, String island, long atMs, long tookMs, long leastMs) {
+  record Arrival(
+      String origin, String island, long atMs, long tookMs, long leastMs, long inTurnMs) {
     double ratio() {
       return (double) tookMs / (double) leastMs;
+    }
+
+    double ratioInTurn() {
+      return (double) tookMs / (double) inTurnMs;
     }
   }
 
@@ -123,19 +131,48 @@ final class Traffic {
   }
 
   List<Arrival> arrivals(boolean fromEarth) {
-    return seen.stream()
-        .filter(each -> each.origin.equals(EARTH) == fromEarth)
-        .map(this::timed)
-        .toList();
+    Map<List<String>, Long> previous = new HashMap<>();
+    List<Arrival> arrivals = new ArrayList<>();
+    for (Seen each : seen) {
+      if (each.origin.equals(EARTH) == fromEarth) {
+        Written source = requireNonNull(written.get(each.origin)).get(each.index);
+        long bytes = BYTES_A_LETTER + (long) BYTES_AN_EDIT * source.edits;
+        long least =
+            routes
+                .route(each.origin, each.island, source.at, bytes, dead)
+                .orElseThrow()
+                .arrivalMs();
+        long inTurn =
+            previous.merge(
+                List.of(each.origin, each.island),
+                least,
+                (before, alone) -> Math.max(alone, following(before, each.island, bytes)));
+        arrivals.add(
+            new Arrival(
+                each.origin,
+                each.island,
+                source.at - World.START,
+                each.at - source.at,
+                least - source.at,
+                inTurn - source.at));
+      }
+    }
+    return arrivals;
   }
 
-  private Arrival timed(Seen each) {
-    Written source = requireNonNull(written.get(each.origin)).get(each.index);
-    long bytes = BYTES_A_LETTER + (long) BYTES_AN_EDIT * source.edits;
-    long least =
-        routes.route(each.origin, each.island, source.at, bytes, dead).orElseThrow().arrivalMs();
-    return new Arrival(
-        each.origin, each.island, source.at - World.START, each.at - source.at, least - source.at);
+  /** When bytes can reach an island if they follow, from any neighbour, what came at that time. */
+  private long following(long arrival, String island, long bytes) {
+    Plan plan = routes.plan();
+    long earliest = Long.MAX_VALUE;
+    for (String from : plan.neighbours(island)) {
+      if (!dead.contains(from)) {
+        Hop hop = plan.carry(from, island, arrival, 0).orElseThrow();
+        long left = arrival - (hop.arrivalMs() - hop.departureMs());
+        earliest =
+            Math.min(earliest, plan.carry(from, island, left, bytes).orElseThrow().arrivalMs());
+      }
+    }
+    return earliest;
   }
 
   private void write(Site site, int edits) {
