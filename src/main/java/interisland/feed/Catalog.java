@@ -42,6 +42,7 @@ final class Catalog {
       new TreeSet<>(Comparator.comparingLong(Stamp::version).thenComparingLong(Stamp::id));
   private final NavigableMap<Long, Integer> bounds = new TreeMap<>();
   private SortedMap<Long, byte[]> buckets = new TreeMap<>();
+  private long reshapedAt;
 
   Catalog(Store store, String origin) {
     rows = new Table<>(store, Rows.LISTINGS.key(origin), Row.class);
@@ -73,6 +74,12 @@ final class Catalog {
 
   boolean hasChangedAfter(long version) {
     return (!byVersion.isEmpty() && byVersion.getLast().version() > version)
+        || isReshapedAfter(version);
+  }
+
+  /** Whether a zone has been added, removed or given another shape since then. */
+  boolean isReshapedAfter(long version) {
+    return reshapedAt > version
         || (!delisted.rows().isEmpty() && !delistedAfter(version).isEmpty());
   }
 
@@ -163,6 +170,7 @@ final class Catalog {
   }
 
   private void index(Row row) {
+    reshapedAt = Math.max(reshapedAt, row.shapeVersion());
     byApex.put(row.listing().apex(), row.listing());
     byVersion.add(new Stamp(row.version(), row.listing().id()));
     bounds.merge(row.listing().shape().staleAfterMs(), 1, Integer::sum);

@@ -53,16 +53,20 @@ final class Crowding {
     }
   }
 
-  /** Whether all that a subscriber lacks is a heartbeat with no change, which can wait its turn. */
+  /**
+   * Whether all that a subscriber lacks is a heartbeat that can wait: for its turn, if it has no
+   * change, or for one that would arrive as soon, if it lists the same zones.
+   */
   boolean canWait(Feed feed, Subscriber subscriber) {
     long listSent = subscriber.state.listSent;
     return !feed.own
         && listSent != Cursor.NONE
         && subscriber.due.isEmpty()
         && subscriber.state.epoch == feed.epoch()
-        && (context.since(subscriber.pipeline.bulletinAt) < pause(feed, crowd(feed, subscriber))
-            || unhurried.computeIfAbsent(subscriber.island, this::wouldWaitOnTheWay))
-        && !feed.catalog.hasChangedAfter(listSent);
+        && ((context.since(subscriber.pipeline.bulletinAt) < pause(feed, crowd(feed, subscriber))
+                && !feed.catalog.hasChangedAfter(listSent))
+            || (unhurried.computeIfAbsent(subscriber.island, this::wouldWaitOnTheWay)
+                && !feed.catalog.isReshapedAfter(listSent)));
   }
 
   /** Each subscriber gets a sheet of its own, so many of them crowd a link as many feeds do. */

@@ -63,7 +63,7 @@ public final class Feeds implements Subject<FeedCommand> {
 
   public Feeds(Replica replica, Ledger ledger, Post post, Directory directory) {
     context = new Context(replica, ledger, post, directory);
-    serving = new Serving(context);
+    serving = new Serving(context, () -> registry().topology());
     replicas = new Replicas(context, serving, () -> registry().topology(), new Broadcast());
     publisher = new Publisher(context, replicas);
     receiver = new Receiver(context, replicas);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,10 @@ final class Serving {
   private static final long MAX_BEAT_JUMP = 1 << 24;
 
   private final Context context;
+  private final Supplier<Topology> topology;
 
-  Serving(Context context) {
+  Serving(Context context, Supplier<Topology> topology) {
+    this.topology = topology;
     this.context = context;
   }
 
@@ -189,7 +192,8 @@ final class Serving {
         heads.put(each.island, head.encode());
         each.state.lettersSent[send.lane().index]++;
       }
-      context.post().send(heads, send.lane().channel, Arrays.copyOfRange(message, start, end));
+      byte[] body = Arrays.copyOfRange(message, start, end);
+      context.post().send(heads, send.lane().channel, body, topology.get().lightMs(feed.origin));
     }
     subscribers.forEach(subscriber -> advance(feed, subscriber, send));
   }
@@ -252,7 +256,9 @@ final class Serving {
         cursor = cursor.with(Cursor.Spot.awaitingCopy(sent));
         subscriber.cursors.put(id, cursor);
       }
-      subscriber.due.add(id);
+      if (cursor.spot().owesCopy() || sent < head) {
+        subscriber.due.add(id);
+      }
       copyOwed |= cursor.spot().owesCopy();
       floor = Math.min(floor, cursor.keptFrom());
     }

@@ -38,7 +38,7 @@ final class Backlog {
   private record Choice(Optional<Way> way, long madeAt, long until) {}
 
   private final MissionClock clock;
-  private final NavigableMap<Lane, Ranges> waiting = new TreeMap<>();
+  private final NavigableMap<Lane, Waiting> waiting = new TreeMap<>();
   private final NavigableMap<Lane, Ranges> astray = new TreeMap<>();
 
   /** The contact that each shared lane was last sorted for. */
@@ -71,17 +71,30 @@ final class Backlog {
   }
 
   synchronized void offer(Lane lane, long from, long to) {
+    offer(lane, from, to, 0);
+  }
+
+  synchronized void offer(Lane lane, long from, long to, long ageMs) {
     if (from < to) {
-      waiting.computeIfAbsent(lane, _ -> new Ranges()).add(from, to);
+      Waiting parcels = waiting.computeIfAbsent(lane, _ -> new Waiting());
+      parcels.indexes.add(from, to);
+      parcels.ageMs = Math.min(parcels.ageMs, ageMs);
     }
+  }
+
+  /** The least time that what waits in a lane is known to have been on its way. */
+  synchronized long ageMs(Lane lane) {
+    Waiting parcels = waiting.get(lane);
+    return parcels == null ? 0 : parcels.ageMs;
   }
 
   /** Takes the lane's oldest parcel, if it has any. */
   synchronized OptionalLong take(Lane lane) {
-    Ranges indexes = waiting.get(lane);
-    if (indexes == null) {
+    Waiting parcels = waiting.get(lane);
+    if (parcels == null) {
       return OptionalLong.empty();
     }
+    Ranges indexes = parcels.indexes;
     long first = indexes.first();
     indexes.remove(first, first + 1);
     if (indexes.isEmpty()) {
@@ -150,13 +163,16 @@ final class Backlog {
       return Optional.of(way);
     }
     Ranges lost = astray.computeIfAbsent(lane, _ -> new Ranges());
-    requireNonNull(waiting.remove(lane)).runs().forEach(run -> lost.add(run.from(), run.to()));
+    requireNonNull(waiting.remove(lane))
+        .indexes
+        .runs()
+        .forEach(run -> lost.add(run.from(), run.to()));
     return Optional.empty();
   }
 
   synchronized long count(Lane lane) {
-    Ranges indexes = waiting.get(lane);
-    return indexes == null ? 0 : indexes.size();
+    Waiting parcels = waiting.get(lane);
+    return parcels == null ? 0 : parcels.indexes.size();
   }
 
   /** Only our own parcels for that destination, and our crates on its way, count against it. */

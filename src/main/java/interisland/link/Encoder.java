@@ -35,6 +35,10 @@ final class Encoder {
     retireBelow(end() - MAX_WINDOW);
   }
 
+  long start() {
+    return start;
+  }
+
   long end() {
     return start + window.size();
   }
@@ -62,8 +66,14 @@ final class Encoder {
 
   /** The window must not be empty. */
   Frame.Repair repair() {
+    return repairBelow(end());
+  }
+
+  /** Leaves out the symbols from this one on. At least one must be left. */
+  Frame.Repair repairBelow(long sequence) {
+    int count = (int) (sequence - start);
     int seed = (int) (repairs++ & 0xffff);
-    BitSet terms = Frame.Repair.terms(start, window.size(), seed);
+    BitSet terms = Frame.Repair.terms(start, count, seed);
     Sum sum = new Sum();
     int offset = 0;
     for (Symbol symbol : window) {
@@ -71,6 +81,6 @@ final class Encoder {
         sum.add(symbol.bytes());
       }
     }
-    return new Frame.Repair(session, start, window.size(), seed, sum.lengths(), sum.padded());
+    return new Frame.Repair(session, start, count, seed, sum.lengths(), sum.padded());
   }
 }

@@ -136,10 +136,14 @@ public final class Link {
             });
   }
 
-  /** Queues a parcel that was added to the custody since {@link #lead}. Any thread may call. */
-  public void offer(Lane lane, long index) {
+  /**
+   * Queues a parcel that was added to the custody since {@link #lead}. Any thread may call.
+   *
+   * @param ageMs the least time that its contents have been on their way, or 0 if not known
+   */
+  public void offer(Lane lane, long index, long ageMs) {
     if (leadsQueued.get() == 0) {
-      backlog.offer(lane, index, index + 1);
+      backlog.offer(lane, index, index + 1, ageMs);
     } else {
       // The loop may still be sending for an earlier lead, and would forget the parcel with it.
       node.loop().execute(() -> backlog.offer(lane, index, index + 1));

@@ -181,6 +181,17 @@ final class Outbound {
     answers.clear();
   }
 
+  /**
+   * A repair that ends with a run of unconfirmed symbols, whose last it is sure to hold. The runs
+   * take turns from the newest back, so each lone loss needs one repair.
+   */
+  Frame.Repair aimedRepair(int turn) {
+    List<Ranges.Run> runs = unconfirmed.within(encoder.start(), encoder.end()).reversed();
+    return runs.isEmpty()
+        ? encoder.repair()
+        : encoder.repairBelow(runs.get(turn % runs.size()).to());
+  }
+
   long unconfirmed() {
     return unconfirmed.size();
   }

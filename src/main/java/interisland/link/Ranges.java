@@ -138,6 +138,12 @@ public final class Ranges {
     return runs.isEmpty() ? LIMIT : runs.firstKey();
   }
 
+  /** One past the highest number, or 0 if there is none. */
+  long end() {
+    var last = runs.lastEntry();
+    return last == null ? 0 : last.getValue();
+  }
+
   /** Where the highest runs begin, given how many of them. */
   long startOfLast(int count) {
     return runs.descendingKeySet().stream().limit(count).reduce((a, b) -> b).orElse(LIMIT);

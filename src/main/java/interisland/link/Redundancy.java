@@ -70,14 +70,14 @@ final class Redundancy {
     filledAt = now;
   }
 
-  void sourceSent(long now, Parcel parcel, long roundTripMs) {
+  void sourceSent(long now, Parcel parcel, long roundTripMs, boolean fresh) {
     recentSources[(int) (sources++ % LULL_SYMBOLS)] = now;
     lastSourceAt = now;
     spares = 0;
     owed += share();
     tail = Math.min(MAX_TAIL, Math.max(tail, tailFor(parcel, roundTripMs)) + 1);
     awaitedRepairs = parcel.awaited() ? MIN_TAIL : awaitedRepairs;
-    prompt |= parcel.priority() > Parcel.ROUTINE_PRIORITY;
+    prompt |= fresh && parcel.priority() > Parcel.ROUTINE_PRIORITY;
     earn(parcel.sealed().length * SHARE_OF_TRAFFIC, MAX_FROM_TRAFFIC_BYTES);
   }
 
@@ -107,11 +107,16 @@ final class Redundancy {
   }
 
   /**
-   * Where asking is quick, all but acknowledgements get one spare at once. The rest wait: four
-   * times as many may have gone for each further report that has failed to come.
+   * Where asking is quick, all but acknowledgements and old news get one spare at once. The rest
+   * wait: four times as many may have gone for each further report that has failed to come.
    */
   boolean isSpareEarned(long missedReports) {
     return prompt || (missedReports > 0 && spares < Math.pow(4, (double) missedReports));
+  }
+
+  /** How many have gone since the last parcel. */
+  int spares() {
+    return spares;
   }
 
   void nothingToCover() {

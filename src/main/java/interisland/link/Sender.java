@@ -23,6 +23,11 @@ final class Sender implements Outbound.Outcomes {
   /** Allows a receiver to make a parcel durable. */
   private static final long REPORT_REAL_MS = 100;
 
+  /**
+   * What is older than so many waits for a report loses little by one, and needs no early spare.
+   */
+  private static final int REPORTS_AN_AGE = 100;
+
   /** How far a receiver may fall behind, about 22 MB, before only urgent parcels leave. */
   private static final int MAX_BEHIND = 16_384;
 
@@ -150,9 +155,9 @@ final class Sender implements Outbound.Outcomes {
       return next(window, timing, now);
     }
     inherited = null;
-    long reportMs = 1 + timing.roundTrip() + timing.clock().during(REPORT_REAL_MS);
-    boolean patient = quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs);
-    return covered > 0 && !patient ? spare(ending, now) : null;
+    boolean patient =
+        quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
+    return covered > 0 && !patient ? spare(ending, quiet, now) : null;
   }
 
   void report(Frame.Report report, long now) {
@@ -224,11 +229,12 @@ final class Sender implements Outbound.Outcomes {
 
   /** Null if the lane is empty. */
   private @Nullable Frame take(Lane lane, Timing timing, long now) {
+    boolean fresh = backlog.ageMs(lane) < REPORTS_AN_AGE * reportMs(timing);
     for (OptionalLong index = backlog.take(lane); index.isPresent(); index = backlog.take(lane)) {
       byte[] parcel = custody.read(lane, index.getAsLong());
       if (parcel != null) {
         taken++;
-        redundancy.sourceSent(now, Parcel.read(parcel), timing.roundTrip());
+        redundancy.sourceSent(now, Parcel.read(parcel), timing.roundTrip(), fresh);
         return current.send(lane, index.getAsLong(), parcel, now);
       }
       released(lane, index.getAsLong(), index.getAsLong() + 1);
@@ -236,7 +242,7 @@ final class Sender implements Outbound.Outcomes {
     return null;
   }
 
-  private @Nullable Frame spare(boolean ending, long now) {
+  private @Nullable Frame spare(boolean ending, boolean quiet, long now) {
     if (redundancy.tailDone()) {
       current.encoder.retireBelow(Ranges.LIMIT);
       return null;
@@ -244,7 +250,8 @@ final class Sender implements Outbound.Outcomes {
     if (!redundancy.spareDue(now, ending)) {
       return null;
     }
-    Frame.Repair repair = current.encoder.repair();
+    Frame.Repair repair =
+        quiet ? current.aimedRepair(redundancy.spares()) : current.encoder.repair();
     redundancy.spareSent(repair.sum().length);
     return repair;
   }
@@ -253,6 +260,10 @@ final class Sender implements Outbound.Outcomes {
   private boolean isEnding(Window window, long now) {
     long tail = (long) Redundancy.MAX_TAIL * Envelopes.MAX_PACKET_BYTES;
     return window.bytesLeft(now) < Math.min(tail, window.bytesLeft(window.startMs()) / 20);
+  }
+
+  private static long reportMs(Timing timing) {
+    return 1 + timing.roundTrip() + timing.clock().during(REPORT_REAL_MS);
   }
 
   private static long probePause(Window window, Timing timing) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Writes letters that differ only in their heads, so that the body crosses each link once. Every
@@ -25,15 +24,17 @@ final class Circulars {
 
   private final Mail mail;
   private final Correspondents correspondents;
-  private final Consumer<Sorter.Sorted> dispatch;
 
-  Circulars(Mail mail, Correspondents correspondents, Consumer<Sorter.Sorted> dispatch) {
+  Circulars(Mail mail, Correspondents correspondents) {
     this.mail = mail;
     this.correspondents = correspondents;
-    this.dispatch = dispatch;
   }
 
-  void send(SortedMap<String, byte[]> heads, Post.Channel channel, byte[] body, Sorter sorter) {
+  /**
+   * Posts the letters that share no way, and returns the others' parcels for the caller to send.
+   */
+  List<Sorter.Sorted> send(
+      SortedMap<String, byte[]> heads, Post.Channel channel, byte[] body, Sorter sorter) {
     Topology known = sorter.topology();
     Map<String, List<String>> byWay = new TreeMap<>();
     for (String to : heads.size() > 1 ? heads.keySet() : List.<String>of()) {
@@ -53,11 +54,11 @@ final class Circulars {
             mail.send(to, channel, join(head, body));
           }
         });
-    if (!together.isEmpty()) {
-      for (Crate crate : write(together, channel, body, known)) {
-        sorter.sort(crate, known.self(), 0).forEach(dispatch);
-      }
-    }
+    return together.isEmpty()
+        ? List.of()
+        : write(together, channel, body, known).stream()
+            .flatMap(crate -> sorter.sort(crate, known.self(), 0).stream())
+            .toList();
   }
 
   /** The crate of sheets, and then one for each enclosure. */

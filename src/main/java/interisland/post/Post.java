@@ -54,8 +54,10 @@ public interface Post {
   /**
    * Queues a letter to each of these islands: its own head, and then the body, which crosses a link
    * once however many of them lie behind it. Only while a command is applied.
+   *
+   * @param ageMs the least time that the body has taken to get here
    */
-  default void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body) {
+  default void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body, long ageMs) {
     heads.forEach((to, head) -> send(to, channel, new ByteWriter().raw(head).raw(body).toBytes()));
   }
 

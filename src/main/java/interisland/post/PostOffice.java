@@ -80,8 +80,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new Correspondents(replica);
     this.mail = new Mail(replica, correspondents, this::topology, this::dispatch);
-    this.circulars =
-        new Circulars(mail, correspondents, each -> dispatch(each.lane(), each.parcel()));
+    this.circulars = new Circulars(mail, correspondents);
   }
 
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */
@@ -110,13 +109,15 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   }
 
   @Override
-  public void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body) {
+  public void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body, long ageMs) {
     for (byte[] head : heads.values()) {
       if (head.length > MAX_HEAD_BYTES || head.length + body.length > MAX_LETTER_BYTES) {
         throw new IllegalArgumentException("a letter or its head is too long");
       }
     }
-    circulars.send(heads, channel, body, sorter());
+    for (Sorter.Sorted each : circulars.send(heads, channel, body, sorter())) {
+      offer(each.lane(), custody.add(each.lane(), each.parcel()), ageMs);
+    }
   }
 
   @Override
@@ -329,8 +330,12 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   }
 
   private void offer(Lane lane, long index) {
+    offer(lane, index, 0);
+  }
+
+  private void offer(Lane lane, long index, long ageMs) {
     if (running != null && dispatcher != null) {
-      running.link.offer(lane, index);
+      running.link.offer(lane, index, ageMs);
     }
   }
 

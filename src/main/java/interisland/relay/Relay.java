@@ -57,7 +57,9 @@ public final class Relay implements Link.Keeper, Notices {
     custody = new Custody(store, Custody.MAX_PARCELS);
     custody.reload();
     link = new Link(topology, custody, this, node);
-    transit = new Transit(custody, link::offer, node.alarms(), node.clock());
+    transit =
+        new Transit(
+            custody, (lane, index) -> link.offer(lane, index, 0), node.alarms(), node.clock());
     node.loop().repeat(TEND_MS, transit::clearOldAlarms);
     link.lead(custody.snapshot());
   }
@@ -134,7 +136,7 @@ public final class Relay implements Link.Keeper, Notices {
                 noticesUnsynced = false;
                 sync();
               }
-              link.offer(lane, index);
+              link.offer(lane, index, 0);
             });
     noticesUnsynced = true;
   }

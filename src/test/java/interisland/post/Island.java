@@ -227,7 +227,7 @@ final class Island {
         } else {
           SortedMap<String, byte[]> heads = new TreeMap<>();
           write.to.forEach(to -> heads.put(to, Arrays.copyOf(letter, HEAD_BYTES)));
-          post.send(heads, write.channel, Arrays.copyOfRange(letter, HEAD_BYTES, letter.length));
+          post.send(heads, write.channel, Arrays.copyOfRange(letter, HEAD_BYTES, letter.length), 0);
         }
       }
       return true;

@@ -47,6 +47,16 @@ class QuietHopTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aLoneLossAmongSeveralIsRepairedByTheFirstLateSpare(int lost) {
+    long firstLateSpare = 10 + 3; // after the first spare, and the report on a receipt
+    space.direction("a", "b").drop =
+        () -> there.incrementAndGet() == lost || there.get() > firstLateSpare;
+    a.write("b", Channel.DELTA, 1, 10 * Mail.PIECE_BYTES);
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 2 * SECOND)).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 10, 100})
   void aRequestOutlivesABurstWithoutBeingSentAgain(int burst) {
     loseFirst(burst, 0);

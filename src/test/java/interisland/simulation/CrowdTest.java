@@ -76,6 +76,17 @@ class CrowdTest {
   }
 
   @Test
+  void aQuietFeedCostsEachSubscriberFewSheetsAndItsCratesNoSpares(@TempDir Path folder)
+      throws IOException {
+    World world = world(folder, 20, 10);
+    Breakdown breakdown = new Breakdown(world);
+    new Traffic(world, Set.of()).run(2 * World.HOUR);
+    assertThat(requireNonNull(breakdown.shares.get("delta sheet crate")).bytes())
+        .isLessThan(82_000);
+    assertThat(requireNonNull(breakdown.shares.get("repair")).bytes()).isLessThan(50_000);
+  }
+
+  @Test
   void aBulkChangeCrossesTheLinkToAnOrbiterOnce(@TempDir Path folder) throws IOException {
     List<Long> bytes = new ArrayList<>();
     for (int followers : List.of(1, 10)) {

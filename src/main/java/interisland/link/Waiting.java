@@ -1,0 +1,9 @@
+package interisland.link;
+
+/** The parcels of one lane that wait to leave. {@link Backlog} guards it. */
+final class Waiting {
+  final Ranges indexes = new Ranges();
+
+  /** The least time that any of them is known to have been on its way. */
+  long ageMs = Long.MAX_VALUE;
+}
