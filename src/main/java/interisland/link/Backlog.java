@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.plan.Leg;
 import interisland.plan.Route;
+import interisland.plan.Routes;
 import interisland.plan.Window;
 import interisland.time.MissionClock;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +34,11 @@ final class Backlog {
   private static final long MAX_ROOM_BYTES = 8 << 20;
   private static final long ROUTE_MS = 10_000;
   private static final long ROUTE_REAL_MS = 100;
+
+  /** Parcels that come so soon after a contact has ended were still meant for it. */
+  private static final long STRANDED_MS = 2000;
+
+  private static final long STRANDED_REAL_MS = 500;
 
   private record Way(String custodian, Window window) {}
 
@@ -130,7 +137,9 @@ final class Backlog {
     }
     Map<String, List<Lane>> lanes = new TreeMap<>();
     for (Lane lane : List.copyOf(waiting.keySet())) {
-      (lane.shared() ? sharedWay(lane, now) : way(lane.destination(), lane.previous(), now))
+      (lane.shared()
+              ? sharedWay(lane, now)
+              : wayBack(lane, now).or(() -> way(lane.destination(), lane.previous(), now)))
           .ifPresent(way -> lanes.computeIfAbsent(way.custodian, _ -> new ArrayList<>()).add(lane));
     }
     return lanes;
@@ -149,6 +158,37 @@ final class Backlog {
       astray.values().removeIf(Ranges::isEmpty);
     }
     return taken;
+  }
+
+  /**
+   * The neighbour that sent parcels for a contact that they have missed may have a sooner way than
+   * any onward. They go back to it if that is a short hop.
+   */
+  private Optional<Way> wayBack(Lane lane, long now) {
+    Waiting parcels = requireNonNull(waiting.get(lane));
+    long lately = now - Math.max(STRANDED_MS, clock.during(STRANDED_REAL_MS));
+    Routes routes = topology.routes();
+    if (routes
+        .plan()
+        .current(topology.self(), lane.destination(), lately)
+        .filter(window -> window.endMs() <= now)
+        .isPresent()) {
+      parcels.strandedBelow = parcels.indexes.end();
+    }
+    if (parcels.indexes.first() >= parcels.strandedBelow) {
+      return Optional.empty();
+    }
+    Optional<Way> back =
+        routes
+            .route(topology.self(), lane.destination(), now, 0, silent)
+            .filter(route -> route.next().equals(lane.previous()))
+            .filter(route -> 2 * (route.hops().getFirst().arrivalMs() - now) < Timing.SHORT_HOP_MS)
+            .filter(route -> Collections.disjoint(route.legs(), failed))
+            .flatMap(this::start);
+    if (back.isEmpty()) {
+      parcels.strandedBelow = 0;
+    }
+    return back;
   }
 
   /** Crates wait for a contact only if they were sorted for that one, and never for the silent. */

@@ -17,7 +17,7 @@ final class Timing {
   record Answer(long earliest, long margin, long overdue) {}
 
   /** Below this round trip, waiting for an answer costs less than sending blind. */
-  private static final long SHORT_HOP_MS = 2000;
+  static final long SHORT_HOP_MS = 2000;
 
   private static final long MARGIN_MS = 3000;
   private static final long MARGIN_REAL_MS = 1500;
