@@ -51,6 +51,11 @@ final class SwappableStore implements Store {
   }
 
   @Override
+  public byte @Nullable [] probe(byte[] key) {
+    return store().probe(key);
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     store().put(key, value);
   }

@@ -37,7 +37,7 @@ final class Origin {
 
   /** Makes a name outstanding. Returns when it was requested, or 0 if it has yet to be. */
   long ask(Name name) {
-    byte[] sentAt = store.get(key(name));
+    byte[] sentAt = store.probe(key(name));
     if (sentAt != null) {
       return new ByteReader(sentAt).varint();
     }

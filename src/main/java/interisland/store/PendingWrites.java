@@ -1,10 +1,8 @@
 package interisland.store;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import interisland.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
@@ -21,13 +19,75 @@ final class PendingWrites {
   private static final int MAX_WRITES = 2048;
   private static final int MAX_BYTES = 256 << 10;
 
-  /** A null value is a deletion. */
-  record Write(byte[] key, byte @Nullable [] value) {}
+  /** Of small batches, this many small writes are remembered, as most are soon read back. */
+  private static final int RECENT_WRITES = 128;
+
+  private static final int RECENT_VALUE_BYTES = 2048;
+
+  /** A batch as RocksDB logs it: 8 bytes for its own use, a count, and the tagged writes. */
+  private static final int BATCH_HEADER_BYTES = 12;
+
+  private static final int DELETE_TAG = 0;
+  private static final int PUT_TAG = 1;
+
+  /** A null value is a deletion. Writes are equal, and are ordered, by their keys alone. */
+  static final class Write implements Comparable<Write> {
+    private final byte[] key;
+    private final int hash;
+    private byte @Nullable [] value;
+
+    /** The key's first 16 bytes, which settle most comparisons. */
+    private long high;
+
+    private long low;
+
+    private Write(byte[] key) {
+      this.key = key;
+      hash = Arrays.hashCode(key);
+      for (int i = 0; i < Long.BYTES; i++) {
+        high = high << Byte.SIZE | byteAt(i);
+        low = low << Byte.SIZE | byteAt(Long.BYTES + i);
+      }
+    }
+
+    private int byteAt(int index) {
+      return index < key.length ? key[index] & 0xff : 0;
+    }
+
+    byte @Nullable [] value() {
+      return value;
+    }
+
+    private int recentSlot() {
+      return Math.floorMod(hash, RECENT_WRITES);
+    }
+
+    @Override
+    public int compareTo(Write other) {
+      if (high != other.high) {
+        return Long.compareUnsigned(high, other.high);
+      }
+      return low != other.low
+          ? Long.compareUnsigned(low, other.low)
+          : Arrays.compareUnsigned(key, other.key);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Write write && compareTo(write) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
 
   private final RocksDB database;
   private final WriteOptions options;
-  private final Map<ByteBuffer, Write> writes = new HashMap<>();
-  private long bytes;
+  private final @Nullable Write[] recent = new Write[RECENT_WRITES];
+  private Map<Write, Write> writes = new HashMap<>();
+  private int bytes;
 
   PendingWrites(RocksDB database, WriteOptions options) {
     this.database = database;
@@ -35,22 +95,37 @@ final class PendingWrites {
   }
 
   synchronized void add(byte[] key, byte @Nullable [] value) throws RocksDBException {
+    Write write = new Write(key);
     if (value != null && value.length > MAX_BYTES) {
       // A batch would copy it once more.
       flush();
+      recent[write.recentSlot()] = null;
       database.put(options, key, value);
       return;
     }
-    writes.put(ByteBuffer.wrap(key), new Write(key, value));
+    write.value = value;
+    writes.put(write, write);
     bytes += key.length + (value == null ? 0 : value.length);
     if (writes.size() >= MAX_WRITES || bytes >= MAX_BYTES) {
       flush();
     }
   }
 
-  /** Null if the database has the key's latest value. */
+  synchronized void deleteRange(byte[] from, byte[] to) throws RocksDBException {
+    flush();
+    Arrays.fill(recent, null);
+    database.deleteRange(options, from, to);
+  }
+
+  /** The key's latest write, or null if the database must be asked. */
   synchronized @Nullable Write get(byte[] key) {
-    return writes.get(ByteBuffer.wrap(key));
+    Write wanted = new Write(key);
+    Write write = writes.get(wanted);
+    if (write != null) {
+      return write;
+    }
+    Write written = recent[wanted.recentSlot()];
+    return wanted.equals(written) ? written : null;
   }
 
   /** After a failure the writes are still pending, and readable. */
@@ -58,20 +133,39 @@ final class PendingWrites {
     if (writes.isEmpty()) {
       return;
     }
-    List<Write> sorted = new ArrayList<>(writes.values());
-    sorted.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
-    try (WriteBatch batch = new WriteBatch()) {
-      for (Write write : sorted) {
-        byte[] value = write.value();
-        if (value == null) {
-          batch.delete(write.key());
-        } else {
-          batch.put(write.key(), value);
-        }
-      }
+    Write[] sorted = writes.values().toArray(new Write[0]);
+    Arrays.sort(sorted);
+    try (WriteBatch batch = new WriteBatch(serialize(sorted))) {
       database.write(options, batch);
     }
-    writes.clear();
+    remember(sorted);
+    // A map that was once large would stay slow to go through.
+    writes = HashMap.newHashMap(sorted.length);
     bytes = 0;
+  }
+
+  /** One native call takes the whole batch, in place of one for each write. */
+  private byte[] serialize(Write[] sorted) {
+    ByteWriter out = new ByteWriter(BATCH_HEADER_BYTES + bytes + 4 * sorted.length);
+    out.u64(0).u32(Integer.reverseBytes(sorted.length));
+    for (Write write : sorted) {
+      byte[] value = write.value;
+      out.u8(value == null ? DELETE_TAG : PUT_TAG).sized(write.key);
+      if (value != null) {
+        out.sized(value);
+      }
+    }
+    return out.toBytes();
+  }
+
+  private void remember(Write[] written) {
+    if (written.length > RECENT_WRITES) {
+      Arrays.fill(recent, null);
+      return;
+    }
+    for (Write write : written) {
+      boolean small = write.value == null || write.value.length <= RECENT_VALUE_BYTES;
+      recent[write.recentSlot()] = small ? write : null;
+    }
   }
 }

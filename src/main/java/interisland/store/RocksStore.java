@@ -6,7 +6,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -26,10 +28,6 @@ import org.slf4j.LoggerFactory;
 
 /** A store on RocksDB. A call after {@link #close} fails, and never reaches freed memory. */
 final class RocksStore implements Store {
-  private interface Call<T extends @Nullable Object> {
-    T run() throws RocksDBException, IOException;
-  }
-
   private interface Action {
     void run() throws RocksDBException, IOException;
   }
@@ -42,6 +40,7 @@ final class RocksStore implements Store {
   private final WriteOptions writes = new WriteOptions();
   private final PendingWrites pending;
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+  private final List<KeyFilter> filters = new ArrayList<>();
   private boolean closed;
 
   RocksStore(Path folder, Options options) {
@@ -66,27 +65,65 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>call(
-        () -> {
-          PendingWrites.Write write = pending.get(key);
-          return write == null ? database.get(key) : write.value();
-        });
+    enter();
+    try {
+      PendingWrites.Write write = pending.get(key);
+      return write == null ? database.get(key) : write.value();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] probe(byte[] key) {
+    KeyFilter filter = filterOf(key);
+    if (filter == null) {
+      filter = new KeyFilter(this, Arrays.copyOf(key, KeyFilter.TABLE_BYTES), KeyFilter.WORDS);
+      filters.add(filter);
+    }
+    return filter.rulesOut(key, System.nanoTime()) ? null : get(key);
+  }
+
+  private @Nullable KeyFilter filterOf(byte[] key) {
+    for (KeyFilter filter : filters) {
+      if (filter.covers(key)) {
+        return filter;
+      }
+    }
+    return null;
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    run(() -> pending.add(key, value));
+    KeyFilter filter = filterOf(key);
+    if (filter != null) {
+      filter.add(key);
+    }
+    write(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    run(() -> pending.add(key, null));
+    write(key, null);
+  }
+
+  private void write(byte[] key, byte @Nullable [] value) {
+    enter();
+    try {
+      pending.add(key, value);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
-      runFlushed(() -> database.deleteRange(writes, from, to));
+      run(() -> pending.deleteRange(from, to));
     }
   }
 
@@ -209,24 +246,22 @@ final class RocksStore implements Store {
   }
 
   private void run(Action action) {
-    call(
-        () -> {
-          action.run();
-          return true;
-        });
-  }
-
-  private <T extends @Nullable Object> T call(Call<T> call) {
-    lifetime.readLock().lock();
+    enter();
     try {
-      if (closed) {
-        throw new IOException("the store is closed");
-      }
-      return call.run();
+      action.run();
     } catch (RocksDBException | IOException e) {
       throw failure(e);
     } finally {
       lifetime.readLock().unlock();
+    }
+  }
+
+  /** Takes the read lock, unless it throws. */
+  private void enter() {
+    lifetime.readLock().lock();
+    if (closed) {
+      lifetime.readLock().unlock();
+      throw failure(new IOException("the store is closed"));
     }
   }
 

@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 public interface Store extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
 
+  /**
+   * Like {@link #get}, for a key that is seldom there. Its first two bytes are its table, as {@link
+   * Keyspace#key} writes them. Only the writer may call.
+   */
+  default byte @Nullable [] probe(byte[] key) {
+    return get(key);
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

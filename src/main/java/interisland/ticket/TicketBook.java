@@ -89,7 +89,7 @@ final class TicketBook {
 
   /** The newest ticket of this requester for this question. */
   @Nullable Ticket latest(Application application) {
-    long number = number(latestKey(application));
+    long number = number(store.probe(latestKey(application)));
     return number == 0 ? null : get(number);
   }
 
@@ -140,7 +140,7 @@ final class TicketBook {
     store.delete(key(ticket.number()));
     store.delete(inbox(ticket.application().inbox()).u64(ticket.seq()).toBytes());
     byte[] latestKey = latestKey(ticket.application());
-    if (number(latestKey) == ticket.number()) {
+    if (number(store.get(latestKey)) == ticket.number()) {
       store.delete(latestKey);
     }
   }
@@ -195,8 +195,7 @@ final class TicketBook {
     return Table.INBOXES.key().sized(inbox);
   }
 
-  private long number(byte[] key) {
-    byte[] value = store.get(key);
+  private static long number(byte @Nullable [] value) {
     return value == null ? 0 : new ByteReader(value).varint();
   }
 

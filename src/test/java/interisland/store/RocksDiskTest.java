@@ -50,6 +50,45 @@ class RocksDiskTest {
   }
 
   @Test
+  void everyReadSeesTheLastWriteWhetherItIsPendingRecentOrOld() {
+    RandomGenerator random = new SplittableRandom(1);
+    MemoryStore model = new MemoryStore();
+    try (Store store = disk.openCopy(null, folder.resolve("working"))) {
+      for (int step = 0; step < 30_000; step++) {
+        byte[] key = awkwardKey(random);
+        int choice = random.nextInt(1000);
+        byte[] value = new byte[choice == 0 ? 300_000 : choice < 20 ? 3000 : random.nextInt(4)];
+        random.nextBytes(value);
+        for (Store each : List.of(store, model)) {
+          if (choice < 600) {
+            each.put(key, value);
+          } else if (choice < 960) {
+            each.delete(key);
+          } else if (choice < 962) {
+            each.deleteRange(key, END);
+          } else if (step % 10_000 < 5000) {
+            each.scan(key, END, (_, _) -> false);
+          }
+        }
+        assertThat(store.get(key)).isEqualTo(model.get(key));
+        byte[] other = awkwardKey(random);
+        assertThat(store.probe(other)).isEqualTo(model.get(other));
+      }
+      assertThat(contents(store)).isEqualTo(contents(model));
+    }
+  }
+
+  /** Of two tables. Many differ only in their length, or only after their 16th byte. */
+  private static byte[] awkwardKey(RandomGenerator random) {
+    byte[] key = new byte[random.nextInt(2, 21)];
+    key[1] = (byte) random.nextInt(2);
+    if (key.length > 2) {
+      key[random.nextInt(2, key.length)] = (byte) (random.nextInt(3) * 127);
+    }
+    return key;
+  }
+
+  @Test
   void aSaveHoldsTheMomentItBeganWhateverIsWrittenWhileItRuns() {
     MemoryStore model = new MemoryStore();
     Path saved = null;
