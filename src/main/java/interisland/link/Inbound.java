@@ -42,6 +42,7 @@ final class Inbound {
   private long unreported = Ranges.LIMIT;
   private int reportsOwed;
   private boolean asked;
+  private long askedAt;
   private long savedAllAt;
   private long reportedAt;
   private long activeAt;
@@ -72,7 +73,10 @@ final class Inbound {
 
   void repair(Frame.Repair repair, long now) {
     savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
-    asked |= kept.contains(repair.start());
+    if (kept.contains(repair.start())) {
+      asked = true;
+      askedAt = now;
+    }
     decoder(now).repair(repair);
   }
 
@@ -94,7 +98,8 @@ final class Inbound {
   }
 
   boolean reportDue(long now, long intervalMs, boolean shortHop) {
-    asked &= shortHop;
+    // A repair that came just after a report was sent before that could arrive.
+    asked &= shortHop && Math.abs(askedAt - reportedAt) >= intervalMs;
     boolean saving =
         !unsaved.isEmpty()
             && (!shortHop || Math.abs(now - savedAllAt) >= SAVING_INTERVALS * intervalMs);

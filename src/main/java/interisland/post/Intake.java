@@ -29,6 +29,11 @@ final class Intake implements Link.Keeper {
   /** Gathers a few datagrams into each log entry. */
   private static final long GATHER_MS = 10;
 
+  /** After a lull, only what was sent together is gathered. */
+  private static final long FIRST_GATHER_MS = 2;
+
+  private static final long LULL_MS = 250;
+
   private record Id(String neighbour, int session, long sequence) {
     static Id of(Arrival arrival) {
       return new Id(arrival.neighbour(), arrival.session(), arrival.sequence());
@@ -41,6 +46,7 @@ final class Intake implements Link.Keeper {
   private static final class Line {
     final Map<Id, Waiting> waiting = new LinkedHashMap<>();
     boolean busy;
+    long lullAt = Long.MIN_VALUE;
   }
 
   private final Replica replica;
@@ -64,7 +70,8 @@ final class Intake implements Link.Keeper {
       return false;
     }
     line.waiting.put(Id.of(arrival), new Waiting(arrival, millis()));
-    proposeIn(GATHER_MS, line);
+    proposeIn(millis() >= line.lullAt ? FIRST_GATHER_MS : GATHER_MS, line);
+    line.lullAt = millis() + LULL_MS;
     return true;
   }
 

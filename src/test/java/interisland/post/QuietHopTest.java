@@ -39,6 +39,17 @@ class QuietHopTest {
   }
 
   @Test
+  void aLetterAfterALullIsNotKeptWaitingForOthers() {
+    space.run(MINUTE);
+    space.recording = true;
+    a.write("b", Channel.REPLY, 1, 150);
+    assertThat(space.runUntil(() -> !space.recorded.isEmpty(), SECOND)).isTrue();
+    long sentAt = space.clock.now();
+    assertThat(space.runUntil(() -> b.read("a", Channel.REPLY) == 1, SECOND)).isTrue();
+    assertThat(space.clock.now() - sentAt).isLessThan(20); // 13 are the light time and the commit
+  }
+
+  @Test
   void aLostReportIsAskedForAndNothingIsSentAgain() {
     loseFirst(0, 2);
     a.write("b", Channel.DELTA, 1, 150);
