@@ -5,6 +5,9 @@ import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,27 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   /** The network as seen from a probe socket. */
   public FenceNetwork from(UdpSocket probeSocket) {
     return (address, datagram) -> send(probeSocket, address, datagram);
+  }
+
+  /** As {@link #openProbeSocket}, for a thread that waits in a selector. It does not block. */
+  public DatagramChannel openProbeChannel() throws IOException {
+    DatagramChannel channel = DatagramChannel.open();
+    channel.configureBlocking(false);
+    return channel.bind(new InetSocketAddress(socket.address().getAddress(), 0));
+  }
+
+  /** The network as seen from a probe channel. */
+  public FenceNetwork from(DatagramChannel probeChannel) {
+    return (address, datagram) -> {
+      InetSocketAddress resolved = addresses.resolve(address);
+      try {
+        if (resolved != null) {
+          probeChannel.send(ByteBuffer.wrap(datagram), resolved);
+        }
+      } catch (IOException | UnsupportedAddressTypeException lost) {
+        // As on a wire: the round is repeated.
+      }
+    };
   }
 
   private void send(UdpSocket from, String address, byte[] datagram) {

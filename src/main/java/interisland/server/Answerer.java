@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a DNS message from a client and gives its reply, for every transport. It owns no socket or
@@ -106,23 +107,25 @@ public final class Answerer {
             .thenComposeAsync(
                 view ->
                     view.isPresent()
-                        ? respond(query, client, view.get())
+                        ? respond(query, client, view.get(), respondent)
                         : pass(message, query, replies),
                 loop));
   }
 
-  private CompletableFuture<byte[]> respond(Query query, InetAddress client, View view) {
-    if (!respondent.respond(query, view, clock.now())) {
-      CompletableFuture<byte[]> reply = misses.answer(query, client, respondent);
+  /** Answers from a view, or refuses if there is none, with the calling thread's respondent. */
+  CompletableFuture<byte[]> respond(
+      Query query, InetAddress client, @Nullable View view, Respondent caller) {
+    if (!caller.respond(query, view, clock.now())) {
+      CompletableFuture<byte[]> reply = misses.answer(query, client, caller);
       if (reply != null) {
         return reply;
       }
     }
-    return CompletableFuture.completedFuture(respondent.take());
+    return CompletableFuture.completedFuture(caller.take());
   }
 
   private CompletableFuture<byte[]> waitAndRespond(Query query, InetAddress client) {
-    return fence.read().thenComposeAsync(view -> respond(query, client, view), loop);
+    return fence.read().thenComposeAsync(view -> respond(query, client, view, respondent), loop);
   }
 
   /** If no peer answers, a UDP client is refused, to try another node; a TCP client waits. */

@@ -19,7 +19,9 @@ public final class DnsServer implements AutoCloseable {
     this.address = new InetSocketAddress(address, listener.port());
   }
 
-  /** Listens, with this many threads for UDP. The wildcard {@code ::} takes IPv4 too. */
+  /**
+   * Listens, with this many threads for UDP and for TCP. The wildcard {@code ::} takes IPv4 too.
+   */
   public static DnsServer start(
       InetSocketAddress address, int workers, Answerer answerer, FencePort port)
       throws IOException {
@@ -35,7 +37,8 @@ public final class DnsServer implements AutoCloseable {
       throws IOException {
     // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
     DnsServer server =
-        new DnsServer(new TcpListener(address, answerer, limits), address.getAddress());
+        new DnsServer(
+            new TcpListener(address, workers, answerer, port, limits), address.getAddress());
     OtherWork otherWork = new OtherWork();
     try {
       for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {

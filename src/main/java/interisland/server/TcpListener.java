@@ -1,13 +1,18 @@
 package interisland.server;
 
+import interisland.fence.FencePort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +22,10 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts DNS connections on a thread of its own, and closes those that are past a limit. */
+/**
+ * Accepts DNS connections on a thread of its own, deals them to its workers, and closes those that
+ * are past a limit.
+ */
 final class TcpListener implements AutoCloseable {
   /**
    * At a limit on connections, the one that has been idle longest makes room.
@@ -33,7 +41,8 @@ final class TcpListener implements AutoCloseable {
   private static final int SWEEPS_PER_IDLE_LIMIT = 4;
   private static final long ACCEPT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final ServerSocket socket = new ServerSocket();
+  private final ServerSocket socket = ServerSocketChannel.open().socket();
+  private final List<TcpWorker> workers = new ArrayList<>();
   private final Answerer answerer;
   private final Limits limits;
   private final AtomicLong unsentBytes = new AtomicLong();
@@ -41,14 +50,22 @@ final class TcpListener implements AutoCloseable {
   /** Each connection, and whose limit it counts against. */
   private final Map<TcpConnection, String> connections = new ConcurrentHashMap<>();
 
-  TcpListener(InetSocketAddress address, Answerer answerer, Limits limits) throws IOException {
+  private int nextWorker;
+
+  TcpListener(
+      InetSocketAddress address, int threads, Answerer answerer, FencePort port, Limits limits)
+      throws IOException {
     this.answerer = answerer;
     this.limits = limits;
     try {
       socket.setReuseAddress(true);
       socket.setSoTimeout((int) limits.idle().toMillis() / SWEEPS_PER_IDLE_LIMIT);
       socket.bind(address, BACKLOG);
+      while (workers.size() < threads) {
+        workers.add(new TcpWorker(workers.size(), answerer, port));
+      }
     } catch (IOException e) {
+      workers.forEach(TcpWorker::close);
       socket.close();
       throw new IOException("cannot listen on TCP " + address + ": " + e.getMessage(), e);
     }
@@ -63,7 +80,7 @@ final class TcpListener implements AutoCloseable {
     long sweptAt = System.nanoTime();
     while (!socket.isClosed()) {
       try {
-        admit(new TcpConnection(socket.accept(), answerer, unsentBytes));
+        admit(socket.accept().getChannel());
       } catch (SocketTimeoutException quiet) {
         // It is time for a sweep.
       } catch (IOException e) {
@@ -81,9 +98,18 @@ final class TcpListener implements AutoCloseable {
       }
     }
     connections.keySet().forEach(TcpConnection::close);
+    workers.forEach(TcpWorker::close);
   }
 
-  private void admit(TcpConnection connection) {
+  private void admit(SocketChannel channel) {
+    nextWorker = (nextWorker + 1) % workers.size();
+    TcpConnection connection =
+        new TcpConnection(
+            channel,
+            workers.get(nextWorker),
+            answerer.counters(),
+            unsentBytes,
+            connections::remove);
     InetAddress client = connection.client();
     String group = answerer.access.mayLookUp(client) ? client.getHostAddress() : "outsiders";
     if (connections.size() >= limits.perClient()
@@ -94,14 +120,7 @@ final class TcpListener implements AutoCloseable {
     }
     answerer.counters().add(Counters.Event.TCP_ACCEPTED, 1);
     connections.put(connection, group);
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            connection.serve();
-          } finally {
-            connections.remove(connection);
-          }
-        });
+    connection.wake();
   }
 
   private void dropIdlest(Predicate<String> groups) {
@@ -110,11 +129,7 @@ final class TcpListener implements AutoCloseable {
         .filter(entry -> groups.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .max(Comparator.comparingLong(connection -> connection.idleNanos(now)))
-        .ifPresent(
-            idlest -> {
-              idlest.drop();
-              connections.remove(idlest);
-            });
+        .ifPresent(TcpConnection::drop);
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -57,6 +56,7 @@ final class UdpWorker implements AutoCloseable {
   private final UdpSocket outlet;
   private final UdpSocket probeSocket;
   private final Poller poller;
+  private final Lobby<Batch> lobby;
   private final Rounds rounds;
   private final Respondent respondent;
   private final Thread thread;
@@ -65,11 +65,6 @@ final class UdpWorker implements AutoCloseable {
   /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
   private final Deque<Batch> spare = new ArrayDeque<>();
 
-  /** The batches whose reads have begun, oldest first, of which the first few have settled. */
-  private final Deque<Batch> begun = new ArrayDeque<>();
-
-  private final @Nullable View[] settledViews = new View[MAX_WAITING_BATCHES];
-  private int settled;
   private Batch open = newBatch();
 
   private final Shedding shedding;
@@ -99,7 +94,8 @@ final class UdpWorker implements AutoCloseable {
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
     this.respondent = answerer.newRespondent();
-    this.rounds = answerer.fence.newRounds(port.from(probeSocket), this::settle);
+    this.lobby = new Lobby<>(answerer.fence, port.from(probeSocket), this::finish);
+    this.rounds = lobby.rounds;
     this.thread =
         Thread.ofPlatform().name("dns-" + (place + 1)).daemon().start(() -> run(place, workers));
   }
@@ -126,30 +122,18 @@ final class UdpWorker implements AutoCloseable {
     if (hasRoom() && nanosToGather(now) <= 0) {
       receive(now);
     }
-    rounds.tick(now);
-    for (int i = 0; i < settled; i++) {
-      finish(begun.remove(), settledViews[i], false);
-      settledViews[i] = null;
-    }
-    settled = 0;
-    if (!begun.isEmpty() && rounds.leftBehind(now)) {
-      rounds.abandon();
-      while (!begun.isEmpty()) {
-        finish(begun.remove(), null, true);
-      }
-    }
+    lobby.release(now);
   }
 
   /** While queries gather in the socket, their arrival wakes nobody. */
   private void await(long now) {
-    long tick = rounds.nanosUntilTick(now);
     long gather = nanosToGather(now);
     poller.watch(QUERIES, hasRoom() && gather <= 0);
-    poller.await(gather > 0 && (tick == Rounds.NEVER || gather < tick) ? gather : tick);
+    poller.await(lobby.nanosToWait(now, gather > 0 ? gather : Rounds.NEVER));
   }
 
   private boolean hasRoom() {
-    return begun.size() < MAX_WAITING_BATCHES;
+    return lobby.size() < MAX_WAITING_BATCHES;
   }
 
   private long nanosToGather(long now) {
@@ -163,19 +147,9 @@ final class UdpWorker implements AutoCloseable {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {
-      begin(now);
+      lobby.enter(open, now);
+      open = spare.isEmpty() ? newBatch() : spare.pop();
     }
-  }
-
-  private void begin(long now) {
-    begun.add(open);
-    open = spare.isEmpty() ? newBatch() : spare.pop();
-    rounds.begin(now);
-  }
-
-  private void settle(int reads, @Nullable View view) {
-    Arrays.fill(settledViews, settled, settled + reads, view);
-    settled += reads;
   }
 
   private void finish(Batch batch, @Nullable View view, boolean behind) {
