@@ -40,7 +40,10 @@ final class Lobby<B> {
     return begun.size();
   }
 
-  /** Until {@link #release} is due, or the worker's own limit if that is sooner. Either may be never. */
+  /**
+   * Until {@link #release} is due, or the worker's own limit if that is sooner. Either may be
+   * never.
+   */
   long nanosToWait(long now, long limit) {
     long tick = rounds.nanosUntilTick(now);
     return tick == Rounds.NEVER || (limit != Rounds.NEVER && limit < tick) ? limit : tick;

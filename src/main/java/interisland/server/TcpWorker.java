@@ -100,7 +100,9 @@ final class TcpWorker implements AutoCloseable {
   }
 
   private void await(long now) throws IOException {
-    long nanos = lobby.nanosToWait(now, gathered.isEmpty() ? Rounds.NEVER : Math.max(0, lobby.rounds.nanosToGather(now)));
+    long nanos =
+        lobby.nanosToWait(
+            now, gathered.isEmpty() ? Rounds.NEVER : Math.max(0, lobby.rounds.nanosToGather(now)));
     if (nanos == 0) {
       selector.selectNow(this::ready);
     } else {

@@ -68,6 +68,7 @@ final class UdpWorker implements AutoCloseable {
   private Batch open = newBatch();
 
   private final Shedding shedding;
+  private final @Nullable Crew crew;
   private final OtherWork.Gauge otherWork;
   private final Pace pace = new Pace(System.nanoTime());
 
@@ -90,6 +91,7 @@ final class UdpWorker implements AutoCloseable {
     this.answerer = answerer;
     this.socket = share.requests();
     this.shedding = new Shedding(socket);
+    this.crew = place == 0 ? new Crew(workers, share::dealTo, System.nanoTime()) : null;
     this.outlet = share.replies();
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
@@ -142,6 +144,9 @@ final class UdpWorker implements AutoCloseable {
 
   private void receive(long now) {
     socket.receive(open);
+    if (crew != null) {
+      crew.took(open.size(), open.isFull(), now);
+    }
     pace.took(open.size(), open.isFull(), otherWork.isHeavy(now), now);
     if (shedding.drops(open, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());

@@ -3,6 +3,7 @@ package interisland.udp;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
@@ -20,7 +21,16 @@ public final class SharedPort {
    * One thread's sockets. Replies have their own, so that sending does not share memory with the
    * processors that deliver requests. They are never fragmented, so keep them under 1,280 bytes.
    */
-  public record Share(UdpSocket requests, UdpSocket replies) {}
+  public record Share(UdpSocket requests, UdpSocket replies) {
+    /** From now on only the first so many of the port's threads get requests. */
+    public void dealTo(int threads) {
+      try {
+        dealToFirst(threads, requests);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
 
   private SharedPort() {}
 

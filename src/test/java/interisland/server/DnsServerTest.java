@@ -219,6 +219,33 @@ class DnsServerTest {
   }
 
   @Test
+  void aLookupOverTcpNeedsNoOtherThreadOfItsNode() throws Exception {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    try (SocketIsland island = new SocketIsland(3)) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      node.loop.execute(resumed::join);
+      try {
+        assertThat(serial(overTcp(node.address(), SOA))).isEqualTo(1);
+      } finally {
+        resumed.complete(true);
+      }
+    }
+  }
+
+  @Test
+  void repliesThatOverflowTheSocketArriveWhole() throws Exception {
+    try (SocketIsland island = new SocketIsland(1);
+        Socket socket = DnsClient.tcp(island.nodes.getFirst().address())) {
+      for (int i = 0; i < 400; i++) {
+        send(socket, query("big.earth.", Type.TXT));
+      }
+      for (int i = 0; i < 400; i++) {
+        assertThat(receive(socket).getSection(Section.ANSWER)).hasSize(200);
+      }
+    }
+  }
+
+  @Test
   void clientsThatStallAreClosedAndHurtNobody() throws Exception {
     var limits = new TcpListener.Limits(100, 100, Duration.ofSeconds(1));
     try (SocketIsland island = new SocketIsland(1, "127.0.0.1", Access.PRIVATE_NETWORKS, limits);
