@@ -1,6 +1,7 @@
 package interisland.fence;
 
 import interisland.udp.Batch;
+import interisland.udp.RightOfWay;
 import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
 import java.io.IOException;
@@ -34,7 +35,7 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   }
 
   private void run(Fence fence) {
-    Urgency.claimMost(SLICE_NANOS);
+    RightOfWay way = RightOfWay.over(() -> Urgency.claimMost(SLICE_NANOS));
     Batch batch = new Batch(BATCH, MAX_DATAGRAM_BYTES);
     while (!socket.isStopped()) {
       socket.awaitAndReceive(batch);
@@ -45,6 +46,7 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
         }
       }
       socket.sendReplies(batch);
+      way.review(System.nanoTime());
     }
   }
 

@@ -16,6 +16,7 @@ import interisland.server.DnsServer;
 import interisland.time.Loop;
 import interisland.time.ThreadLoop;
 import interisland.trust.Curves;
+import interisland.udp.Collector;
 import interisland.udp.Urgency;
 import interisland.upstream.SocketDialer;
 import java.io.IOException;
@@ -60,8 +61,8 @@ public final class GatewayProcess {
             new Gateway.Identity(
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
             new Surroundings(
-                new ThreadLoop("raft"),
-                urgentLoop("state"),
+                urgentLoop("raft", Urgency.SHORT_SLICE),
+                urgentLoop("state", Urgency.LONG_SLICE),
                 pool("checkpoint"),
                 Founder.disk(config),
                 peers,
@@ -69,7 +70,7 @@ public final class GatewayProcess {
                 config.clock(),
                 alarms),
             new Gateway.Ports(
-                urgentLoop("fence"),
+                urgentLoop("fence", Urgency.SHORT_SLICE),
                 fencePort,
                 linkLoop,
                 wire,
@@ -91,6 +92,7 @@ public final class GatewayProcess {
           config.party().name(),
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
+      Collector.hasten();
       ConfigWatch watch =
           new ConfigWatch(
               config,
@@ -112,9 +114,9 @@ public final class GatewayProcess {
   }
 
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
-  private static Loop urgentLoop(String name) {
+  private static Loop urgentLoop(String name, long sliceNanos) {
     Loop loop = new ThreadLoop(name);
-    loop.execute(() -> Urgency.claim(Urgency.USUAL_SLICE));
+    loop.execute(() -> Urgency.claim(sliceNanos));
     return loop;
   }
 

@@ -1,6 +1,7 @@
 package interisland.peer;
 
 import interisland.health.Alarms;
+import interisland.udp.Urgency;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -159,6 +160,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       secure.setNeedClientAuth(true);
       secure.startHandshake();
       handshaking.remove(socket);
+      Urgency.claim(Urgency.SHORT_SLICE);
       socket.setSoTimeout(SILENCE_MS);
       secure.getOutputStream().write(Outbound.WELCOME);
       DataInputStream in = new DataInputStream(new BufferedInputStream(secure.getInputStream()));

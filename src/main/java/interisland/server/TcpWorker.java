@@ -75,7 +75,7 @@ final class TcpWorker implements AutoCloseable {
   }
 
   private void run() {
-    Urgency.claim(Urgency.USUAL_SLICE);
+    Urgency.claim(Urgency.LONG_SLICE);
     try (selector;
         probes) {
       while (!stopped) {

@@ -8,6 +8,7 @@ import interisland.state.View;
 import interisland.udp.Batch;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
+import interisland.udp.RightOfWay;
 import interisland.udp.Seats;
 import interisland.udp.SharedPort;
 import interisland.udp.UdpSocket;
@@ -104,9 +105,10 @@ final class UdpWorker implements AutoCloseable {
 
   private void run(int place, int workers) {
     Seats.take(place, workers);
-    Urgency.claim(SLICE_NANOS);
+    RightOfWay way = RightOfWay.over(() -> Urgency.claim(SLICE_NANOS));
     while (!socket.isStopped()) {
       turn();
+      way.review(System.nanoTime());
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("restricted")
 final class Linux {
+  static final int THIS_THREAD = 0;
   static final int AF_INET = 2;
   static final int AF_INET6 = 10;
   static final int SOCK_DGRAM_CLOEXEC = 2 | 0x80000;

@@ -23,14 +23,19 @@ public final class Seats {
    * threads. With more, Linux finds each an idle one. A refusal costs only speed.
    */
   public static void take(int place, int threads) {
+    give(Linux.THIS_THREAD, place, threads);
+  }
+
+  /** The same for the thread that Linux knows by this number. */
+  static void give(int thread, int place, int threads) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
-      Linux.call("sched_getaffinity", 0, mask.byteSize(), mask.address());
+      Linux.call("sched_getaffinity", thread, mask.byteSize(), mask.address());
       int[] processors = BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG)).stream().toArray();
       if (processors.length == threads) {
         int own = processors[place];
         mask.fill((byte) 0).setAtIndex(ValueLayout.JAVA_LONG, own / Long.SIZE, 1L << own);
-        Linux.call("sched_setaffinity", 0, mask.byteSize(), mask.address());
+        Linux.call("sched_setaffinity", thread, mask.byteSize(), mask.address());
       }
     } catch (IOException e) {
       LOG.debug("cannot keep to one processor: {}", e.getMessage());

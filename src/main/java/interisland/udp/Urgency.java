@@ -14,9 +14,13 @@ import org.slf4j.LoggerFactory;
 
 /** Asks Linux to run a thread that clients wait for ahead of those that drain, compile or save. */
 public final class Urgency {
-  /** Leaves the length of the thread's time slices to Linux. */
-  public static final long USUAL_SLICE = 0;
+  /** For a thread that works for milliseconds on end. It is under half of Linux's own. */
+  public static final long LONG_SLICE = 1_000_000;
 
+  /** For a thread that only passes a request on, and so should not wait for one that works. */
+  public static final long SHORT_SLICE = 300_000;
+
+  private static final long USUAL_SLICE = 0;
   private static final Logger LOG = LoggerFactory.getLogger(Urgency.class);
 
   /** Three times an ordinary thread's share. More would starve the compiler of a cold node. */
@@ -27,9 +31,14 @@ public final class Urgency {
 
   // struct sched_attr
   private static final int ATTRIBUTE_BYTES = 48;
+  private static final long POLICY = 4;
   private static final long FLAGS = 8;
   private static final long NICENESS = 16;
+  private static final long PRIORITY = 20;
   private static final long RUNTIME = 24;
+
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_FIFO = 1;
 
   /** A thread that this one starts is an ordinary one. */
   private static final long RESET_ON_FORK = 1;
@@ -45,12 +54,12 @@ public final class Urgency {
    * @param sliceNanos from Linux 6.12, a waking thread preempts one whose slice is longer
    */
   public static void claim(long sliceNanos) {
-    claim(NICE, sliceNanos);
+    grant(Linux.THIS_THREAD, NICE, sliceNanos);
   }
 
   /** As {@link #claim}, for a thread that even the other urgent ones wait for. */
   public static void claimMost(long sliceNanos) {
-    claim(NICE_MOST, sliceNanos);
+    grant(Linux.THIS_THREAD, NICE_MOST, sliceNanos);
   }
 
   /** For one thread, which calls it: the most urgency while given true, and otherwise the usual. */
@@ -58,29 +67,45 @@ public final class Urgency {
     AtomicBoolean engaged = new AtomicBoolean();
     return most -> {
       if (engaged.getAndSet(most) != most) {
-        claim(most ? NICE_MOST : NICE, USUAL_SLICE);
+        grant(Linux.THIS_THREAD, most ? NICE_MOST : NICE, LONG_SLICE);
       }
     };
   }
 
-  private static void claim(int nice, long sliceNanos) {
-    Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
-    if (number != null && !set(number, nice, sliceNanos)) {
-      set(number, 0, sliceNanos);
+  /** For the calling thread, ahead of all ordinary ones. See {@link RightOfWay}. */
+  static void claimRealTime() {
+    set(Linux.THIS_THREAD, SCHED_FIFO, 0, USUAL_SLICE);
+  }
+
+  /** As {@link #claimMost}, for the thread that Linux knows by this number. */
+  static void grantMost(int thread) {
+    grant(thread, NICE_MOST, USUAL_SLICE);
+  }
+
+  /** Settles for less if the process may not have that niceness. */
+  private static void grant(int thread, int nice, long sliceNanos) {
+    if (!set(thread, SCHED_OTHER, nice, sliceNanos) && nice < 0) {
+      grant(thread, nice < NICE ? NICE : 0, sliceNanos);
     }
   }
 
-  private static boolean set(long callNumber, int nice, long sliceNanos) {
+  private static boolean set(int thread, int policy, int nice, long sliceNanos) {
+    Long callNumber = SCHED_SETATTR.get(System.getProperty("os.arch"));
+    if (callNumber == null) {
+      return false;
+    }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+      attributes.set(JAVA_INT, POLICY, policy);
+      attributes.set(JAVA_INT, PRIORITY, policy == SCHED_FIFO ? 1 : 0);
       attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICENESS, nice);
       attributes.set(JAVA_LONG, RUNTIME, sliceNanos);
-      Linux.call("syscall", callNumber, 0L, attributes.address(), 0L);
+      Linux.call("syscall", callNumber, (long) thread, attributes.address(), 0L);
       return true;
     } catch (IOException e) {
-      LOG.debug("cannot run at niceness {}: {}", nice, e.getMessage());
+      LOG.debug("cannot have policy {} and niceness {}: {}", policy, nice, e.getMessage());
       return false;
     }
   }
