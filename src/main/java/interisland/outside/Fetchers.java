@@ -33,7 +33,14 @@ public final class Fetchers {
           }
         });
     outside.onChange(this::stop);
-    replica.loop().repeat(TICK_MS, this::tick);
+    replica.loop().repeat(2 * TICK_MS, this::tickTwiceIfFetching);
+  }
+
+  private void tickTwiceIfFetching() {
+    tick();
+    if (!fetchers.isEmpty()) {
+      replica.loop().schedule(TICK_MS, this::tick);
+    }
   }
 
   private void tick() {

@@ -24,7 +24,7 @@ public interface Loop extends Executor {
     execute(task);
   }
 
-  /** Runs the task for the life of the loop, with this real pause before each run. */
+  /** Runs the task for the life of the loop, with about this real pause before each run. */
   default void repeat(long pauseMs, Runnable task) {
     schedule(
         pauseMs,

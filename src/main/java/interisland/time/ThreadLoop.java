@@ -16,6 +16,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** A caller runs its own task and a few that follow, and then goes back to its own work. */
   private static final int CALLERS_TASKS = 8;
 
+  private static final long GRID_START = System.nanoTime();
+
   private final ScheduledThreadPoolExecutor executor;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinished = new AtomicInteger();
@@ -47,6 +49,27 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // run() reports every failure
   public void schedule(long delayMs, Runnable task) {
     executor.schedule(() -> add(task, 1), delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * All of a process's repeated tasks keep to one grid, so that those due together share one waking
+   * of their thread. A run that is late is still followed by at least half the pause.
+   */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // run() reports every failure
+  public void repeat(long pauseMs, Runnable task) {
+    Runnable round =
+        () -> {
+          task.run();
+          repeat(pauseMs, task);
+        };
+    long delay = untilGrid(nanos() - GRID_START, TimeUnit.MILLISECONDS.toNanos(pauseMs));
+    executor.schedule(() -> add(round, 1), delay, TimeUnit.NANOSECONDS);
+  }
+
+  /** The time until the multiple of the pause that is nearest to a whole pause from now. */
+  static long untilGrid(long now, long pause) {
+    return pause + pause / 2 - (now + pause / 2) % pause;
   }
 
   private void add(Runnable task, int mayRun) {

@@ -40,15 +40,21 @@ public final class Batch {
   private static final long IPV6_INTERFACE = 32;
 
   private static final int CACHE_LINE = 64;
+  private static final int FIRST_SLOTS = 8;
+  private static final int GROWTH = 8;
   private static final ValueLayout.OfInt NETWORK_INT = JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN);
   private static final ValueLayout.OfLong NETWORK_LONG = JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
   private final MemorySegment headers;
-  private final MemorySegment slots;
   private final long stride;
   private final int capacity;
   private final int maxBytes;
   private int size;
+
+  /** Starts with a few slots, and grows when they are filled, so that a quiet node stays small. */
+  private MemorySegment slots = MemorySegment.NULL;
+
+  private int built;
 
   /** The slots that hold a reply. */
   private final BitSet replies = new BitSet();
@@ -58,10 +64,15 @@ public final class Batch {
     this.maxBytes = maxBytes;
     // An odd number of cache lines, so that the slots do not crowd into a few cache sets.
     this.stride = (Math.ceilDiv(DATA + maxBytes, CACHE_LINE) | 1) * CACHE_LINE;
-    Arena arena = Arena.ofAuto();
-    headers = arena.allocate(capacity * HEADER_BYTES, CACHE_LINE);
-    slots = arena.allocate(capacity * stride, CACHE_LINE);
-    for (int slot = 0; slot < capacity; slot++) {
+    headers = Arena.ofAuto().allocate(capacity * HEADER_BYTES, CACHE_LINE);
+    grow();
+  }
+
+  private void grow() {
+    int had = built;
+    built = Math.min(capacity, Math.max(FIRST_SLOTS, had * GROWTH));
+    slots = Arena.ofAuto().allocate(built * stride, CACHE_LINE).copyFrom(slots);
+    for (int slot = 0; slot < built; slot++) {
       long address = slots.address() + slot * stride;
       headers.set(JAVA_LONG, slot * HEADER_BYTES + NAME, address + ENVELOPE);
       headers.set(JAVA_LONG, slot * HEADER_BYTES + VECTORS, address);
@@ -69,8 +80,7 @@ public final class Batch {
       headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL, address + CONTROL_MESSAGE);
       slots.set(JAVA_LONG, slot * stride, address + DATA);
     }
-    size = capacity;
-    clear();
+    empty(had, built);
   }
 
   public int size() {
@@ -128,13 +138,17 @@ public final class Batch {
 
   /** Empties the batch, sending nothing. */
   public void clear() {
-    for (int slot = 0; slot < size; slot++) {
+    empty(0, size);
+    size = 0;
+    replies.clear();
+  }
+
+  private void empty(int from, int to) {
+    for (int slot = from; slot < to; slot++) {
       headers.set(JAVA_INT, slot * HEADER_BYTES + NAME_LENGTH, Envelope.NAME_BYTES);
       headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, Envelope.CONTROL_BYTES);
       slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, maxBytes);
     }
-    size = 0;
-    replies.clear();
   }
 
   int maxBytes() {
@@ -142,11 +156,18 @@ public final class Batch {
   }
 
   void receive(int socket, int flags) {
+    fill(socket, flags);
+    while (size == built && built < capacity) {
+      grow();
+      fill(socket, Linux.MSG_DONTWAIT);
+    }
+  }
+
+  private void fill(int socket, int flags) {
     size +=
         Math.max(
             0,
-            Linux.recvmmsg(
-                socket, headers.address() + size * HEADER_BYTES, capacity - size, flags));
+            Linux.recvmmsg(socket, headers.address() + size * HEADER_BYTES, built - size, flags));
   }
 
   /** Sends each unbroken run of replies with one call. A reply that fails is lost, as on a wire. */

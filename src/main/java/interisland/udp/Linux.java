@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.stream.Stream;
 
 /**
  * The C library's socket calls on 64-bit Linux. Pointers are passed as numbers, so the caller must
@@ -42,74 +40,62 @@ final class Linux {
   static final long SIOCGSTAMPNS = 0x8907;
 
   private static final Linker LINKER = Linker.nativeLinker();
-  private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
-  private static final MethodHandle RECVMMSG =
-      link("recvmmsg", returnsInt(JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG));
-  private static final MethodHandle SENDMMSG =
-      link("sendmmsg", returnsInt(JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT));
-  private static final MethodHandle PPOLL =
-      link("ppoll", returnsInt(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle IOCTL =
-      link("ioctl", returnsInt(JAVA_INT, JAVA_LONG, JAVA_LONG), Linker.Option.firstVariadicArg(2));
-  private static final MethodHandle CLOCK_GETTIME =
-      link("clock_gettime", returnsInt(JAVA_INT, JAVA_LONG));
+  private static final int MOST_ARGUMENTS = 5;
+
+  /**
+   * The JVM generates code for each shape of call, so these all share one. Arguments travel in
+   * registers, of which a function reads only as much as it needs.
+   */
+  private static final FunctionDescriptor SHAPE =
+      FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+
+  private static final MethodHandle PLAIN = LINKER.downcallHandle(SHAPE);
+  private static final MethodHandle WITH_ERRNO =
+      LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"));
+  private static final MemorySegment RECVMMSG = find("recvmmsg");
+  private static final MemorySegment SENDMMSG = find("sendmmsg");
+  private static final MemorySegment PPOLL = find("ppoll");
+  private static final MemorySegment IOCTL = find("ioctl");
+  private static final MemorySegment CLOCK_GETTIME = find("clock_gettime");
 
   private Linux() {}
 
   static int recvmmsg(int socket, long headers, int count, int flags) {
-    try {
-      return (int) RECVMMSG.invokeExact(socket, headers, count, flags, 0L);
-    } catch (Throwable e) {
-      throw new IllegalStateException(e);
-    }
+    return invoke(RECVMMSG, socket, headers, count, flags);
   }
 
   static int sendmmsg(int socket, long headers, int count) {
-    try {
-      return (int) SENDMMSG.invokeExact(socket, headers, count, MSG_DONTWAIT);
-    } catch (Throwable e) {
-      throw new IllegalStateException(e);
-    }
+    return invoke(SENDMMSG, socket, headers, count, MSG_DONTWAIT);
   }
 
   static int ppoll(long descriptors, long count, long timeout) {
-    try {
-      return (int) PPOLL.invokeExact(descriptors, count, timeout, 0L);
-    } catch (Throwable e) {
-      throw new IllegalStateException(e);
-    }
+    return invoke(PPOLL, descriptors, count, timeout, 0);
   }
 
   static int ioctl(int socket, long request, long argument) {
-    try {
-      return (int) IOCTL.invokeExact(socket, request, argument);
-    } catch (Throwable e) {
-      throw new IllegalStateException(e);
-    }
+    return invoke(IOCTL, socket, request, argument, 0);
   }
 
   static int clockGettime(int clock, long time) {
+    return invoke(CLOCK_GETTIME, clock, time, 0, 0);
+  }
+
+  private static int invoke(MemorySegment function, long a, long b, long c, long d) {
     try {
-      return (int) CLOCK_GETTIME.invokeExact(clock, time);
+      return (int) PLAIN.invokeExact(function, a, b, c, d, 0L);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
   }
 
-  /** Makes a rare call, whose arguments are ints and longs, and throws if it fails. */
-  static int call(String function, Number... arguments) throws IOException {
-    MemoryLayout[] types =
-        Stream.of(arguments)
-            .map(a -> a instanceof Long ? JAVA_LONG : JAVA_INT)
-            .toArray(MemoryLayout[]::new);
+  /** Makes a rare call, and throws if it fails. */
+  static int call(String function, long... arguments) throws IOException {
+    long[] a = new long[MOST_ARGUMENTS];
+    System.arraycopy(arguments, 0, a, 0, arguments.length);
     MemorySegment state = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
     int result;
     try {
-      result =
-          (int)
-              link(function, returnsInt(types), ERRNO)
-                  .bindTo(state)
-                  .invokeWithArguments((Object[]) arguments);
+      result = (int) WITH_ERRNO.invokeExact(find(function), state, a[0], a[1], a[2], a[3], a[4]);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
@@ -129,11 +115,7 @@ final class Linux {
     };
   }
 
-  private static FunctionDescriptor returnsInt(MemoryLayout... arguments) {
-    return FunctionDescriptor.of(JAVA_INT, arguments);
-  }
-
-  private static MethodHandle link(String name, FunctionDescriptor type, Linker.Option... options) {
-    return LINKER.downcallHandle(LINKER.defaultLookup().findOrThrow(name), type, options);
+  private static MemorySegment find(String function) {
+    return LINKER.defaultLookup().findOrThrow(function);
   }
 }

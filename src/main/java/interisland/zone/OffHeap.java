@@ -171,7 +171,9 @@ final class OffHeap {
     if (address == 0) {
       throw new OutOfMemoryError("no memory for " + bytes + " more bytes of zones");
     }
-    advise(address, bytes, MADV_HUGEPAGE);
+    // A few small zones would not fill the first.
+    long plain = allocatedBytes == 0 ? HUGE_PAGE_BYTES : 0;
+    advise(address + plain, bytes - plain, MADV_HUGEPAGE);
     return new Hole(address, bytes);
   }
 

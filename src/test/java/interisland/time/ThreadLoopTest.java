@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -48,6 +49,23 @@ class ThreadLoopTest {
         .isCompletedWithValue(Thread.currentThread());
     assertThat(CompletableFuture.supplyAsync(Thread::currentThread, loop).join())
         .isNotEqualTo(Thread.currentThread());
+  }
+
+  @Test
+  void repeatedTasksFallDueTogetherButNeverAfterLessThanHalfTheirPause() {
+    for (long now = 0; now < 1000; now++) {
+      long delay = ThreadLoop.untilGrid(now, 100);
+      assertThat(delay).isBetween(50L, 150L);
+      assertThat((now + delay) % 100).isZero();
+    }
+  }
+
+  @Test
+  void aRepeatedTaskGoesOn() throws InterruptedException {
+    CountDownLatch runs = new CountDownLatch(5);
+    loop.repeat(2, runs::countDown);
+    runs.await();
+    assertThat(runs.getCount()).isZero();
   }
 
   private void submit(int number, List<Integer> ran) {
