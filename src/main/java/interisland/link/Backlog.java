@@ -145,6 +145,10 @@ final class Backlog {
     return lanes;
   }
 
+  synchronized boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   /** Takes up to so many of the crates that are to be sorted again. */
   synchronized List<Progress.Release> takeAstray(int most) {
     List<Progress.Release> taken = new ArrayList<>();

@@ -295,7 +295,10 @@ public final class Link {
       pause = Math.min(pause, wait == 0 ? BUSY_POLL_MS : wait);
     }
     active.values().removeIf(neighbour -> !neighbour.hasWork());
-    tickIn(turns.isEmpty() ? pause : 1);
+    // A parcel or a datagram wakes an idle link at once, and tidy() looks for anything else.
+    if (!active.isEmpty() || !backlog.isEmpty()) {
+      tickIn(turns.isEmpty() ? pause : 1);
+    }
   }
 
   /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
@@ -333,6 +336,9 @@ public final class Link {
     active.values().forEach(neighbour -> neighbour.sender.closeFlight());
     if (leading) {
       reportProgress();
+      if (tickAt == Long.MAX_VALUE) {
+        tickIn(0);
+      }
     }
   }
 

@@ -70,7 +70,7 @@ public final class SharedPort {
           Linux.SOL_SOCKET,
           Linux.SO_ATTACH_REUSEPORT_CBPF,
           program.address(),
-          (int) program.byteSize());
+          program.byteSize());
     }
   }
 }
