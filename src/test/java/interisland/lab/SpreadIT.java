@@ -40,6 +40,19 @@ class SpreadIT {
   }
 
   @Test
+  void hostsMayBeGivenByName() throws Exception {
+    Path root = RunningLab.folder("named-hosts");
+    String ports = "--first-port=" + (9100 + ProcessHandle.current().pid() % 22 * 40);
+    client(root, "lab", "spread", "examples/small.toml", "localhost", ports).ok();
+    try {
+      host(root, "localhost", "--found").ok();
+      assertThat(host(root, "localhost", "--wait").ok()).contains("All were running");
+    } finally {
+      Shell.interisland("lab", "down", "--dir", root.resolve("localhost"));
+    }
+  }
+
+  @Test
   void hostsFoundAloneRestartAfterACrashAndRefillWhenReplaced() throws Exception {
     Shell.require("curl");
     Path root = RunningLab.folder("spread");
