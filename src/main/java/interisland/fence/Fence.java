@@ -5,12 +5,13 @@ import interisland.state.View;
 import interisland.state.Views;
 import interisland.time.Loop;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,8 @@ public final class Fence implements Views {
   private final long beatChannel;
   private volatile long beats;
   private volatile Consumer<Boolean> lagWatcher = _ -> {};
-  private volatile Function<byte[], CompletableFuture<byte[]>> answerer =
-      query -> CompletableFuture.failedFuture(Reads.noMajority());
+  private volatile Consumer<List<PassedQuery>> answerer =
+      queries -> queries.forEach(PassedQuery::fail);
 
   // The loop owns these.
   private final Wire wire;
@@ -129,10 +130,7 @@ public final class Fence implements Views {
       }
       case QUERIES -> {
         if (peer != null) {
-          loop.execute(
-              () ->
-                  Packer.unpack(message)
-                      .forEach(query -> answerFor(peer, message.channel(), query)));
+          loop.execute(() -> answerFor(peer, message));
         }
       }
       case ANSWERS -> loop.execute(() -> passing.receive(message));
@@ -156,15 +154,13 @@ public final class Fence implements Views {
         : submit(0, true);
   }
 
-  /** Has a peer answer a query. Fails as UNAVAILABLE if none does soon. */
-  public CompletableFuture<byte[]> pass(byte[] query) {
-    CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    loop.execute(() -> passing.pass(query, answer));
-    return answer;
+  /** Has a peer answer queries. Those that none answers soon fail. */
+  public void pass(List<PassedQuery> queries) {
+    loop.execute(() -> passing.pass(queries));
   }
 
   /** Sets what answers the queries that peers pass here. It is called on the loop. */
-  public void answerPassed(Function<byte[], CompletableFuture<byte[]>> answerer) {
+  public void answerPassed(Consumer<List<PassedQuery>> answerer) {
     this.answerer = answerer;
   }
 
@@ -197,19 +193,18 @@ public final class Fence implements Views {
   }
 
   /** The answer goes to the peer's own address, so a replayed query tells its sender nothing. */
-  @SuppressWarnings("FutureReturnValueIgnored") // without an answer, the peer times out
-  private void answerFor(Peer peer, long channel, Packer.Item query) {
-    answerer
-        .apply(query.bytes())
-        .thenAcceptAsync(
-            answer ->
-                answers.add(
-                    peer,
-                    channel,
-                    new Packer.Item(
-                        query.number(),
-                        answer.length > MAX_PASSED_BYTES ? Message.NO_BODY : answer)),
-            loop);
+  private void answerFor(Peer peer, Message message) {
+    List<PassedQuery> queries = new ArrayList<>();
+    for (Packer.Item item : Packer.unpack(message)) {
+      queries.add(
+          new PassedQuery(
+              item.bytes(),
+              answer -> {
+                byte[] sent = answer.length > MAX_PASSED_BYTES ? Message.NO_BODY : answer;
+                answers.add(peer, message.channel(), new Packer.Item(item.number(), sent));
+              }));
+    }
+    answerer.accept(queries);
   }
 
   private void wake() {

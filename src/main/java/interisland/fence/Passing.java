@@ -1,13 +1,13 @@
 package interisland.fence;
 
-import interisland.health.Refusal;
 import interisland.time.Loop;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * Otherwise its queue would grow until every answer came too late to be used.
  */
 final class Passing {
-  private static final int MAX_OUTSTANDING = 512;
+  private static final int MAX_OUTSTANDING = 1024;
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A peer that has just died still counts as responsive, so the others are asked after this. */
@@ -28,7 +28,7 @@ final class Passing {
 
   private static final int MAX_QUEUED_WHEN_CONGESTED = 64;
 
-  private record Passed(long since, CompletableFuture<byte[]> answer) {}
+  private record Passed(long since, PassedQuery query) {}
 
   private final Register register;
   private final Loop loop;
@@ -53,27 +53,30 @@ final class Passing {
     lastAnswerAt = loop.nanos();
   }
 
-  void pass(byte[] query, CompletableFuture<byte[]> answer) {
+  void pass(List<PassedQuery> batch) {
     long now = loop.nanos();
     long built = register.built();
-    Optional<Peer> first =
-        isFull(now) || query.length > Fence.MAX_PASSED_BYTES ? Optional.empty() : choose(built);
-    if (first.isEmpty()) {
-      answer.completeExceptionally(unanswered());
-      return;
+    Peer first = choose(built).orElse(null);
+    List<Packer.Item> sent = new ArrayList<>();
+    for (PassedQuery query : batch) {
+      if (first == null || isFull(now) || query.bytes().length > Fence.MAX_PASSED_BYTES) {
+        query.fail();
+      } else {
+        outstanding.put(++number, new Passed(now, query));
+        sent.add(new Packer.Item(number, query.bytes()));
+        queries.add(first, channel, sent.getLast());
+      }
     }
-    long own = ++number;
-    outstanding.put(own, new Passed(now, answer));
-    Packer.Item item = new Packer.Item(own, query);
-    queries.add(first.get(), channel, item);
     loop.schedule(
         SECOND_TRY_MS,
         () -> {
-          if (outstanding.containsKey(own) && lastAnswerAt - now <= 0) {
-            register.peers().stream()
-                .filter(
-                    peer -> !peer.equals(first.get()) && peer.responsive() && peer.built > built)
-                .forEach(peer -> queries.add(peer, channel, item));
+          for (Peer peer : register.peers()) {
+            if (lastAnswerAt - now <= 0
+                && !peer.equals(first)
+                && peer.responsive()
+                && peer.built > built) {
+              sent.forEach(item -> queries.add(peer, channel, item));
+            }
           }
         });
   }
@@ -109,11 +112,7 @@ final class Passing {
     dequeued = Math.max(dequeued, answer.number());
     lastAnswerer = sender;
     lastAnswerAt = loop.nanos();
-    if (answer.bytes().length == 0) {
-      passed.answer().completeExceptionally(unanswered());
-    } else {
-      passed.answer().complete(answer.bytes());
-    }
+    passed.query().reply().accept(answer.bytes());
   }
 
   /** A query in a queue that still moves is kept, or a new one would only join that queue. */
@@ -127,13 +126,8 @@ final class Passing {
       if (now - passed.since() > TIMEOUT_NANOS && (stalled || own < dequeued)) {
         all.remove();
         dequeued = Math.max(dequeued, own);
-        passed.answer().completeExceptionally(unanswered());
+        passed.query().fail();
       }
     }
-  }
-
-  private static Refusal unanswered() {
-    return new Refusal(
-        Refusal.Reason.UNAVAILABLE, "this node is behind, and no peer answered for it");
   }
 }

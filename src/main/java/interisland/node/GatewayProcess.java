@@ -61,8 +61,8 @@ public final class GatewayProcess {
             new Gateway.Identity(
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
             new Surroundings(
-                urgentLoop("raft", Urgency.SHORT_SLICE),
-                urgentLoop("state", Urgency.LONG_SLICE),
+                urgentLoop("raft", () -> Urgency.claim(Urgency.SHORT_SLICE)),
+                urgentLoop("state", () -> Urgency.claim(Urgency.LONG_SLICE)),
                 pool("checkpoint"),
                 Founder.disk(config),
                 peers,
@@ -70,7 +70,7 @@ public final class GatewayProcess {
                 config.clock(),
                 alarms),
             new Gateway.Ports(
-                urgentLoop("fence", Urgency.SHORT_SLICE),
+                urgentLoop("fence", () -> Urgency.claimMost(Urgency.SHORT_SLICE)),
                 fencePort,
                 linkLoop,
                 wire,
@@ -114,9 +114,9 @@ public final class GatewayProcess {
   }
 
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
-  private static Loop urgentLoop(String name, long sliceNanos) {
+  private static Loop urgentLoop(String name, Runnable claim) {
     Loop loop = new ThreadLoop(name);
-    loop.execute(() -> Urgency.claim(sliceNanos));
+    loop.execute(claim);
     return loop;
   }
 

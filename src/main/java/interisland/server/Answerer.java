@@ -10,9 +10,7 @@ import interisland.ticket.TicketDesk;
 import interisland.time.Loop;
 import interisland.time.MissionClock;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +26,7 @@ public final class Answerer {
   final Access access;
   final MissionClock clock;
   final Misses misses;
+  final Forwarding forwarding;
   private final Loop loop;
   private final Exchange exchange;
   private final LongConsumer used;
@@ -51,7 +50,7 @@ public final class Answerer {
     this.used = used;
     this.respondent = newRespondent();
     this.misses = new Misses(desk, loop, respondent);
-    fence.answerPassed(this::answerForPeer);
+    this.forwarding = new Forwarding(fence, loop, clock, misses, counters, respondent);
   }
 
   public Counters counters() {
@@ -130,34 +129,15 @@ public final class Answerer {
 
   /** If no peer answers, a UDP client is refused, to try another node; a TCP client waits. */
   private CompletableFuture<byte[]> pass(byte[] message, Query query, Exchange.Replies replies) {
-    byte[] address = replies.client().getAddress();
-    ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
-    passed
-        .put((byte) (replies.overTcp() ? 1 : 0))
-        .put((byte) address.length)
-        .put(address)
-        .put(message);
-    return fence
-        .pass(passed.array())
-        .whenComplete((_, failure) -> counters.add(Counters.Event.PASSED, failure == null ? 1 : 0))
-        .exceptionallyCompose(
-            failure ->
-                replies.overTcp()
-                    ? waitAndRespond(query, replies.client())
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  /** The peer has checked the client's address and any key. A query is passed only once. */
-  private CompletableFuture<byte[]> answerForPeer(byte[] passed) {
-    int start = 2 + passed[1];
-    Query query = new Query();
-    query.parse(passed, start, passed.length - start, passed[0] == 1);
-    try {
-      InetAddress client = InetAddress.getByAddress(Arrays.copyOfRange(passed, 2, start));
-      return orFailure(query, waitAndRespond(query, client));
-    } catch (UnknownHostException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    fence.pass(
+        List.of(forwarding.wrap(message, replies.client(), replies.overTcp(), answer::complete)));
+    return answer.thenCompose(
+        reply ->
+            reply.length == 0 && replies.overTcp()
+                ? waitAndRespond(query, replies.client())
+                : CompletableFuture.completedFuture(
+                    reply.length == 0 ? forwarding.refusal(message) : reply));
   }
 
   private CompletableFuture<byte[]> orFailure(Query query, CompletableFuture<byte[]> reply) {

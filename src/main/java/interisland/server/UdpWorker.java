@@ -2,6 +2,7 @@ package interisland.server;
 
 import interisland.access.Exchange;
 import interisland.fence.FencePort;
+import interisland.fence.PassedQuery;
 import interisland.fence.Rounds;
 import interisland.lookup.Query;
 import interisland.state.View;
@@ -17,7 +18,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -161,7 +164,9 @@ final class UdpWorker implements AutoCloseable {
 
   private void finish(Batch batch, @Nullable View view, boolean behind) {
     try {
-      answer(batch, view, sort(batch, behind));
+      int lookups = sort(batch);
+      answer(
+          batch, view, behind && answerer.fence.mayAnswer() ? handOver(batch, lookups) : lookups);
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
@@ -173,7 +178,7 @@ final class UdpWorker implements AutoCloseable {
 
   /** Parses a batch, deals with all but its lookups, and returns how many of those there are. */
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
-  private int sort(Batch batch, boolean behind) {
+  private int sort(Batch batch) {
     int lookups = 0;
     for (int slot = 0; slot < batch.size(); slot++) {
       int length = batch.read(slot, message);
@@ -185,8 +190,6 @@ final class UdpWorker implements AutoCloseable {
         askForTcp(batch, slot);
       } else if (kind != Query.Kind.PLAIN) {
         answerer.handle(batch.copy(slot), new LateReplies(outlet, batch.envelope(slot)));
-      } else if (behind) {
-        handOver(batch, slot, query);
       } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
         slots[lookups++] = slot;
       } else {
@@ -223,18 +226,28 @@ final class UdpWorker implements AutoCloseable {
   }
 
   /**
-   * A node that is short of CPU is both behind and slow to pass queries on, so they are counted.
+   * Passes a batch's last lookups to a peer, and returns how many are left to be refused. A node
+   * that is short of CPU is both behind and slow to pass queries on, so they are counted.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
-  private void handOver(Batch batch, int slot, Query query) {
-    if (answerer.fence.mayAnswer() && handedOver.tryAcquire()) {
-      answerer
-          .handle(batch.copy(slot), new LateReplies(outlet, batch.envelope(slot)))
-          .whenComplete((_, _) -> handedOver.release());
-    } else {
-      respondent.notCurrent(query);
-      reply(batch, slot);
+  private int handOver(Batch batch, int lookups) {
+    List<PassedQuery> passed = new ArrayList<>(lookups);
+    int left = lookups;
+    while (left > 0 && handedOver.tryAcquire()) {
+      byte[] request = batch.copy(slots[--left]);
+      Envelope envelope = batch.envelope(slots[left]);
+      passed.add(
+          answerer.forwarding.wrap(
+              request,
+              envelope.remote().getAddress(),
+              false,
+              reply -> {
+                handedOver.release();
+                outlet.send(
+                    envelope, reply.length == 0 ? answerer.forwarding.refusal(request) : reply);
+              }));
     }
+    answerer.fence.pass(passed);
+    return left;
   }
 
   private void reply(Batch batch, int slot) {

@@ -53,13 +53,27 @@ final class FenceIsland {
       fence =
           new Fence(
               name, host, (to, bytes) -> send(name, to, bytes), new Random(random.nextLong()));
-      fence.answerPassed(
-          query ->
-              takeTurn()
-                  .thenCompose(_ -> fence.read())
-                  .thenApply(view -> ByteBuffer.allocate(8).putLong(view.position()).array()));
+      fence.answerPassed(queries -> queries.forEach(this::answer));
       nodes.put(name, this);
       apply(random.nextInt(log.size()));
+    }
+
+    private void answer(PassedQuery query) {
+      var _ =
+          takeTurn()
+              .thenCompose(_ -> fence.read())
+              .thenApply(view -> ByteBuffer.allocate(8).putLong(view.position()).array())
+              .thenAccept(query.reply());
+    }
+
+    private CompletableFuture<Long> pass() {
+      CompletableFuture<byte[]> answer = new CompletableFuture<>();
+      fence.pass(List.of(new PassedQuery(new byte[1], answer::complete)));
+      return answer.thenCompose(
+          bytes ->
+              bytes.length == 0
+                  ? CompletableFuture.failedFuture(Reads.noMajority())
+                  : CompletableFuture.completedFuture(ByteBuffer.wrap(bytes).getLong()));
     }
 
     /** Passed queries queue for the node's CPU. */
@@ -100,9 +114,7 @@ final class FenceIsland {
               view ->
                   view.isPresent()
                       ? CompletableFuture.completedFuture(view.get().position())
-                      : fence
-                          .pass(new byte[1])
-                          .thenApply(bytes -> ByteBuffer.wrap(bytes).getLong()));
+                      : pass());
     }
   }
 

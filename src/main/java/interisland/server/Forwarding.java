@@ -1,0 +1,98 @@
+package interisland.server;
+
+import interisland.fence.Fence;
+import interisland.fence.PassedQuery;
+import interisland.lookup.Query;
+import interisland.state.View;
+import interisland.time.Loop;
+import interisland.time.MissionClock;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ends of the lookups that a node which is behind passes to a peer. This code runs seldom, so
+ * uncompiled, and on a node that is short of CPU: it takes a turn of the loop for each batch.
+ */
+final class Forwarding {
+  private final Fence fence;
+  private final Loop loop;
+  private final MissionClock clock;
+  private final Misses misses;
+  private final Counters counters;
+
+  // The fence's loop owns these.
+  private final Respondent respondent;
+  private final Query query = new Query();
+
+  Forwarding(
+      Fence fence,
+      Loop loop,
+      MissionClock clock,
+      Misses misses,
+      Counters counters,
+      Respondent respondent) {
+    this.fence = fence;
+    this.loop = loop;
+    this.clock = clock;
+    this.misses = misses;
+    this.counters = counters;
+    this.respondent = respondent;
+    fence.answerPassed(this::answerForPeer);
+  }
+
+  /** Wraps a query for {@link Fence#pass}. Its client's address and any key have been checked. */
+  PassedQuery wrap(byte[] message, InetAddress client, boolean tcp, Consumer<byte[]> reply) {
+    byte[] address = client.getAddress();
+    ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
+    passed.put((byte) (tcp ? 1 : 0)).put((byte) address.length).put(address).put(message);
+    return new PassedQuery(
+        passed.array(),
+        answer -> {
+          counters.add(Counters.Event.PASSED, answer.length == 0 ? 0 : 1);
+          reply.accept(answer);
+        });
+  }
+
+  /** The reply to a UDP query that no peer answered, so that the client tries another node. */
+  byte[] refusal(byte[] message) {
+    query.parse(message, 0, message.length, false);
+    respondent.notCurrent(query);
+    return respondent.take();
+  }
+
+  /** A query is passed only once, so these wait for the view. */
+  @SuppressWarnings("FutureReturnValueIgnored") // without an answer, the peer times out
+  private void answerForPeer(List<PassedQuery> queries) {
+    fence.read().whenCompleteAsync((view, _) -> queries.forEach(each -> answer(each, view)), loop);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // a miss's reply never fails, and ends on the loop
+  private void answer(PassedQuery passed, @Nullable View view) {
+    byte[] bytes = passed.bytes();
+    int start = 2 + bytes[1];
+    query.parse(bytes, start, bytes.length - start, bytes[0] == 1);
+    CompletableFuture<byte[]> later =
+        respondent.respond(query, view, clock.now())
+            ? null
+            : misses.answer(query, address(Arrays.copyOfRange(bytes, 2, start)), respondent);
+    if (later == null) {
+      passed.reply().accept(respondent.take());
+    } else {
+      later.thenAccept(passed.reply());
+    }
+  }
+
+  private static InetAddress address(byte[] bytes) {
+    try {
+      return InetAddress.getByAddress(bytes);
+    } catch (UnknownHostException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+}
