@@ -230,8 +230,6 @@ final class Register {
         positions[i] = peer.built;
         if (peer.responsive() && peer.built >= due) {
           slowest = Math.min(slowest, peer.built);
-        } else if (isBuilding(peer, now)) {
-          slowest = Math.min(slowest, overdue.at(now));
         }
       }
     }
@@ -244,13 +242,9 @@ final class Register {
   synchronized long builtByAll() {
     long now = clock.getAsLong();
     return peers.stream()
-        .filter(peer -> isBuilding(peer, now))
+        .filter(peer -> peer.responsive() && now - peer.builtAt <= LONG_PATIENCE_NANOS)
         .mapToLong(peer -> peer.built)
         .reduce(built(), Math::min);
-  }
-
-  private static boolean isBuilding(Peer peer, long now) {
-    return peer.responsive() && now - peer.builtAt <= LONG_PATIENCE_NANOS;
   }
 
   private static boolean isVoter(View view, Peer peer) {
