@@ -1,14 +1,12 @@
 package interisland.zone;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
-import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.io.EOFException;
@@ -17,13 +15,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,22 +26,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The zones in a checkpoint, as {@link Frames}: one for the claims and confirmations, then for each
  * zone one that describes it and one for each shard's block, which loading only copies. A large
- * zone's shards are in a file of their own, and so are the small zones together if they are many.
- * Such a file is named after its contents, and later checkpoints link to it while those last.
+ * zone's shards are in an {@link OwnFile}, and so are the small zones together if they are many.
  */
 record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Loaded> zones) {
 
   private static final int USUAL_DESCRIPTION_BYTES = 256;
-  private static final String OWN_FILE = "zone-";
   static final int OWN_FILE_NAMES = 100_000;
   static final int OWN_FILE_ZONES = 1000;
-
-  /** A file whose parts are a large zone's shards, or small zones. */
-  record OwnFile(String name, long parts) {}
-
-  private interface Reading {
-    void from(Frames.Reader frames) throws IOException;
-  }
 
   record Loaded(
       Name apex,
@@ -70,7 +55,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
       if (small.size() >= OWN_FILE_ZONES) {
         all = all.stream().filter(SavedZones::isLarge).toList();
-        OwnFile own = saveApart(small, file, previous);
+        OwnFile own = saveTogether(small, file, previous);
         top.varint(all.size()).varint(own.parts()).text(own.name());
       } else {
         top.varint(all.size());
@@ -78,7 +63,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       out.write(top.toBytes());
       for (TableZone zone : all) {
         if (isLarge(zone)) {
-          OwnFile own = saveApart(List.of(zone), file, previous);
+          OwnFile own = saveLarge(zone, file, previous);
           out.write(describe(zone).varint(own.parts()).text(own.name()).toBytes());
         } else {
           var _ = writeSmall(zone, out);
@@ -94,43 +79,44 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     return zone.size() >= OWN_FILE_NAMES;
   }
 
-  /** Returns the file of one large zone or of many small ones, which is beside the main one. */
-  private static OwnFile saveApart(List<TableZone> zones, Path main, @Nullable Path previous)
+  private static OwnFile saveLarge(TableZone zone, Path main, @Nullable Path previous)
       throws IOException {
-    TableZone first = zones.getFirst();
-    OwnFile known = first.savedAs;
+    OwnFile known = zone.savedAs;
+    if (known != null && known.link(main, previous)) {
+      return known;
+    }
+    Table table = zone.table();
+    OwnFile own =
+        OwnFile.write(
+            main,
+            table.layout().shards().size(),
+            (out, identity) -> {
+              identity.update(describe(zone).toBytes());
+              identity.update(writeShards(table, out));
+            });
+    zone.savedAs = own;
+    return own;
+  }
+
+  private static OwnFile saveTogether(List<TableZone> small, Path main, @Nullable Path previous)
+      throws IOException {
+    OwnFile known = small.getFirst().savedAs;
     if (known != null
-        && previous != null
-        && (isLarge(first) || known.parts() == zones.size())
-        && zones.stream().allMatch(zone -> known.equals(zone.savedAs))) {
-      try {
-        Files.createLink(main.resolveSibling(known.name()), previous.resolve(known.name()));
-        return known;
-      } catch (NoSuchFileException _) {
-        // That checkpoint is gone, or holds another version.
-      }
+        && known.parts() == small.size()
+        && small.stream().allMatch(zone -> known.equals(zone.savedAs))
+        && known.link(main, previous)) {
+      return known;
     }
-    Path draft = main.resolveSibling(OWN_FILE + "draft");
-    MessageDigest identity = Sha256.newDigest();
-    long parts = zones.size();
-    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
-        Frames.Writer out = new Frames.Writer(channel)) {
-      if (isLarge(first)) {
-        Table table = first.table();
-        parts = table.layout().shards().size();
-        identity.update(describe(first).toBytes());
-        identity.update(writeShards(table, out));
-      } else {
-        for (TableZone zone : zones) {
-          identity.update(writeSmall(zone, out));
-        }
-      }
-      out.sync();
-    }
-    String name = OWN_FILE + HexFormat.of().formatHex(identity.digest());
-    Files.move(draft, main.resolveSibling(name), StandardCopyOption.REPLACE_EXISTING);
-    OwnFile own = new OwnFile(name, parts);
-    zones.forEach(zone -> zone.savedAs = own);
+    OwnFile own =
+        OwnFile.write(
+            main,
+            small.size(),
+            (out, identity) -> {
+              for (TableZone zone : small) {
+                identity.update(writeSmall(zone, out));
+              }
+            });
+    small.forEach(zone -> zone.savedAs = own);
     return own;
   }
 
@@ -170,9 +156,8 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       if (top.remaining() > 0) {
         long count = top.varint();
         OwnFile own = new OwnFile(top.text(), count);
-        readApart(
+        own.read(
             file,
-            own.name(),
             apart -> {
               for (long left = count; left > 0; left--) {
                 zones.add(readZone(apart, own));
@@ -219,33 +204,16 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     Contents.Summary summary = new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64());
     Rr soa = in.u8() == 1 ? Rr.read(in) : null;
     long count = in.varint();
-    String savedAs = in.remaining() > 0 ? in.text() : null;
+    OwnFile own = in.remaining() > 0 ? new OwnFile(in.text(), count) : null;
     List<Shard> shards = new ArrayList<>();
-    if (savedAs == null) {
+    if (own == null) {
       shards.addAll(readShards(frames, count));
     } else {
-      readApart(frames.file, savedAs, apart -> shards.addAll(readShards(apart, count)));
+      own.read(frames.file, apart -> shards.addAll(readShards(apart, count)));
     }
     TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.BUSY);
     return new Loaded(
-        apex,
-        new Contents(writer, summary),
-        info,
-        head,
-        soa,
-        savedAs == null ? shared : new OwnFile(savedAs, count));
-  }
-
-  private static void readApart(Path main, String name, Reading reading) throws IOException {
-    if (!name.matches(OWN_FILE + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
-      throw new MalformedException(main + " needs a file that is not beside it: " + name);
-    }
-    Path file = main.resolveSibling(name);
-    try (InputStream stream = Files.newInputStream(file)) {
-      reading.from(new Frames.Reader(stream, file));
-    } catch (EOFException e) {
-      throw new MalformedException(file + " ends early", e);
-    }
+        apex, new Contents(writer, summary), info, head, soa, own == null ? shared : own);
   }
 
   private static List<Shard> readShards(Frames.Reader frames, long count) throws IOException {

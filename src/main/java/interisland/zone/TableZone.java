@@ -24,7 +24,7 @@ final class TableZone implements Zone {
   private @Nullable Contents unclaimed;
 
   /** The file that this version was last saved in, if that was not the main one. */
-  volatile SavedZones.@Nullable OwnFile savedAs;
+  volatile @Nullable OwnFile savedAs;
 
   TableZone(Table table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {
     this.table = table;

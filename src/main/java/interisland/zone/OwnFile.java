@@ -1,0 +1,75 @@
+package interisland.zone;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import interisland.codec.MalformedException;
+import interisland.codec.Sha256;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of {@link Frames} beside a checkpoint's main file of zones. It is named after its
+ * contents, and later checkpoints link to it while those last.
+ *
+ * @param parts how many shards of one large zone it holds, or how many small zones
+ */
+record OwnFile(String name, long parts) {
+  private static final String PREFIX = "zone-";
+
+  interface Writing {
+    /** Also feeds the digest with whatever tells these contents from others. */
+    void to(Frames.Writer out, MessageDigest identity) throws IOException;
+  }
+
+  interface Reading {
+    void from(Frames.Reader frames) throws IOException;
+  }
+
+  static OwnFile write(Path main, long parts, Writing writing) throws IOException {
+    Path draft = main.resolveSibling(PREFIX + "draft");
+    MessageDigest identity = Sha256.newDigest();
+    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
+        Frames.Writer out = new Frames.Writer(channel)) {
+      writing.to(out, identity);
+      out.sync();
+    }
+    String name = PREFIX + HexFormat.of().formatHex(identity.digest());
+    Files.move(draft, main.resolveSibling(name), StandardCopyOption.REPLACE_EXISTING);
+    return new OwnFile(name, parts);
+  }
+
+  /** False if the previous checkpoint is gone, or holds another version. */
+  boolean link(Path main, @Nullable Path previous) throws IOException {
+    if (previous == null) {
+      return false;
+    }
+    try {
+      Files.createLink(main.resolveSibling(name), previous.resolve(name));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  void read(Path main, Reading reading) throws IOException {
+    if (!name.matches(PREFIX + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
+      throw new MalformedException(main + " needs a file that is not beside it: " + name);
+    }
+    Path file = main.resolveSibling(name);
+    try (InputStream stream = Files.newInputStream(file)) {
+      reading.from(new Frames.Reader(stream, file));
+    } catch (EOFException e) {
+      throw new MalformedException(file + " ends early", e);
+    }
+  }
+}
