@@ -21,7 +21,8 @@ class PaceTest {
   void thePauseRisesAndFallsWithTheRate() {
     assertThat(pauseAfterASecondAt(150)).isZero();
     assertThat(pauseAfterASecondAt(400)).isBetween(2, 3);
-    assertThat(pauseAfterASecondAt(20_000)).isEqualTo(Pace.MAX_PAUSE_MS);
+    assertThat(pauseAfterASecondAt(2500)).isEqualTo(8);
+    assertThat(pauseAfterASecondAt(6000)).isEqualTo(Pace.MAX_PAUSE_MS);
     assertThat(pauseAfterASecondAt(1)).isZero();
   }
 }
