@@ -3,13 +3,13 @@ package interisland.node;
 import java.time.Duration;
 
 /**
- * Gives the heap room for about a second and a half of allocation, so that a busy node pauses
- * seldom, and takes the room back as the work ebbs. G1 has no such setting: it resizes only after
- * marking, by the share of the heap that is free, and under steady work it adds regions without
- * ever marking.
+ * Gives the heap room for about three seconds of allocation, so that a busy node pauses seldom, and
+ * takes the room back as the work ebbs. G1 has no such setting: it resizes only after marking, by
+ * the share of the heap that is free, and under steady work it adds regions without ever marking.
  */
 public final class HeapSizer {
   private static final Duration TICK = Duration.ofSeconds(1);
+  private static final int ROOM_TICKS = 3;
   private static final int CALM_TICKS = 30;
   private static final int PACKING_TICKS = 12;
   private static final int QUIET_TICKS = 300;
@@ -63,7 +63,7 @@ public final class HeapSizer {
     long quietTicks = ticks - busyUntilTick;
     long room =
         quietTicks < 0
-            ? Math.clamp(bytesATick * 3 / 2, LEAST_BUSY_ROOM_BYTES, MOST_ROOM_BYTES)
+            ? Math.clamp(bytesATick * ROOM_TICKS, LEAST_BUSY_ROOM_BYTES, MOST_ROOM_BYTES)
             : QUIET_ROOM_BYTES;
     int percent =
         Math.clamp(100 * room / (room + heap.held()), LEAST_FREE_PERCENT, MOST_FREE_PERCENT);

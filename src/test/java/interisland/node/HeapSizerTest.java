@@ -69,9 +69,9 @@ class HeapSizerTest {
   void theRoomAndTheGarbageOfABurstGoWhileLighterWorkGoesOn() {
     run(20, 100);
     heap.dead = 10 * MIB;
-    run(12, 10);
+    run(20, 10);
     assertThat(heap.dead).isZero();
-    assertThat(roomMib()).isBetween(14L, 22L);
+    assertThat(roomMib()).isBetween(28L, 40L);
   }
 
   @Test
