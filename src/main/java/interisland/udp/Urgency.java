@@ -67,7 +67,7 @@ public final class Urgency {
     AtomicBoolean engaged = new AtomicBoolean();
     return most -> {
       if (engaged.getAndSet(most) != most) {
-        if (most) set(Linux.THIS_THREAD, SCHED_FIFO, 1, 0); else claim(LONG_SLICE);
+        grant(Linux.THIS_THREAD, most ? NICE_MOST : NICE, LONG_SLICE);
       }
     };
   }
@@ -98,7 +98,7 @@ public final class Urgency {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
       attributes.set(JAVA_INT, POLICY, policy);
-      attributes.set(JAVA_INT, PRIORITY, policy == SCHED_FIFO ? 2 - nice : 0);
+      attributes.set(JAVA_INT, PRIORITY, policy == SCHED_FIFO ? 1 : 0);
       attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICENESS, nice);
       attributes.set(JAVA_LONG, RUNTIME, sliceNanos);
