@@ -4,24 +4,27 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Runs a thread in real time while it needs under half of a processor. Niceness gives it a larger
- * share, but not a prompt one: a thread that has just run waits out another's slice. A busy thread
- * goes back to its share, or it would starve the log. The thread owns this.
+ * Gives a thread the utmost {@link Urgency} while it needs under half of a processor, so that it
+ * seldom waits out another's slice. A busy thread goes back to its share, or it would starve the
+ * log. The thread owns this.
  */
 public final class RightOfWay {
   static final long PERIOD_NANOS = 20_000_000;
   static final long HOLD_NANOS = 500_000_000;
 
+  /** The shortest that Linux allows. */
+  private static final long SLICE_NANOS = 100_000;
+
   private final LongSupplier threadCpu;
-  private final Consumer<Boolean> realTime;
+  private final Consumer<Boolean> utmost;
   private long readAt;
   private long cpu;
   private long busyAt;
   private boolean engaged;
 
-  RightOfWay(LongSupplier threadCpu, Consumer<Boolean> realTime, long now) {
+  RightOfWay(LongSupplier threadCpu, Consumer<Boolean> utmost, long now) {
     this.threadCpu = threadCpu;
-    this.realTime = realTime;
+    this.utmost = utmost;
     readAt = now;
     cpu = threadCpu.getAsLong();
     busyAt = now - HOLD_NANOS;
@@ -34,7 +37,7 @@ public final class RightOfWay {
         new Clocks()::threadCpu,
         wanted -> {
           if (wanted) {
-            Urgency.claimRealTime();
+            Urgency.claimUtmost(SLICE_NANOS);
           } else {
             share.run();
           }
@@ -55,7 +58,7 @@ public final class RightOfWay {
     readAt = now;
     if (engaged != now - busyAt >= HOLD_NANOS) {
       engaged = !engaged;
-      realTime.accept(engaged);
+      utmost.accept(engaged);
     }
   }
 }

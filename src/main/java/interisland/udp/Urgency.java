@@ -29,16 +29,13 @@ public final class Urgency {
   /** Three times that again. */
   private static final int NICE_MOST = -12;
 
+  private static final int NICE_UTMOST = -20;
+
   // struct sched_attr
   private static final int ATTRIBUTE_BYTES = 48;
-  private static final long POLICY = 4;
   private static final long FLAGS = 8;
   private static final long NICENESS = 16;
-  private static final long PRIORITY = 20;
   private static final long RUNTIME = 24;
-
-  private static final int SCHED_OTHER = 0;
-  private static final int SCHED_FIFO = 1;
 
   /** A thread that this one starts is an ordinary one. */
   private static final long RESET_ON_FORK = 1;
@@ -72,9 +69,12 @@ public final class Urgency {
     };
   }
 
-  /** For the calling thread, ahead of all ordinary ones. See {@link RightOfWay}. */
-  static void claimRealTime() {
-    set(Linux.THIS_THREAD, SCHED_FIFO, 0, USUAL_SLICE);
+  /**
+   * For the calling thread, all that Linux gives an ordinary one. See {@link RightOfWay}. Real time
+   * is unsafe: the JVM has a thread spin while it waits for another, which would then never run.
+   */
+  static void claimUtmost(long sliceNanos) {
+    grant(Linux.THIS_THREAD, NICE_UTMOST, sliceNanos);
   }
 
   /** As {@link #claimMost}, for the thread that Linux knows by this number. */
@@ -84,12 +84,12 @@ public final class Urgency {
 
   /** Settles for less if the process may not have that niceness. */
   private static void grant(int thread, int nice, long sliceNanos) {
-    if (!set(thread, SCHED_OTHER, nice, sliceNanos) && nice < 0) {
+    if (!set(thread, nice, sliceNanos) && nice < 0) {
       grant(thread, nice < NICE ? NICE : 0, sliceNanos);
     }
   }
 
-  private static boolean set(int thread, int policy, int nice, long sliceNanos) {
+  private static boolean set(int thread, int nice, long sliceNanos) {
     Long callNumber = SCHED_SETATTR.get(System.getProperty("os.arch"));
     if (callNumber == null) {
       return false;
@@ -97,15 +97,13 @@ public final class Urgency {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
-      attributes.set(JAVA_INT, POLICY, policy);
-      attributes.set(JAVA_INT, PRIORITY, policy == SCHED_FIFO ? 1 : 0);
       attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICENESS, nice);
       attributes.set(JAVA_LONG, RUNTIME, sliceNanos);
       Linux.call("syscall", callNumber, (long) thread, attributes.address(), 0L);
       return true;
     } catch (IOException e) {
-      LOG.debug("cannot have policy {} and niceness {}: {}", policy, nice, e.getMessage());
+      LOG.debug("cannot have niceness {}: {}", nice, e.getMessage());
       return false;
     }
   }
