@@ -85,6 +85,13 @@ Two checks had been loosened after failures. Both loosenings were right about th
 A dismissal or a restore still excuses every later skip in its run, and a seeded replica is followed only from its first transaction or copy. The stricter checks have
 found no fault in the product so far. Two faults were planted for them, but the old checks catch those too.
 
+### Bars after a restore
+
+The check of bars forgot all that an island had shown as soon as it was restored, since the island itself knows only its backup. One
+rewind also excused every later bar that lifted. It now keeps what was last shown at each place in the log, goes back to the backup's
+place, and counts rewinds. It draws no random number, so every seed runs as before. An island that drops its record at a restore is caught by seed 110.
+On 343a73a, the 1,739 seeds from 1 to 7785 that may restore (those with a year cut off aside) all passed.
+
 ## Older serials, found by reading
 
 The simulation never removes a zone, so the limits of P2 were read against the code. Each of these showed an older serial in

@@ -12,24 +12,43 @@ import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Judges one island's replicas by their serials after each log entry (P2). One is barred only if a
- * new epoch has brought a serial older than the last shown, and is then shown only on an order.
+ * new epoch has brought a serial older than the last shown, and is then shown only on an order. A
+ * restored island must remember all that it had shown by its backup.
  */
 final class Bars {
-  /** Whether the operator has ordered a rewind here. */
-  boolean rewound;
+  /** A place in the island's logs. */
+  record Place(long epoch, long position) implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      return epoch != other.epoch
+          ? Long.compare(epoch, other.epoch)
+          : Long.compare(position, other.position);
+    }
+  }
+
+  /**
+   * The last version shown of a zone.
+   *
+   * @param waived its bar went while it was behind, which a rewind may or may not have done
+   */
+  private record Shown(Version version, boolean waived) {}
+
+  /** The rewinds that the operator has ordered here, less those that have lifted a bar. */
+  int rewinds;
 
   private final Site site;
   private final Model model;
   private final Referee referee;
-  private final Set<Version> everShown = new HashSet<>();
-  private final Map<ZoneModel, Version> lastShown = new HashMap<>();
+  private final Map<ZoneModel, Shown> lastShown = new HashMap<>();
+  private final NavigableMap<Place, Map<ZoneModel, Shown>> past = new TreeMap<>();
   private final Set<ZoneModel> barred = new HashSet<>();
-  private long epoch;
-  private long position;
+  private Place judged = new Place(0, 0);
 
   Bars(Site site, Model model, Referee referee) {
     this.site = site;
@@ -60,7 +79,7 @@ final class Bars {
 
           @Override
           public void reload() {
-            noteShown(state);
+            finishEntry(); // a seeded island shows its replicas from its founding
           }
 
           @Override
@@ -70,52 +89,61 @@ final class Bars {
         });
   }
 
-  /** A seeded island shows its replicas from its founding, before any log entry is judged. */
-  private void noteShown(IslandState state) {
-    for (Zone zone : state.zones().snapshot().all()) {
-      Version first = model.zone(zone.apex()).first();
-      if (zone.soa() != null && Serials.of(zone.soa()) == first.serial && !zone.info().withheld()) {
-        everShown.add(first);
-      }
-    }
+  /** The island is about to begin an epoch from the checkpoint that it took at this place. */
+  void restored(Place backup) {
+    lastShown.clear();
+    lastShown.putAll(requireNonNull(past.floorEntry(backup)).getValue());
+    barred.clear();
+    rewinds = 0;
+    judged = new Place(judged.epoch, Long.MAX_VALUE);
+    past.put(judged, Map.copyOf(lastShown));
   }
 
   /** Nodes that lag or replay repeat the island's past, so each log entry is judged only once. */
   private void judge(IslandState state) {
-    if (state.epoch() > epoch) {
-      epoch = state.epoch();
-      lastShown.clear(); // a restored island knows only what it had shown by its backup
-    } else if (state.epoch() < epoch || state.position() <= position) {
+    Place now = new Place(state.epoch(), state.position());
+    if (now.compareTo(judged) <= 0) {
       return;
     }
-    position = state.position();
+    judged = now;
+    boolean rewound = false;
     for (Zone zone : state.zones().snapshot().all()) {
       ZoneModel modelled = model.zone(zone.apex());
       if (zone.soa() != null && !modelled.origin.equals(site.name())) {
-        judge(zone, requireNonNull(modelled.withSerial(Serials.of(zone.soa()))));
+        rewound |= judge(zone, requireNonNull(modelled.withSerial(Serials.of(zone.soa()))));
       }
+    }
+    rewinds -= rewound ? 1 : 0;
+    if (past.isEmpty() || !past.lastEntry().getValue().equals(lastShown)) {
+      past.put(now, Map.copyOf(lastShown));
     }
   }
 
-  private void judge(Zone zone, Version held) {
-    Version last = lastShown.get(held.zone);
+  /** Returns whether it took a rewind to show this. */
+  private boolean judge(Zone zone, Version held) {
+    Shown last = lastShown.get(held.zone);
+    boolean older = last != null && goesBack(last.version, held);
     if (zone.info().barred()) {
       barred.add(held.zone);
       referee.require(
-          last == null
-              ? everShown.stream().anyMatch(shown -> goesBack(shown, held))
-              : goesBack(last, held),
+          older,
           Invariant.NO_FALSE_ALARM,
           () -> site.name() + " bars " + held + " after showing " + last);
-    } else if (!zone.info().behind()) {
-      boolean ordered = barred.remove(held.zone) && rewound;
-      referee.require(
-          last == null || !goesBack(last, held) || ordered,
-          Invariant.P2_NEVER_OLDER,
-          () -> site.name() + " shows " + held + " of a new epoch after " + last);
-      lastShown.put(held.zone, held);
-      everShown.add(held);
+      return false;
     }
+    boolean freed = barred.remove(held.zone) && rewinds > 0;
+    if (zone.info().behind()) {
+      if (last != null && freed) {
+        lastShown.put(held.zone, new Shown(last.version, true));
+      }
+      return false;
+    }
+    referee.require(
+        !older || freed || requireNonNull(last).waived,
+        Invariant.P2_NEVER_OLDER,
+        () -> site.name() + " shows " + held + " of a new epoch after " + last);
+    lastShown.put(held.zone, new Shown(held, false));
+    return older && freed;
   }
 
   private static boolean goesBack(Version shown, Version held) {

@@ -29,9 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class Operator {
   private static final int MAX_RESTORES = 3;
 
+  private record Backup(Path checkpoint, Bars.Place taken) {}
+
   private final Trial trial;
   private final World world;
-  private final Map<Site, Path> backups = new HashMap<>();
+  private final Map<Site, Backup> backups = new HashMap<>();
   private @Nullable List<NoisyContact> shortcut;
   private int restores;
 
@@ -142,7 +144,10 @@ final class Operator {
           machine.gateway().cluster().pinCheckpoint(),
           pinned -> {
             try (pinned) {
-              backups.put(site, copy(pinned.folder()));
+              long epoch = machine.gateway().island().state().epoch();
+              backups.put(
+                  site,
+                  new Backup(copy(pinned.folder()), new Bars.Place(epoch, pinned.position())));
               trial.referee.note(machine + " is backed up");
             }
           });
@@ -161,7 +166,8 @@ final class Operator {
       survivor.start();
       return false;
     }
-    restore(site, copy(salvaged.checkpoint()), List.of(survivor));
+    var taken = new Bars.Place(salvaged.epoch(), salvaged.position());
+    restore(site, new Backup(copy(salvaged.checkpoint()), taken), List.of(survivor));
     return true;
   }
 
@@ -171,10 +177,12 @@ final class Operator {
     return copy;
   }
 
-  private void restore(Site site, Path checkpoint, List<Machine> onto) {
+  private void restore(Site site, Backup backup, List<Machine> onto) {
     trial.referee.note(site.name() + " is restored onto " + onto);
+    trial.hosts(site).bars.restored(backup.taken);
     for (Restoration.Renewed renewed :
-        site.restore(checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR)).zones()) {
+        site.restore(backup.checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR))
+            .zones()) {
       ZoneModel zone = trial.layout.model.zone(renewed.apex());
       zone.restore(world.now(), requireNonNull(zone.withSerial(renewed.before())), renewed.after());
     }
@@ -199,7 +207,7 @@ final class Operator {
                 if (leader.alarms().active().stream()
                     .anyMatch(alarm -> alarm.kind().equals("older-serial"))) {
                   trial.referee.note(leader + " rewinds");
-                  trial.hosts(site).bars.rewound = true;
+                  trial.hosts(site).bars.rewinds++;
                   order(leader, new Rewind(List.of(ZonePattern.ALL)));
                 }
                 for (FeedStatus.Origin origin : island.feeds().status().origins()) {
