@@ -16,6 +16,27 @@ still got it.
 
 **No retries.** A client that tries another node hides the silence that is to be measured.
 
+### P7 and P8 from outside
+
+P7 rested on the island's own count, and P8's *never refused* on one stale answer anywhere in the run.
+
+| for P7 | why, or why not |
+|---|---|
+| open the sealed parcels, as the simulation does | not built: it needs X25519 and AES, which Python lacks, and a second copy of the link's formats |
+| weigh the link during the usual load | not built: requests are a few bytes each among the feed's |
+| weigh it when all is quiet, with random names | chosen: it knows no format. The first asking cost 218 to 271 kB in four runs, and on the sound product each further one 3 to 4 kB. |
+
+For P8, "no refusal during an outage" would raise false alarms on two cores, where a sound gateway refuses whenever it falls behind. But that
+strikes all zones alike, so the other zones of the same node are the control.
+
+Three faults were planted in the real program, at 500 lookups a second:
+
+| planted | the rules before | the new rules |
+|---|---|---|
+| half of the stale answers are refused as "not ready" | missed | 291 of 969 refused, against 0 of 595 for other zones |
+| each miss sends a request | caught by the count | 502 kB when other hosts asked |
+| a restart forgets the requests sent | not tried with a restart under load | 216 kB after the restart |
+
 ## What it found
 
 | run | faults | broken |

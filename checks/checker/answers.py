@@ -55,11 +55,15 @@ class Seen:
         # Lookups of local names, by node and tick.
         self.local: Counter[tuple[str, int]] = Counter()
         self.local_in_time: Counter[tuple[str, int]] = Counter()
+        # All lookups, by tick, node, way, zone and outcome. Some have a name and a time instead.
+        self.outcomes: Counter[tuple[int, str, str, str, str]] = Counter()
+        self.denied_on_demand: set[tuple[int, str, str, str, str, float]] = set()
 
     def merge(self, other: "Seen") -> None:
         self.findings.merge(other.findings)
-        for field in ("counts", "local", "local_in_time", "asked", "tickets"):
+        for field in ("counts", "local", "local_in_time", "asked", "tickets", "outcomes"):
             getattr(self, field).update(getattr(other, field))
+        self.denied_on_demand |= other.denied_on_demand
         for field in ("first_got", "first_held", "last_sent", "last_sent_fresh", "last_missed"):
             keep, table = keep_first if "first" in field else keep_last, getattr(self, field)
             for key, moment in getattr(other, field).items():
@@ -82,6 +86,18 @@ class Reader:
         if fresh:
             keep_last(seen.last_sent_fresh, key, (sent, node))
 
+    def tally(self, node: str, sent: float, way: str, name: str, outcome: str) -> None:
+        """Leaves out tickets, and the aliases that lead to another zone."""
+        if outcome != "pending" and not name.startswith("x"):
+            zone = zone_of(name)
+            key = int((sent - self.start) * TICKS_PER_S), node, way, zone
+            if outcome in ("answered", "stale"):
+                self.seen.outcomes[*key, outcome] += 1
+            elif held_whole(self.islands[node], zone):
+                self.seen.outcomes[*key, "denied"] += 1
+            else:
+                self.seen.denied_on_demand.add((*key, name, sent))
+
     def lookups(self, lookups: Iterable[Lookup]) -> Seen:
         seen = self.seen
         asked, answered = ({node: set() for node in self.nodes} for _ in range(2))
@@ -96,6 +112,7 @@ class Reader:
                 seen.findings.add("P1 a reply is malformed", node, sent, name, message.hex())
                 outcome = "malformed"
             seen.counts[outcome] += 1
+            self.tally(node, sent, "dns", name, outcome)
             asked[node].add(int((sent - self.start) * 1000))
             if good := outcome in ("answered", "stale"):
                 answered[node].add(int((got - self.start) * 1000))
@@ -144,7 +161,8 @@ class Reader:
             if not age or int(age[1]) < STALE_AFTER_S or not right_code:
                 add("P8 a stale mark is wrong", node, sent, name, reply)
         serials = {each[0]: int(each[3]) for each in reply.others if each[2] == "SOA"}
-        records = [dns.text(each) for each in reply.answers]
+        referral = [each for each in reply.others if each[2] == "NS" and each[0] not in ORIGINS]
+        records = [dns.text(each) for each in reply.answers + referral]
         self.answer(node, sent, got, name, kind, absent, records, serials, bool(notes))
         return "stale" if notes else "answered"
 
@@ -158,7 +176,7 @@ class Reader:
 
     def json_answer(self, call: Event, name: str, kind: str, reply: Event) -> None:
         facts = call["node"], call["sent"], name, reply
-        if reply["status"] not in ("ok", "nodata", "nxdomain"):
+        if reply["status"] not in ("ok", "nodata", "nxdomain", "referral"):
             return self.seen.findings.add("P1 an answer is wrong", *facts)
         serials = {zone["zone"]: zone["serial"] for zone in reply["zones"]}
         found = any(f" IN {kind} " in record for record in reply["records"])
@@ -167,7 +185,10 @@ class Reader:
         if reply["age_s"] != STALE_AFTER_S and reply["stale"] != (reply["age_s"] > STALE_AFTER_S):
             self.seen.findings.add("P8 a stale mark is wrong", *facts)
         when, absent = (call["node"], call["sent"], call["got"]), reply["status"] == "nxdomain"
-        self.answer(*when, name, kind, absent, reply["records"], serials, reply["stale"])
+        referral = reply.get("authority", []) * (reply["status"] == "referral")
+        if reply["status"] == "referral" and not referral:
+            self.seen.findings.add("P1 an answer is wrong", *facts)
+        self.answer(*when, name, kind, absent, reply["records"] + referral, serials, reply["stale"])
 
     def answer(
         self,
@@ -190,13 +211,15 @@ class Reader:
             step = step_of(serials[zone])
             if step > self.zones[zone].last_step:
                 return add("P1 an answer's serial is in no history", *facts)
-            held = self.zones[zone].at(target, step)
+            held, delegated = self.zones[zone].resolve(target, step)
             self.shown(node, sent, got, zone, step, not stale)
             if not held or " IN CNAME " not in held[0]:
                 break
             expected.append(held[0])
             target = held[0].rpartition(" ")[2]
-        expected += [record for record in held if wanted in record]
+        expected += [record for record in held if delegated or wanted in record]
+        if name.count(".") > 2 and held and not name.startswith("in."):
+            self.seen.counts["referral" if delegated else "wildcard"] += 1
         if stale:
             expected = [record.replace(f" {TTL} ", f" {STALE_TTL} ", 1) for record in expected]
             if all(ORIGINS[each] == self.islands[node] for each in serials):

@@ -6,7 +6,7 @@ import socket
 import struct
 import time
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 from harness.wire import HEADER_BYTES, IXFR, TYPES, Message
 
@@ -38,6 +38,10 @@ class Reply(NamedTuple):
 
 def wire_name(name: str) -> bytes:
     return b"".join(bytes([len(label)]) + label.encode() for label in name.split("."))
+
+
+def question(name: str, kind: str) -> bytes:
+    return wire_name(name) + TYPES[kind].to_bytes(2) + b"\0\1"
 
 
 def read_name(message: bytes, at: int, known: dict[int, str]) -> tuple[str, int]:
@@ -129,8 +133,12 @@ def exchange(server: tuple[str, int], request: bytes, patience_s: float) -> Iter
         connection.sendall(len(request).to_bytes(2) + request)
         stream = connection.makefile("rb")
         while True:
-            length = int.from_bytes(stream.read(2))
-            message = stream.read(length)
-            if not length or len(message) < length:
-                raise ConnectionError("closed")
-            yield parse(message)
+            yield parse(read_message(stream))
+
+
+def read_message(stream: BinaryIO) -> bytes:
+    length = int.from_bytes(stream.read(2))
+    message = stream.read(length)
+    if not length or len(message) < length:
+        raise ConnectionError("closed")
+    return message

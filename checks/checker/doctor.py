@@ -7,7 +7,7 @@ import copy
 from collections.abc import Callable
 from dataclasses import replace
 
-from checker import dns, judge, model
+from checker import dns, judge, model, outages, probe
 from checker.answers import Reader
 from checker.findings import Findings
 from checker.record import Event, Lookup, Record, island_of
@@ -21,8 +21,9 @@ ZONE, NODE = "earth.", "tharsis-1"
 class Forger:
     def __init__(self, clean: Record, zones: judge.Zones) -> None:
         events = copy.copy(clean.events)
-        self.record, self.zone = replace(clean, events=events), zones[ZONE]
+        self.record, self.zones, self.zone = replace(clean, events=events), zones, zones[ZONE]
         self.lookups: list[Lookup] = []
+        self.faults: list[Fault] = []
         self.end = max(call["got"] for call in events["status"]) + STALE_AFTER_S * 2
 
     def take(self, kind: str, wanted: Callable[[Event], object]) -> Event:
@@ -43,8 +44,32 @@ class Forger:
             message.add(record)
         if soa:
             message.add(f"{ZONE} 300 IN SOA {ZONE} {ZONE} {serial_of(step)} 0 0 0 0", 3)
-        node = self.record.start["nodes"].index(NODE)
-        self.lookups.append((self.end, self.end, node, question, message.finish(ANSWER | rcode)))
+        reply = message.finish(ANSWER | rcode)
+        self.lookups.append((self.end, self.end, self._node(), question, reply))
+
+    def outage(self, answered: set[str]) -> None:
+        """Adds an outage after the run's end, in which all but these zones are refused."""
+        end, node = self.end - self.record.start["at"] + 1, self._node()
+        start = end - outages.LONG_S - 1
+        self.faults = [Fault(start, end, "link-outage", ["orbiter-tharsis"], end)]
+        for zone in (ZONE, "tharsis."):
+            message = Message(f"absent.{zone}", dns.TYPES["A"])
+            question, code = bytes(message.wire[dns.HEADER_BYTES :]), dns.REFUSED
+            if zone in answered:
+                serial, code = serial_of(self.zones[zone].last_step), dns.NXDOMAIN
+                message.add(f"{zone} 300 IN SOA {zone} {zone} {serial} 0 0 0 0", 3)
+            self.lookups += [
+                (self.end, self.end, node, question, message.finish(ANSWER | code))
+            ] * 50
+
+    def probe(self, phase: str, weight: float) -> None:
+        self.record.events["probe"] = [{"phase": phase, "bytes": weight * probe.RANDOM_BYTES}]
+
+    def lose_custody(self) -> None:
+        self.record.events["custody"] = [{"before": 2, "after": 1}]
+
+    def _node(self) -> int:
+        return self.record.start["nodes"].index(NODE)
 
     def update(self, way: str) -> Event:
         return self.take(
@@ -101,6 +126,7 @@ FORGERIES: list[tuple[str, Callable[[Forger], object]]] = [
     ("P4 a history differs", lambda f: f.steps()[0]["change"].reverse()),
     ("P4 a copy differs", lambda f: f.take("copy", bool).update(digest=0)),
     ("P4 a node did not catch up", lambda f: f.last_status()["zones"][0].update(serial=-1)),
+    ("P4 an upgraded relay lacks its parcels", Forger.lose_custody),
     ("P5 a reply came from another address", Forger.stray),
     ("P6 a ticket is lost", lambda f: f.pending()["reply"].update(ticket="forgotten")),
     ("P6 a ticket is lost", lambda f: f.take("ticket", bool).update(code=404)),
@@ -110,6 +136,11 @@ FORGERIES: list[tuple[str, Callable[[Forger], object]]] = [
     ("P6 an inbox changed", lambda f: f.page().pop()),
     ("P6 tickets stayed open", lambda f: f.last_status().update(tickets_open=1)),
     ("P7 more requests than names", lambda f: f.last_status().update(requests_sent=10**9)),
+    ("P7 the requests did not show on the link", lambda f: f.probe("first", 0.9)),
+    ("P7 the link carried outstanding names again", lambda f: f.probe("a restart", 1)),
+    ("P8 a stale zone was refused where others were answered", lambda f: f.outage({"tharsis."})),
+    ("P8 a sound node gave no stale answer in an outage", lambda f: f.outage(set())),
+    ("P8 a sound node gave no stale answer in an outage", lambda f: f.outage({ZONE, "tharsis."})),
     ("P8 an old answer is not marked stale", lambda f: f.reply(behind=1)),
     ("P8 a stale mark is wrong", lambda f: f.http_answer().update(stale=False, age_s=999)),
     ("P8 a lookup failed for no stated cause", lambda f: f.reply(rcode=dns.SERVFAIL)),
@@ -124,6 +155,7 @@ def _broken(forger: Forger, zones: judge.Zones, rebuild: bool) -> Findings:
     if rebuild:
         model.build(forger.record, seen.findings)
     judge.conclude(forger.record, zones, seen)
+    outages.check(forger.record, seen, forger.faults)
     return seen.findings
 
 

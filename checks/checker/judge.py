@@ -3,7 +3,7 @@
 from collections import defaultdict
 from pathlib import Path
 
-from checker import model, tickets
+from checker import model, probe, tickets
 from checker.answers import Reader, Seen
 from checker.findings import Findings
 from checker.record import Record, island_of, read_lookups
@@ -46,6 +46,10 @@ def conclude(record: Record, zones: Zones, seen: Seen) -> None:
     check_histories(record, zones, seen.findings)
     check_end(record, zones, seen.findings)
     tickets.check(record, seen)
+    probe.check(record, seen)
+    for custody in record.events["custody"]:
+        if not 0 < custody["before"] <= custody["after"]:
+            seen.findings.add("P4 an upgraded relay lacks its parcels", custody)
     for stray in record.events["stray"]:
         seen.findings.add("P5 a reply came from another address", stray)
 
@@ -118,7 +122,7 @@ def check_histories(record: Record, zones: Zones, findings: Findings) -> None:
 def check_end(record: Record, zones: Zones, findings: Findings) -> None:
     copies = {(c["node"], c["zone"]): c["serial"] for c in record.events["copy"] if "final" in c}
     statuses = {c["node"]: c["reply"] for c in record.events["status"] if "final" in c}
-    for node in record.start["nodes"]:
+    for node in record.members:
         shown = {zone["zone"]: zone for zone in statuses.get(node, {}).get("zones", [])}
         for apex, zone in zones.items():
             serials = {shown.get(apex, {}).get("serial")}

@@ -9,13 +9,14 @@ import time
 from checker import dns
 from checker.record import LOOKUP_HEAD
 from checker.site import Site
-from checker.workload import BULK, HOT_NAMES, ISLANDS, ON_DEMAND, Workload
+from checker.workload import BULK, HOT_NAMES, ISLANDS, ON_DEMAND, SHAPES, Workload
 
 RATE_PER_PROCESS = 5000
 SOCKETS = 8
 LOOKUPS_PER_FILE = 100_000
 MISS_SHARE = 0.01
 EARTH_SHARE = 0.1
+SHAPE_SHARE = 0.25
 
 # These come on top of the rate.
 HELLAS_SHARE = 0.05
@@ -32,6 +33,8 @@ ZONES = ["earth."] * 11 + ["tharsis."] * 7 + [ON_DEMAND, BULK]
 def held_question(workload: Workload, chance: random.Random) -> tuple[str, str]:
     """A question whose answer is held, or soon will be: a host, an alias or the marks."""
     zone, draw = chance.choice(ZONES), chance.random()
+    if workload.wide and zone != BULK and chance.random() < SHAPE_SHARE:
+        return f"{chance.choice(['in', 'p', 'q'])}.s{chance.randrange(SHAPES)}.{zone}", "A"
     hot = zone == ON_DEMAND or (draw < 0.7 and zone != BULK)
     number = int(chance.random() * (HOT_NAMES if hot else workload.size(zone)))
     if draw < 0.02:
@@ -89,7 +92,7 @@ class Asker:
         else:
             name, kind = held_question(self.site.workload, chance)
         node = chance.choice(self.earth if draw > 1 - EARTH_SHARE else self.tharsis)
-        question = dns.wire_name(name) + dns.TYPES[kind].to_bytes(2) + b"\0\1"
+        question = dns.question(name, kind)
         self._send(node, question)
         if 1 - draw < HELLAS_SHARE:
             self._send(self.hellas[0], question)

@@ -39,6 +39,16 @@ class Zone:
                 return states[index - 1]
         return self.first.get(name, ())
 
+    def resolve(self, name: str, step: int) -> tuple[tuple[str, ...], bool]:
+        """The records that answer for a name, and whether they are a delegation above it."""
+        if name.count(".") < 3:
+            return self.at(name, step), False
+        parent = name.partition(".")[2]
+        if cut := tuple(record for record in self.at(parent, step) if " IN NS " in record):
+            return cut, True
+        wild = tuple(record.replace(f"*.{parent}", name) for record in self.at(f"*.{parent}", step))
+        return self.at(name, step) or wild, False
+
     def apply(self, transaction: Event) -> None:
         edits: dict[str, tuple[list[str], list[str]]] = defaultdict(lambda: ([], []))
         for side, key in enumerate(("delete", "add")):

@@ -63,6 +63,11 @@ class Record:
         """`at` and `unix` give the same moment on both clocks; `nodes` lists the gateways."""
         return self.events["start"][0]
 
+    @property
+    def members(self) -> list[str]:
+        """The gateways that are members at the start and at the end."""
+        return self.start.get("members", self.start["nodes"])
+
 
 def island_of(node: str) -> str:
     return node.rpartition("-")[0]

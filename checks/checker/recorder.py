@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
-from checker import lookups, requesters, transfers, writers
+from checker import lookups, requesters, streams, transfers, writers
 from checker.site import Site, Web
 from harness.machine import Failure
 
@@ -33,12 +33,15 @@ def finish(processes: list) -> None:
 def recording(site: Site, rate: float) -> Iterator[None]:
     site.record.mkdir()
     events, count = site.events("run"), math.ceil(rate / lookups.RATE_PER_PROCESS)
-    events.add("start", at=time.monotonic(), unix=time.time(), nodes=site.nodes)
+    events.add(
+        "start", at=time.monotonic(), unix=time.time(), nodes=site.nodes, members=site.members
+    )
 
     def ask(index: int) -> None:
         lookups.Asker(site, index, rate / count, rate).run()
 
     askers = [partial(ask, index) for index in range(count)]
+    askers += [partial(streams.run, site)] * site.workload.wide
     asking = start(*askers, partial(writers.run, site), partial(requesters.run, site))
     watching = start(partial(transfers.run, site))
     yield
@@ -50,14 +53,14 @@ def recording(site: Site, rate: float) -> Iterator[None]:
         time.sleep(0.5)
     site.stop_watching.value = True
     finish(watching)
-    copies = [partial(transfers.read_all, site, node) for node in site.nodes]
+    copies = [partial(transfers.read_all, site, node) for node in site.members]
     finish(start(partial(requesters.read_all, site), *copies))
 
 
 def settled(site: Site) -> bool:
     """Whether all nodes answer, agree on every serial, and have nothing stale or pending."""
     web = Web(site, 2)
-    statuses = [web.call(node, "/v1/status")["reply"] for node in site.nodes]
+    statuses = [web.call(node, "/v1/status")["reply"] for node in site.members]
     if not all(status.get("answering") and not status["tickets_open"] for status in statuses):
         return False
     zones = [zone for status in statuses for zone in status["zones"]]

@@ -5,7 +5,7 @@ from collections import Counter
 
 from checker.answers import Seen
 from checker.findings import Findings
-from checker.record import Record
+from checker.record import Record, island_of
 from checker.timing import Timing
 
 FIGURES = ("silence_ms", "updates_ms", "tickets_ms")
@@ -54,5 +54,24 @@ def check_coverage(record: Record, seen: Seen, timing: Timing) -> None:
             seen.findings.add("the run did not cover", kind)
     for way in {"http", "dns", "large"} - saved:
         seen.findings.add("the run did not cover", "updates by", way)
+    if record.workload.wide:
+        _check_width(record, seen)
     if any(fault.kind == "link-outage" for fault in timing.faults) and not seen.counts["stale"]:
         seen.findings.add("P8 a link's outage brought no stale answer")
+
+
+def _check_width(record: Record, seen: Seen) -> None:
+    """Every gateway, the newcomers too, must have done each kind of work."""
+    events, nodes = record.events, set(record.start["nodes"])
+    saving = {each["node"] for each in events["update"] if each["outcome"] == "saved"}
+    issuing = {each["node"] for each in events["lookup"] if each["code"] == 202}
+    lacking = {
+        "lookups over TCP": nodes - {each["node"] for each in events["stream"] if each["replies"]},
+        "answers": {node for node in nodes if not seen.answered_ms[node]},
+        "updates": {node for node in nodes if island_of(node) != "hellas"} - saving,
+        "tickets": {node for node in nodes if island_of(node) == "tharsis"} - issuing,
+        "shapes": {kind for kind in ("wildcard", "referral") if not seen.counts[kind]},
+    }
+    for what, where in lacking.items():
+        if where:
+            seen.findings.add("the run did not cover", what, sorted(where))

@@ -77,10 +77,10 @@ def follow_inbox(site: Site, events: Events, requester: str) -> None:
 def read_all(site: Site) -> None:
     """Every inbox from its start, and the status, on every node."""
     web, events = Web(site), site.events("last-requests")
-    for node in site.of("tharsis"):
+    for node in site.founders("tharsis"):
         for requester in requesters(site):
             after = 0
             while page := read_page(web, events, node, requester, after, final=True):
                 after = page[-1]["seq"]
-    for node in site.nodes:
+    for node in site.members:
         events.add("status", final=True, **web.call(node, "/v1/status"))

@@ -27,10 +27,13 @@ class Site:
         lab = json.loads(endpoints.read_text())
         self.workload, self.record = Workload.read(folder), folder / "record"
         self.token, self.tsig = lab["token"], lab["tsig"]
-        self.urls = {node["name"]: urlsplit(node["http"]) for node in lab["nodes"]}
-        self.nodes = list(self.urls)
+        gateways, self.emulator = lab["nodes"] + lab["spares"], lab["emulator"]
+        self.urls = {each["name"]: urlsplit(each["http"]) for each in gateways + lab["relays"]}
+        self.nodes = [node["name"] for node in gateways]
+        # Clients ask the spares too, which are members only for a while.
+        self.members = [node["name"] for node in lab["nodes"]]
         self.dns: dict[str, tuple[str, int]] = {}
-        for node in lab["nodes"]:
+        for node in gateways:
             host, _, port = node["dns"].rpartition(":")
             self.dns[node["name"]] = socket.gethostbyname(host), int(port)
         self.tls = None
@@ -42,6 +45,9 @@ class Site:
 
     def of(self, island: str) -> list[str]:
         return [node for node in self.nodes if island_of(node) == island]
+
+    def founders(self, island: str) -> list[str]:
+        return [node for node in self.of(island) if node in self.members]
 
     def events(self, name: str) -> Events:
         return Events(self.record / f"{name}.jsonl")

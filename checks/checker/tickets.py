@@ -15,6 +15,10 @@ def read_calls(record: Record, reader: Reader) -> None:
             code, reply = call["code"], call["reply"]
             if kind == "lookup":
                 seen.asked.add((call["requester"], call["name"], call["type"]))
+                outcome = {200: "stale" if reply.get("stale") else "answered", 202: "pending"}
+                reader.tally(
+                    call["node"], call["sent"], "http", call["name"], outcome.get(code, "")
+                )
             if code in UNAVAILABLE:
                 continue
             seen.counts[f"http {kind}"] += 1

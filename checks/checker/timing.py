@@ -45,7 +45,7 @@ def read_faults(path: Path, record: Record) -> list[Fault]:
 
 class Timing:
     def __init__(self, record: Record, seen: Seen, faults: list[Fault]) -> None:
-        self.seen, self.faults, self.nodes = seen, faults, record.start["nodes"]
+        self.seen, self.faults, self.nodes = seen, faults, record.members
         zero = record.start["at"]
         self.length = record.events["stop"][0]["at"] - zero
         self.asked, self.answered = (
@@ -117,7 +117,8 @@ class Timing:
         sent, late = Counter(), Counter()
         for (node, tick), count in self.seen.local.items():
             island = island_of(node)
-            if node not in harmed[tick] and sum(island_of(n) == island for n in harmed[tick]) < 2:
+            sound = node in self.nodes and node not in harmed[tick]
+            if sound and sum(island_of(n) == island for n in harmed[tick]) < 2:
                 sent[island, tick // TICKS_PER_S] += count
                 late[island, tick // TICKS_PER_S] += count - self.seen.local_in_time[node, tick]
         worst = 0.0, "no window"

@@ -1,4 +1,4 @@
-"""The zones and the lab that a check runs on. Everything here follows from three numbers."""
+"""The zones and the lab that a check runs on. Everything here follows from a few settings."""
 
 import json
 from collections.abc import Iterator
@@ -14,6 +14,9 @@ FIRST_SERIAL = 2**32 - 200
 
 # Updates and most lookups go to this many names of a zone, so that they meet often.
 HOT_NAMES = 600
+
+# In a wide run, so many subtrees of a zone have a wildcard or a delegation that comes and goes.
+SHAPES = 30
 
 ORIGINS = {"earth.": "earth", "archive.": "earth", "bulk.": "earth", "tharsis.": "tharsis"}
 ISLANDS = ("earth", "hellas", "tharsis")
@@ -79,6 +82,14 @@ def address(name: str, first_byte: int, number: int) -> str:
     return f"{name} {TTL} IN A {first_byte}.{low}"
 
 
+def shape(zone: str, number: int, version: int) -> list[str]:
+    if version % 3 == 0:
+        return []
+    if number % 2:
+        return [f"s{number}.{zone} {TTL} IN NS h{version % 3}.{zone}"]
+    return [address(f"*.s{number}.{zone}", 20, version)]
+
+
 def mark(zone: str, transaction: str) -> str:
     """The record by which a transaction is known in a zone's history."""
     return f'log.{zone} {TTL} IN TXT "{transaction}"'
@@ -89,6 +100,7 @@ class Workload:
     seed: int
     names: int
     huge_edits: int
+    wide: bool = False
 
     def size(self, zone: str) -> int:
         return max(HOT_NAMES, self.huge_edits // 2) if zone == BULK else self.names
@@ -112,6 +124,9 @@ class Workload:
             yield f"c{number}.{zone} {TTL} IN CNAME h{number}.{zone}"
             if zone == "tharsis.":
                 yield f"x{number}.{zone} {TTL} IN CNAME h{number}.earth."
+        for number in range(SHAPES * self.wide):
+            yield address(f"in.s{number}.{zone}", 10, number)
+            yield from shape(zone, number, 1)
 
     def write(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
@@ -124,8 +139,13 @@ class Workload:
             CONTACT.format(island, "orbiter", 0.5 if island == "earth" else 0.01)
             for island in ISLANDS
         )
-        (folder / "scenario.toml").write_text(SCENARIO + contacts)
-        (folder / "workload.json").write_text(json.dumps(asdict(self)))
+        scenario, settings = SCENARIO, asdict(self)
+        if self.wide:
+            scenario = scenario.replace("nodes = 3\n", "nodes = 3\nspares = 2\n")
+        else:
+            del settings["wide"]
+        (folder / "scenario.toml").write_text(scenario + contacts)
+        (folder / "workload.json").write_text(json.dumps(settings))
 
     @staticmethod
     def read(folder: Path) -> "Workload":

@@ -8,7 +8,7 @@ from functools import partial
 from checker import dns
 from checker.record import Event, Events
 from checker.site import PATIENCE_S, Site, Web, every, run_threads
-from checker.workload import BULK, HOT_NAMES, ORIGINS, address, mark
+from checker.workload import BULK, HOT_NAMES, ORIGINS, SHAPES, address, mark, shape
 
 PAUSE_S = 0.04
 NAMES_PER_TRANSACTION = 3
@@ -25,23 +25,39 @@ def run(site: Site) -> None:
         ways = [(node, way) for node in site.of(ORIGINS[zone]) for way in ("http", "dns")]
         for index, (node, way) in enumerate(ways):
             hosts = range(index, HOT_NAMES, len(ways))
-            jobs.append(partial(write, site, events, zone, node, way, hosts))
+            first = {host: site.workload.records_of(zone, host)[:2] for host in hosts}
+            jobs.append(partial(write, site, events, zone, node, way, "", first, addresses))
+            if site.workload.wide:
+                first = {each: shape(zone, each, 1) for each in range(index, SHAPES, len(ways))}
+                jobs.append(partial(write, site, events, zone, node, way, ".shapes", first, shape))
     run_threads([*jobs, partial(write_large, site, events)])
 
 
-def write(site: Site, events: Events, zone: str, node: str, way: str, hosts: range) -> None:
-    writer = f"{zone}{node}.{way}"
+def addresses(zone: str, host: int, version: int) -> list[str]:
+    return [address(f"h{host}.{zone}", 20 + i, version) for i in range(version % 3)]
+
+
+def write(
+    site: Site,
+    events: Events,
+    zone: str,
+    node: str,
+    way: str,
+    suffix: str,
+    first: dict[int, list[str]],
+    records: Callable[[str, int, int], list[str]],
+) -> None:
+    writer, hosts = f"{zone}{node}.{way}{suffix}", list(first)
     chance, web = site.random(writer), Web(site)
     # What may be in the zone: after a failure, both the old records and the new.
-    present = {host: site.workload.records_of(zone, host)[:2] for host in hosts}
-    present[-1] = []
+    present = first | {-1: []}
     for count in every(PAUSE_S * site.slowness, site.stop_asking):
         name = f"{writer}.{count}"
         new = {-1: [mark(zone, name)]}
         for host in chance.sample(hosts, NAMES_PER_TRANSACTION):
-            new[host] = [address(f"h{host}.{zone}", 20 + i, count) for i in range(count % 3)]
+            new[host] = records(zone, host, count)
         deletes = [record for host in new for record in present[host]]
-        adds = [record for records in new.values() for record in records]
+        adds = [record for each in new.values() for record in each]
         if way == "http":
             line = json.dumps({"zone": zone, "delete": deletes, "add": adds})
             result = outcome(web.call(node, "/v1/updates", body=line.encode()), zone)

@@ -1,0 +1,71 @@
+"""Takes a lab from an earlier version's program to this one under load, as an operator would."""
+
+import signal
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from checker.faults import PROGRAM, RECOVERY_S, Faults
+from checker.workload import ISLANDS
+from harness.machine import await_true
+
+# Long enough for tickets to be pending, and for parcels to gather at the relay or to have landed.
+GATHER_S = 3
+
+ELECTIONS = 8
+
+
+class Upgrade:
+    def __init__(self, faults: Faults, earlier: Path) -> None:
+        self.faults, self.site, self.programs = faults, faults.site, faults.programs
+        self.programs.update(dict.fromkeys([*self.site.members, "orbiter"], earlier))
+
+    def carry_out(self) -> None:
+        """One island goes node by node, and the other all at once. Odd seeds roll Tharsis."""
+        rolled, stopped = (
+            ("tharsis", "earth") if self.site.workload.seed % 2 else ("earth", "tharsis")
+        )
+        nodes = self.site.founders(rolled)
+        for node in nodes:
+            with self.faults.cut_off("earth"):
+                time.sleep(GATHER_S)
+                self._upgrade(node)
+            if node != nodes[-1]:
+                self._try_mixed(rolled)
+        self.faults.outage(nodes)
+        self.faults.kill_relay(nodes)
+        self._upgrade_relay()
+        self.faults.outage(nodes)
+        with self.faults.cut_off("earth"):
+            time.sleep(GATHER_S)
+            self._upgrade(*self.site.founders(stopped))
+        time.sleep(GATHER_S)
+        self._upgrade(*self.site.founders("hellas"))
+
+    def _upgrade(self, *nodes: str) -> None:
+        with self.faults.fault("upgrade", *nodes), self.faults.dead(*nodes, by=signal.SIGTERM):
+            self.programs.update(dict.fromkeys(nodes, PROGRAM))
+
+    def _try_mixed(self, island: str) -> None:
+        """Has each version lead, and refill an emptied node of the other."""
+        nodes, led = self.site.founders(island), set()
+        for _ in range(ELECTIONS):
+            leader = self.faults.leader(island)
+            if self.programs[leader] not in led:
+                led.add(self.programs[leader])
+                self.site.events("upgrade").add("led", node=leader, by=str(self.programs[leader]))
+                self.faults.empty([n for n in nodes if self.programs[n] != self.programs[leader]])
+            if len(led) == 2:
+                return
+            self.faults.kill([leader])
+
+    def _upgrade_relay(self) -> None:
+        with ExitStack() as outages:
+            for island in ISLANDS:
+                outages.enter_context(self.faults.cut_off(island))
+                time.sleep(GATHER_S)
+            before = self.faults.status("orbiter")["held_parcels"]
+            self._upgrade("orbiter")
+            await_true("the relay", lambda: "relay" in self.faults.status("orbiter"), RECOVERY_S)
+            after = self.faults.status("orbiter")["held_parcels"]
+            self.site.events("upgrade").add("custody", before=before, after=after)
