@@ -16,7 +16,9 @@ public final class HeapSizer {
   private static final long BUSY_BYTES_A_TICK = 3 << 20;
   private static final long MOST_ROOM_BYTES = 56 << 20;
   private static final long LEAST_BUSY_ROOM_BYTES = 16 << 20;
-  private static final long QUIET_ROOM_BYTES = 4 << 20;
+  private static final long MOST_QUIET_ROOM_BYTES = 4 << 20;
+  private static final long LEAST_QUIET_ROOM_BYTES = 2 << 20;
+  private static final int LEAST_QUIET_FREE_PERCENT = 15;
   private static final int LEAST_FREE_PERCENT = 25;
   private static final int MOST_FREE_PERCENT = 80;
 
@@ -64,9 +66,9 @@ public final class HeapSizer {
     long room =
         quietTicks < 0
             ? Math.clamp(bytesATick * ROOM_TICKS, LEAST_BUSY_ROOM_BYTES, MOST_ROOM_BYTES)
-            : QUIET_ROOM_BYTES;
-    int percent =
-        Math.clamp(100 * room / (room + heap.held()), LEAST_FREE_PERCENT, MOST_FREE_PERCENT);
+            : Math.clamp(bytesATick * ROOM_TICKS, LEAST_QUIET_ROOM_BYTES, MOST_QUIET_ROOM_BYTES);
+    int least = quietTicks < 0 ? LEAST_FREE_PERCENT : LEAST_QUIET_FREE_PERCENT;
+    int percent = Math.clamp(100 * room / (room + heap.held()), least, MOST_FREE_PERCENT);
     heap.keepFree(percent);
     if (quietTicks < 0
         ? isResizeDue(room, percent)

@@ -79,7 +79,7 @@ class HeapSizerTest {
     run(20, 100);
     heap.dead = 30 * MIB;
     run(60, 0);
-    assertThat(roomMib()).isLessThan(6);
+    assertThat(roomMib()).isLessThan(4);
   }
 
   @Test
