@@ -55,7 +55,10 @@ public interface ZoneEditor {
 
   void bar(Name apex, boolean barred);
 
-  /** The listener hears the apex of each zone that changed, by the time of the next snapshot. */
+  /**
+   * The listener hears the apex of each zone that changed, by the time of the next snapshot, unless
+   * the zone is shown and has only had revisions committed.
+   */
   void onChange(Consumer<Name> listener);
 
   void setClaims(List<Claim> claims);

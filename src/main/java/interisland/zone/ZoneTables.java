@@ -6,11 +6,9 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +50,10 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   private final Map<Name, Held> held = new HashMap<>();
-  private final Set<Name> changed = new LinkedHashSet<>();
+
+  /** The zones that differ from the last snapshot, and whether the listener is to hear of each. */
+  private final Map<Name, Boolean> changed = new LinkedHashMap<>();
+
   private final Map<Name, Tidier> untidy = new HashMap<>();
   private final Node scratch = new Node();
   private NameTrie<TableZone> zones = new NameTrie<>();
@@ -100,8 +101,12 @@ public final class ZoneTables implements ZoneEditor {
       throw new IllegalStateException(revision.apex() + " changed under a draft");
     }
     revision.close();
-    change(revision.apex()).revision = null;
-    advance(revision.apex(), soa, head);
+    Held zone = requireNonNull(held.get(revision.apex()));
+    zone.revision = null;
+    zone.soa = soa;
+    zone.head = head;
+    changed.merge(revision.apex(), zone.info.withheld(), Boolean::logicalOr);
+    snapshot = null;
   }
 
   @Override
@@ -115,7 +120,7 @@ public final class ZoneTables implements ZoneEditor {
     if (old != null) {
       old.unrevised().writer().retire();
       untidy.remove(apex);
-      changed.add(apex);
+      changed.put(apex, true);
       snapshot = null;
     }
   }
@@ -203,7 +208,7 @@ public final class ZoneTables implements ZoneEditor {
   /** Returns whether the zone is now tidy. */
   private boolean tidy(Name apex, Tidier tidier) {
     Held zone = requireNonNull(held.get(apex));
-    if (changed.contains(apex) || (zone.revision != null && zone.revision.hasChanges())) {
+    if (changed.containsKey(apex) || (zone.revision != null && zone.revision.hasChanges())) {
       return false;
     }
     TableWriter writer = zone.unrevised().writer();
@@ -216,9 +221,12 @@ public final class ZoneTables implements ZoneEditor {
   private TableZones freeze() {
     if (snapshot == null) {
       // Removing one by one costs nothing for the room that a large batch left in the set.
-      for (Iterator<Name> apexes = changed.iterator(); apexes.hasNext(); apexes.remove()) {
-        Name apex = apexes.next();
-        listener.accept(apex);
+      for (var changes = changed.entrySet().iterator(); changes.hasNext(); changes.remove()) {
+        Map.Entry<Name, Boolean> change = changes.next();
+        Name apex = change.getKey();
+        if (change.getValue()) {
+          listener.accept(apex);
+        }
         Held zone = held.get(apex);
         if (zone != null && Tidier.mayBeDue(zone.contents.writer())) {
           untidy.computeIfAbsent(apex, _ -> new Tidier(zone.contents.writer()));
@@ -242,7 +250,7 @@ public final class ZoneTables implements ZoneEditor {
     if (zone == null) {
       throw new IllegalArgumentException("no zone " + apex + " is held");
     }
-    changed.add(apex);
+    changed.put(apex, true);
     snapshot = null;
     return zone;
   }

@@ -112,6 +112,28 @@ class ZoneTablesTest {
   }
 
   @Test
+  void theListenerHearsOfACommitOnlyIfTheZoneIsWithheldOrChangedOtherwise() {
+    zone(tables);
+    List<Name> heard = new ArrayList<>();
+    tables.onChange(heard::add);
+    Runnable commit = () -> tables.commit(tables.revise(APEX), SOA, HEAD);
+    commit.run();
+    zone(tables);
+    assertThat(heard).isEmpty();
+
+    tables.setInfo(APEX, INFO);
+    commit.run();
+    zone(tables);
+    assertThat(heard).hasSize(1);
+
+    tables.bar(APEX, true);
+    zone(tables);
+    commit.run();
+    zone(tables);
+    assertThat(heard).hasSize(3);
+  }
+
+  @Test
   void aCalmTableIsTidiedUnderItsSnapshotAndItsCheckpointStillLoads() throws IOException {
     Random random = new Random(4);
     Map<Name, List<Rr>> model = new HashMap<>(Map.of(APEX, List.of(NS)));
