@@ -28,6 +28,9 @@ final class Sender implements Outbound.Outcomes {
    */
   private static final int REPORTS_AN_AGE = 100;
 
+  /** Spares that ask for a lost report are kept back while a contact has time for so many. */
+  private static final int REPORTS_TO_ASK = 4;
+
   /** How far a receiver may fall behind, about 22 MB, before only urgent parcels leave. */
   private static final int MAX_BEHIND = 16_384;
 
@@ -136,7 +139,8 @@ final class Sender implements Outbound.Outcomes {
     if (covered == 0) {
       redundancy.nothingToCover();
     }
-    boolean quiet = shortHop && covered <= FEW && !isEnding(window, now);
+    boolean canAsk = window.endMs() - now > REPORTS_TO_ASK * reportMs(timing);
+    boolean quiet = shortHop && covered <= FEW && (canAsk || !isEnding(window, now));
     if (redundancy.takeRepair() && covered > 0 && !quiet) {
       return current.encoder.repair();
     }

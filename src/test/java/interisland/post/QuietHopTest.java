@@ -57,6 +57,20 @@ class QuietHopTest {
     assertThat(space.direction("a", "b").parcels).isOne();
   }
 
+  @Test
+  void aReportThatIsLostSecondsBeforeTheContactEndsIsStillAskedFor() {
+    Space passes = new Space(1, 1).islands("a", "b");
+    Space.Hours hours = new Space.Hours(0, 20 * MINUTE, 60 * MINUTE);
+    passes.link("a", "b", hours, 500_000, 20, Noise.NONE).publish();
+    Island sender = new Island(passes, "a");
+    var _ = new Island(passes, "b");
+    passes.direction("b", "a").drop = () -> back.incrementAndGet() == 1;
+    passes.run(20 * MINUTE - 4 * SECOND);
+    sender.write("b", Channel.DELTA, 1, 150);
+    passes.run(60 * MINUTE);
+    assertThat(passes.direction("a", "b").parcels).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aLoneLossAmongSeveralIsRepairedByTheFirstLateSpare(int lost) {
