@@ -3,6 +3,7 @@ package interisland.fence;
 import interisland.time.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,9 @@ final class Passing {
    */
   private long dequeued;
 
+  /** When each peer last answered, by its ID. */
+  private final Map<Long, Long> answeredAt = new HashMap<>();
+
   private long lastAnswerer;
   private long lastAnswerAt;
 
@@ -67,18 +71,22 @@ final class Passing {
         queries.add(first, channel, sent.getLast());
       }
     }
-    loop.schedule(
-        SECOND_TRY_MS,
-        () -> {
-          for (Peer peer : register.peers()) {
-            if (lastAnswerAt - now <= 0
-                && !peer.equals(first)
-                && peer.responsive()
-                && peer.built > built) {
-              sent.forEach(item -> queries.add(peer, channel, item));
-            }
-          }
-        });
+    if (first != null) {
+      loop.schedule(SECOND_TRY_MS, () -> tryOthers(first, sent, now, built));
+    }
+  }
+
+  /** A peer that has answered anything since is only slow, and its queue is not doubled. */
+  private void tryOthers(Peer first, List<Packer.Item> sent, long since, long built) {
+    if (answeredAt.getOrDefault(first.id, since) - since > 0) {
+      return;
+    }
+    sent.removeIf(item -> !outstanding.containsKey(item.number()));
+    for (Peer peer : register.peers()) {
+      if (!peer.equals(first) && peer.responsive() && peer.built > built) {
+        sent.forEach(item -> queries.add(peer, channel, item));
+      }
+    }
   }
 
   private boolean isFull(long now) {
@@ -100,6 +108,7 @@ final class Passing {
 
   void receive(Message answers) {
     if (answers.channel() == channel) {
+      answeredAt.put(answers.sender(), loop.nanos());
       Packer.unpack(answers).forEach(answer -> receive(answers.sender(), answer));
     }
   }

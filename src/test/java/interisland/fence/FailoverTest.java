@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the death of a node costs while another, b, is behind. */
 class FailoverTest {
@@ -72,6 +73,19 @@ class FailoverTest {
     load(20);
 
     assertThat(load(100).slowestMs()).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void everyQueryPassedToADeadPeerIsTriedAtAnother(String dying) {
+    leaveBehind();
+    load(100);
+    island.node(dying).host.kill();
+
+    Service service = load(300);
+
+    assertThat(service.answered()).isEqualTo(300 * LOOKUPS_PER_MS);
+    assertThat(service.slowestMs()).isLessThan(20);
   }
 
   @Test
