@@ -3,15 +3,18 @@ package interisland.udp;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One UDP port, divided evenly between threads whoever the senders are. */
 public final class SharedPort {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedPort.class);
+
   // Classic BPF, as little-endian struct sock_filter: an operation, and a constant above it.
   private static final long LOAD_RANDOM = 0xfffff038L << Integer.SIZE | 0x20;
   private static final long REMAINDER = 0x94;
@@ -22,12 +25,12 @@ public final class SharedPort {
    * processors that deliver requests. They are never fragmented, so keep them under 1,280 bytes.
    */
   public record Share(UdpSocket requests, UdpSocket replies) {
-    /** From now on only the first so many of the port's threads get requests. */
+    /** From now on only the first so many threads get requests. A refusal costs only speed. */
     public void dealTo(int threads) {
       try {
         dealToFirst(threads, requests);
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        LOG.debug("cannot deal requests to {} threads: {}", threads, e.getMessage());
       }
     }
   }

@@ -22,6 +22,8 @@ class SharedPortTest {
       try {
         shares.getFirst().dealTo(1);
         assertThat(deal(client, shares)).containsExactly(DATAGRAMS, 0);
+        shares.getFirst().dealTo(0); // the kernel refuses to divide by it
+        assertThat(deal(client, shares)).containsExactly(DATAGRAMS, 0);
         shares.getFirst().dealTo(2);
         assertThat(deal(client, shares)).doesNotContain(0);
       } finally {
