@@ -66,8 +66,12 @@ as soon as it changes, but only once a turn, so that a stream of updates still t
 | speed 1, after | 4 | 1.21 | 23 ms |
 | speed 10, after | 30 | 3.29 | 262 ms |
 
-The price is more and smaller letters: the busiest link to an orbiter went from 3.3 to 3.8 MB at speed 10. What remains is the commits, and 10 ms
-in which a receiver gathers parcels. [Shared letters](shared-letters.md) has the bytes.
+The price is more and smaller letters: the busiest link to an orbiter went from 3.3 to 3.8 MB at speed 10. [Shared letters](shared-letters.md) has the bytes.
+
+A receiver then still gathered parcels for 10 ms. After a lull it now takes 2 (`c2ff616`), and at speed 1 none of the 228 is over 1.2. That had two side effects. The spare
+now came just after the report and asked for another, which added 60% to the reports, so a repair that crosses a report is ignored. That in turn removed a chance defence: in a
+contact's last seconds all spares went at once, and one lost report left the neighbour silent until its next pass. Arrivals at 100 islands were up to 75 s late. Spares are now kept
+back until the last moment (`1601957`), and the latest from Earth was 0.3 s late. On that commit, simulation seeds 4100000 to 4103999 all passed.
 
 ## A silent hub
 

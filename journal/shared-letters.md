@@ -75,10 +75,56 @@ The steps were tried on a working copy, in this order.
 The sixth was worse than the fourth, probably because one late report let a notice's 192 spares go at once; the rounds removed it. Enclosing bodies from 100 bytes, not 200, changed nothing.
 
 The link carries a fifth of what it did, but **the ratio rose**, from 2.04 to 2.17: the waste was in both runs. The price is that a loss which one spare does not repair
-waits 0.1 to 0.2 s longer. What remains is a sheet for each outpost, for each heartbeat and cover. Only a multicast stream would remove that, and it was not built.
+waits 0.1 to 0.2 s longer.
+
+## Sheets for each outpost
+
+The guess was that only a multicast stream could lower the ratio further. Listing one outpost's sheets by time showed 37 an hour, where the rules allow about 20.
+Every acknowledgement marked the zone as due for all subscribers, which let all their waiting heartbeats go. The test of the turns had no changes in it, so no acknowledgements.
+
+| step (together `25007ad`) | busiest link, kB | one subscriber | ratio | orbiter to outpost, kB |
+|---|---|---|---|---|
+| as it was | 796 | 366 | 2.17 | 99 |
+| a zone is due only to those who lack it | 657 | | | 61 |
+| a heartbeat with a new sequence also waits for one that would arrive as soon; a spare ends at the last unconfirmed parcel | 620 | 361 | 1.72 | 68 |
+| no early spare for crates whose news is minutes old | 559 | | | 68 |
+| late spares aim at each gap in turn | 559 | 361 | 1.55 | 63 |
+
+Of the 198 kB still in excess, 150 are sheets and the second orbiter's copy of the enclosures, and 31 are receipts and reports for the outposts' acknowledgements.
+The target allows 108. These were not built:
+
+| design | estimate | why not |
+|---|---|---|
+| no heartbeat ahead of a segment | 1.42 | A shared letter's command needs all its subscribers at one version of the list. Changing that would split an island of mixed versions. Heartbeats that leave the version alone lose its guard against a deposed leader's late proposal. |
+| write to an outpost only as its pass begins | over 2 | its segments would be shared with nobody |
+| rarer heartbeats | | older zones |
+| a multicast stream | about 1.2 | a new format, which both ends and every relay would have to agree on |
+
+Receipts and reports for the outposts' own heartbeats are two thirds of the one-subscriber run, and a lone subscriber's letters keep their early spare. Saving either would raise the ratio.
+
+In a large burst the way back was at 1.40, as each outpost acknowledged every 5 s. At 30 s (`07c2197`) it is 1.27.
+
+## The end of a pass
+
+At 300 islands, 109 arrivals of a burst were late, by up to 42 minutes. The burst takes 31 s of an outpost's link, and some passes end within that. `seed=18 hours=2` and
+`seed=33 hours=2` show the same at 30 islands. The link was full to the pass's end, so most of the miss lies in the bound, which gives each transaction the link to itself. A second bound queues them.
+It counts 8 bytes an edit where about 6.5 are sent, so the links sometimes beat it, and both are reported.
+
+The trace also showed a fault. The orbiter would not send what was left back to the hub, so it went through another outpost, and came 114 s after the next pass began. It now goes back (`414a1ec`).
+
+| 300 islands, with the burst | before (`6ec89ac`) | now (`c2ff616`) |
+|---|---|---|
+| the most that an arrival from Earth was late, s | 2,519 | 2,407 |
+| an outpost to its orbiter, kB | 218 | 54 |
+| an orbiter to its hub, kB | 922 | 1,124 |
+| arrivals over 1.2 | 109 | **143** |
+
+The count got worse, and the cause was not isolated. Seed 18 gave 46 before, 33 with the way back, 53 at `c2ff616` and 42 at `1601957`, so it moves by a segment or two
+with small changes of timing. Gathering changes into four letters a second (`4961299`) may add to it, as speed 10 makes that 2.5 s.
+A parcel that is lost in a pass's last moment still waits for its source, about 114 s into the next pass.
 
 ## A clock that steps forward
 
 A step past the acknowledgements' arrival had the hop, or the source, send everything again. A node cannot tell whether its clock was wrong before or is wrong now.
-Timing waits by the monotonic clock alone would ignore a lab's skips, which are real. So a step is left out of each wait once, and a few parcels go at once all the same, in case
+Timing waits by the monotonic clock alone would ignore a lab's skips, which are real. So a step is left out of each wait, up to four times, and a few parcels go at once all the same, in case
 a lost heartbeat holds up its channel. In `ClockStepTest`, under 100 of 1,000 pieces go again after a step of three hours.
