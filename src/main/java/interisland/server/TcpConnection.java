@@ -107,6 +107,7 @@ final class TcpConnection implements Exchange.Replies {
               (reading ? SelectionKey.OP_READ : 0) | (socketFull ? SelectionKey.OP_WRITE : 0));
     } catch (IOException | CancelledKeyException gone) {
       closeChannel();
+      writtenOfFirst = 0;
       for (Outgoing reply; (reply = outgoing.poll()) != null; ) {
         count(-reply.bytes().length);
         reply

@@ -16,6 +16,7 @@ import interisland.fence.FencePort;
 import interisland.health.Refusal;
 import interisland.state.View;
 import interisland.ticket.TicketDesk;
+import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -243,6 +244,39 @@ class DnsServerTest {
         assertThat(receive(socket).getSection(Section.ANSWER)).hasSize(200);
       }
     }
+  }
+
+  @Test
+  void aReplyToAClientThatResetInTheMiddleOfAnotherHurtsNobody() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      island.ticket = new CompletableFuture<>();
+      try (Socket socket = DnsClient.tcp(node.address())) {
+        socket.setSoLinger(true, 0);
+        send(socket, MISS);
+        for (int i = 0; i < 1000; i++) {
+          send(socket, query("big.earth.", Type.TXT));
+        }
+        askUntilNobodyElseIsAnswered(node);
+      }
+      askUntilNobodyElseIsAnswered(node);
+
+      island.ticket.complete(new TicketDesk.Pending("late", OptionalLong.empty()));
+
+      askUntilNobodyElseIsAnswered(node);
+    }
+  }
+
+  /** Connections are dealt in turn, so each worker has to answer. */
+  private static void askUntilNobodyElseIsAnswered(SocketIsland.Node node) throws IOException {
+    int questions = 10;
+    long before;
+    do {
+      before = node.answerer.counters().get(Counters.Event.ANSWERED);
+      for (int i = 0; i < questions; i++) {
+        assertThat(serial(overTcp(node.address(), SOA))).isEqualTo(1);
+      }
+    } while (node.answerer.counters().get(Counters.Event.ANSWERED) > before + questions);
   }
 
   @Test
