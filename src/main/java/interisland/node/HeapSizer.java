@@ -18,6 +18,7 @@ public final class HeapSizer {
   private static final long LEAST_BUSY_ROOM_BYTES = 16 << 20;
   private static final long MOST_QUIET_ROOM_BYTES = 4 << 20;
   private static final long LEAST_QUIET_ROOM_BYTES = 2 << 20;
+  private static final long QUIET_SLACK_BYTES = 8 << 20;
   private static final int LEAST_QUIET_FREE_PERCENT = 15;
   private static final int LEAST_FREE_PERCENT = 25;
   private static final int MOST_FREE_PERCENT = 80;
@@ -72,7 +73,7 @@ public final class HeapSizer {
     heap.keepFree(percent);
     if (quietTicks < 0
         ? isResizeDue(room, percent)
-        : quietTicks == 0 || quietTicks % QUIET_TICKS == PACKING_TICKS) {
+        : quietTicks == 0 || quietTicks % QUIET_TICKS == PACKING_TICKS || hasSlack()) {
       heap.mark();
       resizedTick = ticks;
       resizedTo = heap.size();
@@ -83,6 +84,13 @@ public final class HeapSizer {
       // Half-empty regions are packed only by the young collections that follow marking.
       heap.waste(Math.min(heap.size() / 2, MOST_ROOM_BYTES));
     }
+  }
+
+  /** G1 may triple a small heap after the pauses of packing, or finish packing it only later. */
+  private boolean hasSlack() {
+    return ticks - resizedTick > PACKING_TICKS
+        && heap.size() > heap.held() * 4 / 3 + QUIET_SLACK_BYTES
+        && heap.size() - heap.held() > resizedTo - resizedHeld + LEAST_QUIET_ROOM_BYTES;
   }
 
   /**

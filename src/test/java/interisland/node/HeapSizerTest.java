@@ -83,6 +83,21 @@ class HeapSizerTest {
   }
 
   @Test
+  void aQuietHeapThatTheCollectorGrewShrinksSoon() {
+    run(60, 0);
+    heap.size = 50 * MIB;
+    run(15, 0);
+    assertThat(roomMib()).isLessThan(4);
+  }
+
+  @Test
+  void aQuietHeapThatWillNotShrinkIsMarkedSeldom() {
+    heap.leastSize = 512 * MIB;
+    run(100, 0);
+    assertThat(markingsIn(3000, 0)).isEqualTo(10);
+  }
+
+  @Test
   void steadyWorkCausesNoMarking() {
     for (int rate : new int[] {5, 20, 200}) {
       run(30, rate);
