@@ -37,10 +37,16 @@ def _exchange(connection: socket.socket, questions: list[bytes], node: int, file
     waiting = {number.to_bytes(2): question for number, question in enumerate(questions)}
     queries = [number + WITH_EDNS + question + OPT for number, question in waiting.items()]
     sent = time.monotonic()
-    connection.sendall(b"".join(len(query).to_bytes(2) + query for query in queries))
-    with connection.makefile("rb") as stream:
-        while waiting:
-            reply = dns.read_message(stream)
-            question = waiting.pop(reply[:2])
-            head = LOOKUP_HEAD.pack(sent, time.monotonic(), node, len(question), len(reply))
-            file.write(head + question + reply)
+
+    def write(question: bytes, got: float, reply: bytes) -> None:
+        file.write(LOOKUP_HEAD.pack(sent, got, node, len(question), len(reply)) + question + reply)
+
+    try:
+        connection.sendall(b"".join(len(query).to_bytes(2) + query for query in queries))
+        with connection.makefile("rb") as stream:
+            while waiting:
+                reply = dns.read_message(stream)
+                write(waiting.pop(reply[:2]), time.monotonic(), reply)
+    finally:
+        for question in waiting.values():  # it may have got a ticket even so
+            write(question, 0, b"")
