@@ -92,6 +92,18 @@ Neither shows alone. The second socket must receive nothing, which takes a three
 deals queries at random, and so also lets one client socket use every worker. Replies are at most 1,260 bytes with
 their headers, so forbidding fragments loses none on a path that could carry IPv6.
 
+io_uring lost in a scratch C echo, so it was not tried in the product. One core answered three polling clients, which asked from 30,000 addresses, with a second
+socket for replies. Five runs of 2 s each, in turn, on a busy machine:
+
+| receiving | sending | CPU µs a lookup |
+|---|---|---|
+| `recvmmsg` | `sendmmsg` | 5.3 (4.3-6.0) |
+| multishot, into a ring of buffers | `sendmmsg` | 5.2 (4.4-6.5) |
+| `recvmmsg` | io_uring | 5.8 (4.7-6.2) |
+| multishot | io_uring | 6.6 (6.0-7.2) |
+
+With hundreds of datagrams a call, there are no system calls left to save.
+
 Two faster ways were left alone. UDP segmentation would send several replies to one client socket as one packet:
 a benchmark's few sockets would gain much, and 30,000 hosts nothing. `AF_XDP` needs privileges and goes round the
 firewall, and Knot has it too, so the fair comparison would move with it.
@@ -106,6 +118,20 @@ firewall, and Knot has it too, so the fair comparison would move with it.
 | 100, 100 | 75,000, 100,000 | 99,000, 111,000 | 74,000, 77,000 |
 | 1, 1 | 3,200, 3,400 | 9,500, 10,000 | 10,400, 11,300 |
 
-One question at a time takes 0.3 ms, against 0.1: a round of the fence, and a wake-up for each of five threads. It was left so.
+One question at a time takes 0.3 ms, against 0.1: a round of the fence, and a wake-up for each of five threads.
+
+That table is of two virtual threads for each connection. Since `c5528e2` a few threads each own a selector and their own rounds, as the UDP workers
+do. In turns on a slower day, one question went from 0.32-0.45 ms to 0.21-0.23, which is UDP's time, and pipelined lookups doubled. What is left is the round. The rewrite
+had a fault that its tests missed and a review found: a client that reset in the middle of a reply stopped the node (`66d789e`).
+
+The JDK's HTTP server owns its threads, so the same cure does not serve it. A cheaper one was tried and not committed: two calls in `Fence` became `executeHere`,
+so that the caller sends the probe and the port's thread takes the reply. Lookups a second from `wrk`, two labs each:
+
+| | one connection | 64 connections, third burst |
+|---|---|---|
+| through the fence's loop (kept) | 2,400 to 2,900 | 29,000, 35,000 |
+| on the callers' threads | 3,000 to 3,500 | 21,000, 17,000 |
+
+It also puts other work on the thread that every peer's lookups wait for.
 
 What limits the worst day is in [overload.md](overload.md).
