@@ -26,6 +26,7 @@ final class Packer {
   private final Loop loop;
   private final FenceNetwork network;
   private final Wire wire;
+  private final ByteBuffer body = ByteBuffer.allocate(ITEM_HEADER_BYTES + Fence.MAX_PASSED_BYTES);
   private final Map<Way, List<Item>> gathered = new LinkedHashMap<>();
 
   Packer(Message.Kind kind, Loop loop, FenceNetwork network, Wire wire) {
@@ -54,22 +55,21 @@ final class Packer {
   }
 
   private void flush() {
-    ByteBuffer body = ByteBuffer.allocate(ITEM_HEADER_BYTES + Fence.MAX_PASSED_BYTES);
     gathered.forEach(
         (way, items) -> {
           for (Item item : items) {
             int end = body.position() + ITEM_HEADER_BYTES + item.bytes().length;
             if (body.position() > 0 && end > FULL_BYTES) {
-              send(way, body);
+              send(way);
             }
             body.putLong(item.number()).putChar((char) item.bytes().length).put(item.bytes());
           }
-          send(way, body);
+          send(way);
         });
     gathered.clear();
   }
 
-  private void send(Way way, ByteBuffer body) {
+  private void send(Way way) {
     byte[] bytes = new byte[body.position()];
     body.flip().get(bytes).clear();
     network.send(way.peer().member.address(), wire.write(kind, way.channel(), 0, 0, bytes));

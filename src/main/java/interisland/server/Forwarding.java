@@ -6,12 +6,15 @@ import interisland.lookup.Query;
 import interisland.state.View;
 import interisland.time.Loop;
 import interisland.time.MissionClock;
+import interisland.udp.Envelope;
+import interisland.udp.UdpSocket;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,22 @@ final class Forwarding {
         answer -> {
           counters.add(Counters.Event.PASSED, answer.length == 0 ? 0 : 1);
           reply.accept(answer);
+        });
+  }
+
+  /**
+   * The same for a datagram. The replies of one turn leave together, and each gives back a permit.
+   */
+  PassedQuery wrap(byte[] message, Envelope from, UdpSocket outlet, Semaphore permits) {
+    return wrap(
+        message,
+        from.remote().getAddress(),
+        false,
+        reply -> {
+          permits.release();
+          if (outlet.queue(from, reply.length == 0 ? refusal(message) : reply)) {
+            loop.execute(outlet::flush);
+          }
         });
   }
 

@@ -233,18 +233,9 @@ final class UdpWorker implements AutoCloseable {
     List<PassedQuery> passed = new ArrayList<>(lookups);
     int left = lookups;
     while (left > 0 && handedOver.tryAcquire()) {
-      byte[] request = batch.copy(slots[--left]);
-      Envelope envelope = batch.envelope(slots[left]);
+      int slot = slots[--left];
       passed.add(
-          answerer.forwarding.wrap(
-              request,
-              envelope.remote().getAddress(),
-              false,
-              reply -> {
-                handedOver.release();
-                outlet.send(
-                    envelope, reply.length == 0 ? answerer.forwarding.refusal(request) : reply);
-              }));
+          answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), outlet, handedOver));
     }
     answerer.fence.pass(passed);
     return left;

@@ -180,12 +180,17 @@ public final class Batch {
     clear();
   }
 
-  /** Makes an empty batch hold one datagram to send. */
-  void load(Envelope envelope, byte[] bytes) {
-    MemorySegment.copy(envelope.bytes, 0, slots, JAVA_BYTE, ENVELOPE, envelope.bytes.length);
-    headers.set(JAVA_LONG, CONTROL_LENGTH, envelope.bytes.length - (long) Envelope.NAME_BYTES);
-    size = 1;
-    reply(0, bytes, bytes.length);
+  /** Adds a datagram to send. The batch must not be full. */
+  void add(Envelope envelope, byte[] bytes) {
+    if (size == built) {
+      grow();
+    }
+    int slot = size++;
+    int length = envelope.bytes.length;
+    MemorySegment.copy(envelope.bytes, 0, slots, JAVA_BYTE, slot * stride + ENVELOPE, length);
+    headers.set(
+        JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, length - (long) Envelope.NAME_BYTES);
+    reply(slot, bytes, bytes.length);
   }
 
   /** Keeps the address that was asked as the source, but leaves the interface to the routes. */

@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A UDP socket with batched calls. One thread owns the calls that take a {@link Batch}; any thread
- * may send a single datagram. Sending never blocks, and what cannot be sent is lost.
+ * may send or queue a single datagram. Sending never blocks, and what cannot be sent is lost.
  */
 public final class UdpSocket {
+  private static final int QUEUE_SLOTS = 64;
+
   /**
    * About 4,000 small datagrams, if net.core.rmem_max allows: some 20 ms of a busy core's work. The
    * kernel drops the rest, which is how load past saturation is shed.
@@ -25,7 +27,7 @@ public final class UdpSocket {
 
   final int descriptor;
   private final InetSocketAddress address;
-  private Batch single = new Batch(1, USUAL_DATAGRAM_BYTES);
+  private Batch queued = new Batch(QUEUE_SLOTS, USUAL_DATAGRAM_BYTES);
   private volatile boolean stopped;
 
   private UdpSocket(int descriptor, InetSocketAddress address) {
@@ -113,12 +115,27 @@ public final class UdpSocket {
   }
 
   public synchronized void send(Envelope to, byte[] datagram) {
-    if (!stopped) {
-      if (datagram.length > single.maxBytes()) {
-        single = new Batch(1, datagram.length);
-      }
-      single.load(to, datagram);
-      single.send(descriptor);
+    queue(to, datagram);
+    flush();
+  }
+
+  /** Keeps a datagram for the next {@link #flush}, and says whether it is the first to wait. */
+  public synchronized boolean queue(Envelope to, byte[] datagram) {
+    if (queued.isFull() || datagram.length > queued.maxBytes()) {
+      flush();
+    }
+    if (datagram.length > queued.maxBytes()) {
+      queued = new Batch(QUEUE_SLOTS, datagram.length);
+    }
+    queued.add(to, datagram);
+    return queued.size() == 1;
+  }
+
+  public synchronized void flush() {
+    if (stopped) {
+      queued.clear();
+    } else {
+      queued.send(descriptor);
     }
   }
 
