@@ -81,20 +81,7 @@ The p99 was 3 to 4 ms in the seconds before the first light too, so most of it h
 
 ## An idle node
 
-Of 150 MiB resident, 59 are the cache, 35 the JVM's and RocksDB's libraries, 19 the heap and 8 compiled code.
-
-| a follower of `examples/small.toml`, after 100 s | resident MiB | private |
-|---|---|---|
-| the launcher's flags | 150 | 105 |
-| the cache not relocated | 150 | 84 |
-| and without linked classes | 144 | 82 |
-| and the serial collector instead | 145 | 80 |
-| no cache | 142 | 97 |
-| a cache recorded by a node alone | 141 | 97 |
-| and not relocated, with the least heap, limited to 4 GiB | 134 | 71 |
-
-Nothing reaches 128 MiB. Not relocating gives up address randomisation in a process that parses packets in raw memory, and a
-second cache costs build time, so neither was taken. Unmapping clean library pages would lower the figure and free nothing.
+See [a node's footprint](footprint.md).
 
 ## An outpost's memory (c6b4eda)
 
