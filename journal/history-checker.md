@@ -24,7 +24,7 @@ P7 rested on the island's own count, and P8's *never refused* on one stale answe
 |---|---|
 | open the sealed parcels, as the simulation does | not built: it needs X25519 and AES, which Python lacks, and a second copy of the link's formats |
 | weigh the link during the usual load | not built: requests are a few bytes each among the feed's |
-| weigh it when all is quiet, with random names | chosen: it knows no format. The first asking cost 218 to 271 kB in four runs, and on the sound product each further one 3 to 4 kB. |
+| weigh it when all is quiet, with random names | chosen: it knows no format. The first asking cost 207 to 271 kB in six runs, and on the sound product each further one 3 to 5 kB. |
 
 For P8, "no refusal during an outage" would raise false alarms on two cores, where a sound gateway refuses whenever it falls behind. But that
 strikes all zones alike, so the other zones of the same node are the control.
@@ -36,6 +36,18 @@ Three faults were planted in the real program, at 500 lookups a second:
 | half of the stale answers are refused as "not ready" | missed | 291 of 969 refused, against 0 of 595 for other zones |
 | each miss sends a request | caught by the count | 502 kB when other hosts asked |
 | a restart forgets the requests sent | not tried with a restart under load | 216 kB after the restart |
+
+### Members and upgrades
+
+Each round of changes ends with the founders as members, so that the final reads need no other list of nodes. Of three `--wide` runs that finished,
+one reported a ticket that nobody had asked for. The fault was the checker's: its TCP client recorded only the lookups that got a reply. Drawing that
+client's questions again found the name in a batch with 15 replies of 16, sent as the node was killed.
+
+A first run broke off because it repeated a `replace` that had succeeded, which is refused. It now orders only what the list of members still lacks.
+
+Three `--upgrade` runs from 0.1.0, to 0434ab5, 472fba0 and 42e3e0e, broke none of P1 to P4 or P6 to P8. All missed time targets, with nine
+JVMs on three cores. In the second, the only one with the optimising compiler on, a gateway of either version took up to 46 s to answer again.
+Ten data folders were also replayed by 0.1.0 and by a later build, 25 to 624 entries each, and gave equal stores and heads.
 
 ## What it found
 
