@@ -131,7 +131,40 @@ showed two other causes. In two runs here (p99 of 71 and 127 ms), the probe's sy
 | the linked file alone, three runs each | 1,030, 677, 848 | 539, 872, 232 |
 | `6286c67` and `eeb8280`, five runs each | 844, 1,188, 1,839, 942, 763 | 496, 959, 1,541, 812, 737 |
 
-So the second cause stands. Removing it takes the cheaper layout above, or filters in memory.
+## Halving the cost without a new layout (0434ab5)
+
+In a node, the two reads of absent keys were 36% of the loop, and handing batches to RocksDB 37%. The reads also feed back: compaction has the
+lowest priority, so a busy node gathers tables that each read must look into.
+
+| Option | Verdict |
+|---|---|
+| One row for each name | Not built. Stored rows would have to be migrated, and an old node could not read a new one's checkpoint. |
+| RocksDB's filters in memory | Not built. They cover all five keys of a ticket, and grow without bound. |
+| A filter of our own, saved in checkpoints | Not built. It is 8 MiB more to write every second or two. |
+| One of 4 MiB a table, made when misses come fast, which learns the stored keys a few at a time | Chosen. A start pays nothing for it. By arithmetic it spares three reads in four at 10 million tickets, and it gives up near 15 million. A lesson that crosses a long run of tombstones holds the loop once; that was not measured. |
+| A batch serialized in Java, and sorted by its keys' first 16 bytes | Chosen with it. One native call takes the place of 2,048. |
+
+Side by side in `TicketBenchmark`, twice each, a ticket took 11 to 14 µs of the loop against 24 to 29, and 21 to 28 of the process against 36 to 49.
+
+What is left is the write buffer and compaction. Settings did little for them. One run each of 2.5 million tickets, in µs of the process once warm:
+
+| as it is | insert hints, one writer | 8 tables before compacting | universal, with 8 | 16 MiB buffer | a smaller first level | only the last level compressed |
+|---|---|---|---|---|---|---|
+| 23 to 31 | 26 to 31 | 21 to 35 | 20 to 25 | 26 to 29 | 26 to 33 | 26 to 27 |
+
+Universal compaction may be a gain, but it can double the disk for a while, so it was left.
+
+## An address's share was the limit (343a73a)
+
+With the loop's cost halved, p99 was still 120 to 356 ms. We suspected a lock held by the low-priority compaction, but a trace of slow tasks showed almost none. Commits
+merely took 40 to 60 ms on crowded cores. An address could have 256 misses in the log, which at 6,700 a second is 38 ms, so its queue grew to 1,800.
+
+| p99 in ms, two runs each in turn | 256 | 512 | 512, and a pause of 16 ms |
+|---|---|---|---|
+| one address at 20,100 a second | 341, 110 | 83, 120 | 72, 65 |
+
+The last was taken. We reasoned that twice as many tickets at half the cost would delay others no more. That was wrong: beside one host's flood, with the whole lab on eight cores, other
+hosts' misses took 76 and 88 ms at the median, against 56 for 0.1.0.
 
 ## Answering
 

@@ -58,5 +58,10 @@ each, three labs running side by side. One zone took 123,000 to 180,000 a second
 The gap is that between a commit for each transaction and one for 2,000. Closing it needs one record for each zone, shared by
 the tables, the ledger, the feed and the guard, and kept off the heap. That was not built.
 
+A third profile, at 10,000 to 13,000 a second on a busy machine, gave each update 90 µs. The state loop had 35 of them and the collector's threads 40 to 45, mostly
+scanning old objects that point to new ones. The loop was idle for over half the time, since a list's next command may not leave until the last has succeeded. Sending it ahead
+needs a new kind of command that depends on the last, which an old node could not apply, and was not built. The serial guard now skips plain commits, which were 8% of the loop (7a9e15e):
+12,300 to 13,800 a second against 11,500 to 13,800, which is no clear gain. Cards of 128 bytes gave 9,900 to 12,200, and with marking from 80% of the heap 12,400 to 13,100. Neither was adopted.
+
 `bench/peers` had reported 13,900 RFC 2136 updates a second on a busy machine. It also gave the origin's three nodes only the processors
 that were left over, which can be a single one (0d835c1). The path needed no work of its own.
