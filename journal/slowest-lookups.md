@@ -39,6 +39,7 @@ against at most 54 before. The worker and the probes' thread were both spinning 
 waits for another, which then gets no processor. We had assumed that all such waits soon sleep, and the guard on CPU time is read only between batches. Three full-size days on a quiet guest showed nothing.
 
 Single runs at 100,000 to 200,000 a second on a busy machine may have shown it: held names' p99 was 3, 11, 21, 15 and 21 ms with real time, against 6, 4, 9, 12 and 29 before.
+At niceness -20, one pair of runs at 130,000 gave 1.9 ms against 5.9 before.
 
 ## One worker for a light load (a139c9c)
 
