@@ -8,6 +8,7 @@ import interisland.health.Refusal;
 import interisland.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,14 @@ public final class ClusterNode implements ReplicatedLog {
    */
   public CompletableFuture<Long> joined() {
     return proposer.joined().copy();
+  }
+
+  /**
+   * Gathers small commands for longer while a peer trails the others, which leaves it fewer to
+   * apply. Call it before the start.
+   */
+  public void slowWhile(BooleanSupplier peerTrails) {
+    proposer.slowWhile(peerTrails);
   }
 
   @Override

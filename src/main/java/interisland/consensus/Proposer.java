@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +37,8 @@ final class Proposer {
 
   private static final int MAX_BATCHES = 4;
   private static final int TICK_MS = 100;
+  private static final int SLOWED_TICKS = 2;
+  private static final int LARGE_BYTES = 64 << 10;
   private static final int FIRST_RESEND_TICKS = 3;
   private static final int PATIENCE_TICKS = 50;
 
@@ -70,6 +73,8 @@ final class Proposer {
   private boolean voter;
   private boolean ticking;
   private int idleTicks;
+  private int ticksSinceSent;
+  private BooleanSupplier slowed = () -> false;
   private long awaitedPosition;
   private volatile boolean current;
 
@@ -173,8 +178,18 @@ final class Proposer {
     }
   }
 
+  /**
+   * While this says so, small commands leave only at every second tick. Set it before the start.
+   */
+  void slowWhile(BooleanSupplier peerTrails) {
+    slowed = peerTrails;
+  }
+
   private void pump() {
     while (session != 0
+        && (ticksSinceSent >= SLOWED_TICKS
+            || queuedBytes.get() >= LARGE_BYTES
+            || !slowed.getAsBoolean())
         && !queue.isEmpty()
         && sent.size() < (hasFullBatch() ? MAX_BATCHES : EAGER_BATCHES)) {
       sendBatch();
@@ -223,6 +238,7 @@ final class Proposer {
             new Operation.Batch(self, session, nextBatch++, around.clock().now(), items).encode(),
             ends);
     sent.add(batch);
+    ticksSinceSent = 0;
     toLeader.accept(batch.operation());
   }
 
@@ -237,6 +253,7 @@ final class Proposer {
   /** Counts only time in which the log had nothing more for us to apply. */
   private void tick() {
     ticking = false;
+    ticksSinceSent = Math.min(SLOWED_TICKS, ticksSinceSent + 1);
     if (progress.applied() >= awaitedPosition) {
       awaitedPosition = progress.committed();
       idleTicks++;

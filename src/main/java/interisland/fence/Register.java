@@ -69,6 +69,7 @@ final class Register {
   private volatile long sealed;
   private volatile long behindSince = NOT_BEHIND;
   private volatile boolean caughtUp;
+  private volatile boolean peerTrails;
 
   /** The task runs, under the lock, when there is a new view or a new offer. */
   Register(String self, LongSupplier clock, Runnable moved) {
@@ -222,6 +223,7 @@ final class Register {
     List<Member> voters = latest().voters();
     long[] positions = new long[voters.size()];
     long slowest = built();
+    boolean trails = false;
     for (int i = 0; i < positions.length; i++) {
       if (voters.get(i).name().equals(self)) {
         positions[i] = built();
@@ -230,9 +232,12 @@ final class Register {
         positions[i] = peer.built;
         if (peer.responsive() && peer.built >= due) {
           slowest = Math.min(slowest, peer.built);
+        } else {
+          trails |= isBuilding(peer, now);
         }
       }
     }
+    peerTrails = trails;
     Arrays.sort(positions);
     return positions.length == 0
         ? slowest
@@ -242,9 +247,18 @@ final class Register {
   synchronized long builtByAll() {
     long now = clock.getAsLong();
     return peers.stream()
-        .filter(peer -> peer.responsive() && now - peer.builtAt <= LONG_PATIENCE_NANOS)
+        .filter(peer -> isBuilding(peer, now))
         .mapToLong(peer -> peer.built)
         .reduce(built(), Math::min);
+  }
+
+  /** Whether the others have gone on without a peer that is still building views. */
+  boolean peerTrails() {
+    return peerTrails;
+  }
+
+  private static boolean isBuilding(Peer peer, long now) {
+    return peer.responsive() && now - peer.builtAt <= LONG_PATIENCE_NANOS;
   }
 
   private static boolean isVoter(View view, Peer peer) {

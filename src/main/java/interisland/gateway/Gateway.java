@@ -97,6 +97,7 @@ public final class Gateway {
     updater = new Updater(island.updates(), fence);
     desk = new BatchingDesk(island.tickets());
     island.tickets().useSecret(secret);
+    cluster.slowWhile(fence::peerTrails);
     island.tickets().keepUpWith(fence);
     island.partials().keepUpWith(fence);
     counter = new Counter(island.tickets(), fence);

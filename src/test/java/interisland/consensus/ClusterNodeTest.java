@@ -9,6 +9,7 @@ import interisland.health.Refusal;
 import interisland.store.Folders;
 import interisland.time.Scheduler;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -116,6 +117,24 @@ class ClusterNodeTest {
     island.await(own);
     island.assertConverges();
     assertThat(leader.log.status().term()).isEqualTo(term);
+  }
+
+  @Test
+  void whileAPeerTrailsSmallCommandsGatherAndLargeOnesDoNot() {
+    island.assertConverges();
+    Node node = island.followers().getFirst();
+    node.log.slowWhile(() -> true);
+    long before = island.highestApplied();
+    List<CompletableFuture<Object>> results = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      results.add(node.propose(100));
+      island.run(5);
+    }
+    island.await("the last", results.getLast()::isDone, 210);
+
+    assertThat(results).allMatch(result -> !result.isCompletedExceptionally());
+    assertThat(island.highestApplied() - before).isBetween(45L, 55L);
+    island.await("a large one", node.propose(100_000)::isDone, 10);
   }
 
   @Test

@@ -155,6 +155,20 @@ class FenceTest {
   }
 
   @Test
+  void aPeerTrailsOnlyWhileItIsLeftBehindAndLives() {
+    Fence fence = island.node("a").fence;
+    long position = outrunB(2000);
+    assertThat(fence.peerTrails()).isFalse();
+
+    within(275, fence.readAtLeast(position)).join();
+    assertThat(fence.peerTrails()).isTrue();
+
+    island.node("b").host.kill();
+    outrunB(700);
+    assertThat(fence.peerTrails()).isFalse();
+  }
+
+  @Test
   void anUpdateDoesNotWaitThatLongForIt() {
     long position = outrunB(2000);
 
