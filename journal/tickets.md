@@ -164,7 +164,7 @@ merely took 40 to 60 ms on crowded cores. An address could have 256 misses in th
 | one address at 20,100 a second | 341, 110 | 83, 120 | 72, 65 |
 
 The last was taken. We reasoned that twice as many tickets at half the cost would delay others no more. That was wrong: beside one host's flood, with the whole lab on eight cores, other
-hosts' misses took 76 and 88 ms at the median, against 56 for 0.1.0.
+hosts' misses took 76 and 88 ms at the median, against 56 for 0.1.0. The share is now doubled only for an address that has asked alone for 2,048 misses, which gave 41.
 
 ## Answering
 

@@ -33,10 +33,10 @@ public final class BatchingDesk implements TicketDesk {
   private static final int MAX_BATCH = 1024;
 
   /**
-   * About 5 ms of the state loop, which is all that one address can put ahead of another's miss. An
+   * About 3 ms of the state loop, which is all that one address can put ahead of another's miss. An
    * address gets at most this many tickets in the time of one commit.
    */
-  private static final int MAX_PROPOSED_PER_ADDRESS = 512;
+  private static final int MAX_PROPOSED_PER_ADDRESS = 256;
 
   /** As many as the log sends at once. More would only wait there, out of turn. */
   private static final int MAX_IN_FLIGHT = 2;
