@@ -144,7 +144,9 @@ final class Convergence {
   private void compareWithModel(Machine machine) {
     Answers answers = trial.hosts(machine.site).answers;
     Answers.Before before = answers.begin();
-    Zones zones = world.await(machine.gateway().fence().read()).zones();
+    // The last change may have been applied this instant, before the peers have said so too.
+    long applied = machine.gateway().island().state().view().position();
+    Zones zones = world.await(machine.gateway().fence().readAtLeast(applied)).zones();
     for (Zone zone : zones.all()) {
       Set<Rr> records = new HashSet<>();
       for (Name name : zone.names()) {
