@@ -65,6 +65,7 @@ Ten data folders were also replayed by 0.1.0 and by a later build, 25 to 624 ent
 | nine machines, trials on 3f8b1e4 and a08c57d | 11 and 22 | nothing; in another trial [a restart crashed](#why-a-gateway-stayed-behind) |
 | nine machines, 2.4 million edits, and seed 5, on 6c788a6 | 104, 12 and 27 | nothing |
 | nine machines, twice each on 8e87202 and 6286c67 | 15 each | nothing |
+| nine machines, 2.4 million edits, seed 5, `--wide` and `--upgrade`, on 7d47cf2 | 104, 13, 27, 38 and 19 | nothing |
 
 **A ticket behind its name.** After a power cut of Tharsis, a lookup of a name gave NXDOMAIN, and 2.2 s later its
 ticket still gave 202. A reply makes the name visible at once, but tickets are answered by later log entries, 256 at
@@ -281,7 +282,41 @@ that gateway's own fault.
 
 In the longest stop of the first of these runs the new leader stood within a second, and one survivor had started 21 s before. So that node's lag is
 the likely cause, not the election. The first suspects are the start-up cache without profiles (ac694d4), the state loop's priority over the compiler and
-the log (ded28c7), and pinned workers (a08c57d). None has been tried alone.
+the log (ded28c7), and pinned workers (a08c57d). [None of them was the cause](starved-machines.md).
+
+## The run on 7d47cf2
+
+This followed the changes in [Faults on starved machines](starved-machines.md). Each run was made once, with the same workloads, seeds and limits.
+
+| | nine machines, 6c788a6 | 7d47cf2 | 2.4 million edits, 6c788a6 | 7d47cf2 | seed 5, 6c788a6 | 7d47cf2 |
+|---|---|---|---|---|---|---|
+| faults | 104 | 104 | 12 | 13 | 27 | 27 |
+| lookups, millions | 17.6 | 18.4 | 7.4 | 8.0 | 5.1 | 6.7 |
+| refused, unanswered, % | 8.5, 8.6 | 14.3, 7.2 | 5.2, 2.5 | 4.5, 2.1 | 7.6, 6.3 | 9.8, 6.4 |
+| updates saved | 201,171 | 153,004 | 56,695 | 59,077 | 53,142 | 40,237 |
+| tickets | 85,886 | 81,896 | 43,704 | 47,573 | 29,487 | 32,909 |
+| `silence_ms`: median, worst | 28, 47 | 27, 59 | 31, 43 | 20, 28 | 15, 32 | 20, 62 |
+| `updates_ms`: median, worst | 385, 3,267 | 448, 1,308 | 375, 393 | 334, 421 | 274, 1,227 | 441, 897 |
+| `tickets_ms`: median, worst | 448, 4,118 | 536, 1,809 | | | 164, 435 | 561, 736 |
+| faults that stopped either for over 1 s | 4 of 75 | 5 of 74 | 0 of 5 | 0 of 5 | 1 of 15 | 0 of 15 |
+| `worst_late_share` | 0.22 | 0.013 | 0.17 | 0.012 | 0.001 | 0.007 |
+| Tharsis's windows over 1% late | 290 of 724 | 1 of 728 | | | | |
+| first answer after a power cut, s | 2.6 to 10, or 21 if struck again | 3.9 to 19, or 36 | | | | |
+| first update with two nodes, s: Tharsis, Earth | 9.0, 4.8 | 18.2, 9.4 | | | | |
+
+**Sound gateways are now seldom late, and the longest stops are under half as long.** Every time target is still missed on the nine machines, and no fewer faults stop updates for over 1 s.
+
+**Restarts took twice as long, more lookups were lost in all, and a quarter fewer updates were saved.** `worst_late_share` leaves a gateway out until it answers again,
+so a slower return cannot raise it. Refused and unanswered lookups together rose from 17.1% to 21.5%. The cause was not established:
+
+- The old commit was not run on these machines, and the faults were drawn anew in the same mix. Tharsis's hosts withheld 5 to 7% of its processor time.
+- Seed 5 has the same faults, and points the same way: it lasted a third longer, as each fault waits for all nodes to answer, and yet saved fewer updates. Its machine was another too.
+- Tharsis had 38 restarts, and fetched 27 checkpoints. In one return of 19 s, the gateway listened after 4 s, had installed a checkpoint after 7 s, and needed 12 s more to catch up.
+- Writers wait for each acknowledgement, so gathering commands for 200 ms (54d286c) should lower their count and raise the median stops.
+- Of the two gateways started alone at Tharsis, one had been back for only 7 s before the cut, and had to fetch a checkpoint. The third was started 17 s after the cut, and joined 4 s after the first update.
+
+`--wide` and `--upgrade` ran at the full 20,000 lookups a second; their figures are in [the checker's page](../docs/history-checker.md#figures).
+A second upgrade run was started by mistake in the folder of the first, 6 s after it. It wrote the same zones again and was refused a lab, so it has no record.
 
 ## Wrong guesses
 
@@ -301,5 +336,7 @@ the log (ded28c7), and pinned workers (a08c57d). None has been tried alone.
 | `HubTest` | waited 75 s, not 15 s | Needed for the old upstream's release, which now follows a 60 s heartbeat. Confirmations had no such reason, and are checked at 15 s again. |
 | `PartialsTest`, idle name | checked the pin on day 31 only | Weaker. It now checks every day: held before day 38, gone after day 45. |
 | `PartialsTest`, restored origin | silences the old origin | Sound. The fixture left two origins running, and its post knows no epochs. `PostTest` checks that an older epoch's letters are ignored. |
+| the checker's TCP client (42e3e0e) | records lookups that got no reply | Sound. Only a question that it really drew can now excuse a ticket, as over UDP, and those lookups now count as late. |
+| the simulation's last comparison (f5b2cc9) | waits until the fence shows what the node has applied | Sound. Seed 2240515 had read #24 of 26, which equalled the model and was the newest that any host had seen. Every record must still equal the model's head. That one read no longer tests the plain fence, which the hosts' lookups do. |
 
-All passed on the unchanged product once made stricter.
+The weaker ones all passed on the unchanged product once made stricter.
