@@ -52,6 +52,8 @@ With those changes the fence cost 2% of the rate at saturation and 7% of the CPU
 overlap. That is under the 10% at which a lease was to be built. Three islands of one node bound what
 any lease could gain: little at saturation, but two thirds of the CPU at 20,000 a second.
 
+On 7d47cf2, beside another benchmark, the cost was 15% of the rate, again with ranges that overlap. A quiet run must settle whether a lease is now owed.
+
 ## Wrong guesses
 
 - **That a socket costs 3.7 µs a lookup,** as it did for an echo under a simpler load. Under the checking

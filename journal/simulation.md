@@ -137,6 +137,10 @@ two seconds that P5 needs.
 **Crashes come inside tasks too.** A sync takes no virtual time, so a crash between tasks never falls between a write and
 its sync. The disk can therefore kill its process at the n-th write. Fault 1 needed that.
 
+**The last comparison waits for the fence.** Of 21,600 seeds on 7d47cf2, seed 2240515 failed P1. It had compared a node's shown view with the newest
+serial in the instant that the node applied it, before the peers had said that they had too. The view was an exact earlier serial, which is allowed. The comparison now
+awaits the applied position (f5b2cc9). 21,600 other seeds on 7a9e15e had all passed.
+
 ## Cost
 
 2,000 seeds took 683 core-seconds, 0.34 s each, on a shared machine with hyperthreads. A seed averages 12 s of the

@@ -36,6 +36,23 @@ one run each. **The hosts' noise is large:** the build marked * gave stops of 4.
 | and small commands gathered while a peer trails (54d286c, chosen) | 0.006, 0.039, 0.049 | 46, 69, 42 | 0.9, 4.1, 2.5 |
 | the same, again | 0.019, 0.006, 0.083 | 62, 53, 45 | 0.7, 1.7, 2.5 |
 
+## Old and new on the same machines
+
+The [long run](history-checker.md#the-run-on-7d47cf2) had slower restarts and fewer saved updates than its forerunner, but on other machines. So three new labs ran
+0.1.0, 7d47cf2 and a variant in turn, each lab in another order. The variant does not hurry a starting node's log, and compiles start-up code as usual.
+
+| | 0.1.0 | 7d47cf2 | the variant (not kept) |
+|---|---|---|---|
+| `worst_late_share` | 0.39, 0.26, 0.28 | 0.002, 0.005, 0.005 | 0.005, 0.005, 0.002 |
+| local lookups late, refused or unanswered, struck nodes included, % | 39.7, 41.1, 26.1 | 20.5, 20.5, 17.6 | 21.5, 22.5, 16.1 |
+| worst silence, ms | 148, 174, 78 | 38, 50, 27 | 48, 59, 52 |
+| faults that stopped updates or tickets for over 1 s | 15 of 24 | 3 of 29 | 2 of 28 |
+| the longest such stop, s | 4.9, 3.5, 3.0 | 2.2, 1.3, 0.6 | 0.9, 1.0, 0.6 |
+| first answer after a kill, mean of nine, s | 12.1 | 8.5 | 9.0 |
+| updates saved | 11,065, 14,011, 16,116 | 16,387, 19,084, 23,175 | 19,334, 18,819, 22,969 |
+
+The new code was better in every row, so the long run's slow restarts were probably its machines'. The variant is within the noise.
+
 ## Rounds on a long network (8fd86e1)
 
 A peer counted as slow after 1 ms, and these machines are 2 ms apart. So every round went to both peers and was then repeated, and a new one left
