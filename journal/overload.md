@@ -110,3 +110,17 @@ against 200,000. So part of the step from 1.5 to 2.2 times is the method's, and 
 
 The cold start is not cured. Six more runs on a guest whose host was overloaded, at 360,000 to 520,000 with the kernel dropping,
 did not recover either. The generator fell behind in all of them and no peer was run there, so they do not say whose limit that was.
+
+## The headline did not repeat
+
+The search on e790237, the product of 0.1.0, gave 440,000 against NSD's 200,000 and Knot's 180,000. On 7d47cf2 every rate from 440,000 down to 273,000
+failed, the last two on a guest that ran little else. We suspected the new priorities and the fence's longer gathering, so 0.1.0 ran too.
+
+| worst 10-second p99 | 0.1.0 | 7d47cf2 |
+|---|---|---|
+| 300,000 a second | over 1% unanswered; 13.6 µs a lookup | the same; 13.7 µs |
+| 220,000 | 119 ms | 58 ms |
+| 200,000 | not run | 44 ms |
+
+So the guest had slowed, and the code had not. But the peers lost only a third, to 135,000, where we lost over half. A likely reason is that the drain, the tickets
+and the compilers take a fixed amount of work, and so a larger share of slower cores. Twice the peers holds only on a quick machine.

@@ -35,3 +35,8 @@ Two followers of one island ran with different flags, once each, on 0.1.0. The c
 | the usual inlining, and native reflection (on the later code) | -3% | -2% | none |
 
 The first cost the compiler 12 to 17% of a core more throughout, which is more than it saved. The second would leave lookups unoptimised.
+
+## RFC 2136 updates are slower than once measured
+
+A commit before 0.1.0 gave 36,700 to 45,200 a second. 0.1.0 gave 12,100 with the whole lab on eight cores, so we blamed that layout. But 7d47cf2 gave 11,700 to 14,700 on all 32
+cores of an idle guest. The cause is not known.
