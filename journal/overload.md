@@ -114,11 +114,11 @@ did not recover either. The generator fell behind in all of them and no peer was
 ## The headline did not repeat
 
 The search on e790237, the product of 0.1.0, gave 440,000 against NSD's 200,000 and Knot's 180,000. On 7d47cf2 every rate from 440,000 down to 273,000
-failed, the last two on a guest that ran little else. We suspected the new priorities and the fence's longer gathering, so 0.1.0 ran too.
+failed, 300,000 on a guest that ran nothing else. We suspected the new priorities and the fence's longer gathering, so 0.1.0 ran too.
 
 | worst 10-second p99 | 0.1.0 | 7d47cf2 |
 |---|---|---|
-| 300,000 a second | over 1% unanswered; 13.6 µs a lookup | the same; 13.7 µs |
+| 300,000 a second | over 1% unanswered, with the generator behind; 13.6 µs a lookup | the same; 13.7 µs |
 | 220,000 | 119 ms | 58 ms |
 | 200,000 | not run | 44 ms |
 
