@@ -138,6 +138,16 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   @Override
+  public List<Member> votersIfAllRead(int format) {
+    ClusterStatus now = status();
+    return now.peers().stream()
+            .filter(peer -> now.voters().contains(peer.member()))
+            .allMatch(peer -> peer.reachable() && peer.reads() >= format)
+        ? now.voters()
+        : List.of();
+  }
+
+  @Override
   public boolean diskNearlyFull() {
     Participant part = participant;
     return part != null && part.diskNearlyFull();

@@ -35,6 +35,7 @@ public record ClusterStatus(
    * Another node, as it last described itself.
    *
    * @param silentMs how long ago that was; -1 if never
+   * @param reads the highest format that its version reads; 0 if unknown
    */
   public record Peer(
       Member member,
@@ -42,5 +43,6 @@ public record ClusterStatus(
       long silentMs,
       Condition condition,
       long committed,
-      boolean diskNearlyFull) {}
+      boolean diskNearlyFull,
+      int reads) {}
 }

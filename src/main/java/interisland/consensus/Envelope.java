@@ -33,7 +33,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
                               .u8(bit(hello.leading()))
                               .u8(bit(hello.diskNearlyFull()))
                               .varint(hello.committed()),
-                          hello.voters()));
+                          hello.voters()))
+                  .u8(hello.reads());
           case Message.Behind behind -> out.u8('B').varint(behind.base());
           case Message.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case Message.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
@@ -77,7 +78,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
               in.u8() != 0,
               in.varint(),
               Members.readAll(in),
-              Incarnation.read(in));
+              Incarnation.read(in),
+              in.remaining() > 0 ? in.u8() : 1);
       case 'B' -> new Message.Behind(in.varint());
       case 'Y' -> new Message.Replaying(in.varint());
       case 'S' -> new Message.Shortcut(in.varint());

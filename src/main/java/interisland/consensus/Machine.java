@@ -6,6 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What an island's log drives. Every call is on the state loop. */
 public interface Machine {
+  /** The highest format of commands, peer messages and checkpoints that this version reads. */
+  int NEWEST_FORMAT = 2;
+
+  /** The format that the state is in, and that every member reads. Any thread may call. */
+  default int format() {
+    return NEWEST_FORMAT;
+  }
+
   /**
    * Applies one committed command, exactly once. The effect depends only on the state and the
    * arguments. A {@link interisland.health.Refusal} goes to the proposer, as the result does.

@@ -15,6 +15,8 @@ sealed interface Message {
    * Sent to every peer twice a second.
    *
    * @param yours the latest incarnation of the receiver that the sender knows
+   * @param reads the highest format that the sender reads. It comes last, where a version that
+   *     reads only format 1 neither writes nor looks for it
    */
   record Hello(
       Condition condition,
@@ -22,7 +24,8 @@ sealed interface Message {
       boolean diskNearlyFull,
       long committed,
       List<Member> voters,
-      Incarnation yours)
+      Incarnation yours,
+      int reads)
       implements Message {}
 
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */

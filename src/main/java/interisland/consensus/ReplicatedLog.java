@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,6 +25,11 @@ public interface ReplicatedLog {
   CompletableFuture<Long> barrier();
 
   Role role();
+
+  /** The voters, if each has just said that it reads the format; otherwise none. */
+  default List<Member> votersIfAllRead(int format) {
+    return List.of();
+  }
 
   /** Whether this node or the leader is too short of disk to take on more from clients. */
   boolean diskNearlyFull();

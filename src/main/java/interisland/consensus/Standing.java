@@ -74,7 +74,14 @@ final class Standing {
     peers.greet(
         voters,
         yours ->
-            new Message.Hello(condition, leading, ownDiskNearlyFull, committed, ownVoters, yours));
+            new Message.Hello(
+                condition,
+                leading,
+                ownDiskNearlyFull,
+                committed,
+                ownVoters,
+                yours,
+                Machine.NEWEST_FORMAT));
     Message.Hello leaders = leader == null ? null : peers.current(leader);
     diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
     Trouble.NOT_A_MEMBER.set(

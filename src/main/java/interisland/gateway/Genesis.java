@@ -6,6 +6,7 @@ import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
 import interisland.codec.Sha256;
 import interisland.consensus.Founding;
+import interisland.consensus.Machine;
 import interisland.consensus.Member;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -151,7 +152,8 @@ public record Genesis(
             .u64(epoch)
             .sized(Cbor.encode(federation))
             .sized(secret)
-            .u64(ticketsPerAddress);
+            .u64(ticketsPerAddress)
+            .u8(Machine.NEWEST_FORMAT);
     if (leap != 0) {
       input.u32(leap);
     }

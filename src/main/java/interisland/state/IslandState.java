@@ -34,11 +34,13 @@ public final class IslandState implements Machine, Replica {
   public record Surroundings(Loop loop, Executor background, MissionClock clock, Alarms alarms) {}
 
   private static final String ZONES_FILE = "zones";
-  private static final int FORMAT = 1;
   private static final byte[] MARKS = Keyspace.GATEWAY.key(0).toBytes();
   private static final long LEAD_PAUSE_MS = 100;
 
   private record Marks(int format, String island, long epoch, long viewPosition) {}
+
+  /** Raises the format, if the voters are still those who said that they read it. */
+  private record Upgrade(int format, List<Member> voters) implements Command<Boolean> {}
 
   private final String island;
   private final Store store;
@@ -49,6 +51,9 @@ public final class IslandState implements Machine, Replica {
   private final List<Subject<?>> subjects = new ArrayList<>();
   private final List<Runnable> flushes = new ArrayList<>();
   private final List<Runnable> reloads = new ArrayList<>();
+  private final List<Runnable> upgrades = new ArrayList<>();
+  private final Chore upgrading = new Chore(this, this::dueUpgrade);
+  private volatile int format = NEWEST_FORMAT;
   private volatile long epoch;
   private long position;
   private long time;
@@ -77,7 +82,13 @@ public final class IslandState implements Machine, Replica {
   public <S extends Subject<?>> S add(S subject) {
     subjects.add(subject);
     keep(subject::flush, subject::reload);
+    onUpgrade(subject::upgrade);
     return subject;
+  }
+
+  /** For state that is no subject. See {@link Subject#upgrade}. */
+  public void onUpgrade(Runnable upgrade) {
+    upgrades.add(upgrade);
   }
 
   /**
@@ -97,6 +108,7 @@ public final class IslandState implements Machine, Replica {
             () -> {
               zones.tidy();
               if (log.role() == ReplicatedLog.Role.LEADER) {
+                upgrading.lead();
                 subjects.forEach(Subject::lead);
               }
             });
@@ -121,7 +133,42 @@ public final class IslandState implements Machine, Replica {
     apply(position, time, encode(command));
   }
 
+  private @Nullable Upgrade dueUpgrade() {
+    return format < NEWEST_FORMAT && log.votersIfAllRead(NEWEST_FORMAT).equals(view.voters())
+        ? new Upgrade(NEWEST_FORMAT, view.voters())
+        : null;
+  }
+
+  private boolean upgrade(Upgrade command) {
+    if (command.format() > NEWEST_FORMAT) {
+      throw unreadable(command.format());
+    }
+    boolean due = command.format() > format && command.voters().equals(view.voters());
+    if (due) {
+      raiseFormat();
+    }
+    return due;
+  }
+
+  void raiseFormat() {
+    format = NEWEST_FORMAT;
+    upgrades.forEach(Runnable::run);
+  }
+
+  /** For tests of the upgrade. */
+  void lowerFormat() {
+    format = 1;
+  }
+
+  private static MalformedException unreadable(int format) {
+    return new MalformedException(
+        "the data is in format " + format + ", and this version reads up to " + NEWEST_FORMAT);
+  }
+
   private byte[] encode(Command<?> command) {
+    if (command instanceof Upgrade) {
+      return new ByteWriter().u8(Keyspace.GATEWAY.code()).raw(Cbor.encode(command)).toBytes();
+    }
     for (Subject<?> subject : subjects) {
       if (subject.commands().isInstance(command)) {
         return new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
@@ -133,6 +180,9 @@ public final class IslandState implements Machine, Replica {
   @Override
   public Object apply(long entry, long missionTime, byte[] command) {
     begin(entry, missionTime);
+    if (command[0] == Keyspace.GATEWAY.code()) {
+      return upgrade(Cbor.decode(command, 1, Upgrade.class));
+    }
     for (Subject<?> subject : subjects) {
       if (subject.keyspace().code() == command[0]) {
         return apply(subject, command);
@@ -174,7 +224,7 @@ public final class IslandState implements Machine, Replica {
   @Override
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flushes.forEach(Runnable::run);
-    store.put(MARKS, Cbor.encode(new Marks(FORMAT, island, epoch, view.position())));
+    store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
     return zones.save(folder.resolve(ZONES_FILE), previous);
   }
 
@@ -182,10 +232,8 @@ public final class IslandState implements Machine, Replica {
   public void restore(Path folder, long entry, List<Member> voters) {
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
-    if (marks.format() != FORMAT) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the data is in format " + marks.format() + ", and this version reads format " + FORMAT);
+    if (marks.format() > NEWEST_FORMAT) {
+      throw unreadable(marks.format());
     }
     if (!marks.island().equals(island)) {
       throw new Refusal(
@@ -193,6 +241,7 @@ public final class IslandState implements Machine, Replica {
           "the data belongs to island " + marks.island() + ", not to " + island);
     }
     zones.load(folder.resolve(ZONES_FILE));
+    format = marks.format();
     epoch = marks.epoch();
     position = entry;
     reloads.forEach(Runnable::run);
@@ -223,6 +272,11 @@ public final class IslandState implements Machine, Replica {
   @Override
   public long epoch() {
     return epoch;
+  }
+
+  @Override
+  public int format() {
+    return format;
   }
 
   @Override

@@ -16,6 +16,12 @@ public interface Replica {
   /** Rises each time that the island is founded or restored. */
   long epoch();
 
+  /**
+   * 1 until every member runs a version that reads format 2, and then 2 for good. It changes at one
+   * log entry, with {@link Subject#upgrade}. Any thread may call.
+   */
+  int format();
+
   /** The replicated store. It needs no sync, as the log and checkpoints make it durable. */
   Store store();
 

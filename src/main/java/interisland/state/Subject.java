@@ -20,6 +20,12 @@ public interface Subject<C extends Command<?>> {
   /** Rebuilds what it keeps in memory, after the store and the zones were replaced. */
   default void reload() {}
 
+  /**
+   * Part of the command that raises {@link Replica#format} to 2, which it already returns. It must
+   * be quick: leave long work to a {@link Chore}. An island founded in format 2 never calls it.
+   */
+  default void upgrade() {}
+
   /** Ends a log entry, before its view is published. It may still change the state. */
   default void finishEntry() {}
 

@@ -41,7 +41,7 @@ class EnvelopeTest {
                       3,
                       List.of(new Operation.Item(Operation.Item.Kind.PART, new byte[5])))
                   .encode()),
-          new Message.Hello(Condition.RUNNING, true, false, 7, List.of(MEMBER), INCARNATION),
+          new Message.Hello(Condition.RUNNING, true, false, 7, List.of(MEMBER), INCARNATION, 2),
           new Message.Behind(5),
           new Message.Fetch(-1, true),
           new Message.Offer(4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),

@@ -70,6 +70,16 @@ public final class LocalReplica implements ReplicatedLog, Views {
     state.applied(position, VOTERS);
   }
 
+  /** Behaves as an island that an earlier version founded, until {@link #upgrade}. */
+  public void useFormat1() {
+    state.lowerFormat();
+  }
+
+  /** Raises the format as one log entry, at once. */
+  public void upgrade() {
+    entry(state::raiseFormat);
+  }
+
   /** Saves a checkpoint and takes it on again, as a restart does. */
   public void restart(Path emptyFolder) {
     state.checkpoint(emptyFolder).run();
