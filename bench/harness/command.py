@@ -47,6 +47,7 @@ def add_lab_options(made: ArgumentParser) -> None:
     add("--burst", type=int, default=1, help="how many are lost in a row")
     add("--link-seed", type=int, default=1, help="of the losses")
     add("--kill", choices=("leader", "follower", "none"), default="leader")
+    add("--load-only", action="store_true", help="stop after the load: read no inbox")
     add("--keep", action="store_true", help="keep each run's folder, with its logs and data")
 
 

@@ -20,6 +20,7 @@ MAX_CROSSINGS = 12
 # time. A sender takes a receipt that is 30 s late for lost, so a skip must not jump over them.
 ARRIVALS_S = range(-20, 141, 20)
 LATE = "p99 over 50 ms"
+UNDRAINED = "the backlog did not drain"
 
 
 def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figures:
@@ -51,6 +52,14 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
         note(f"the load saw {seen.figures}")
         alive = [server for server in servers if server != seen.killed]
         figures |= seen.figures | {"needed_round_trip": seen.catch_up_s is None}
+        faults = {
+            "a wrong answer": figures["wrong_answers"],
+            "an older serial": figures["older_serials"],
+            "no stale mark in the blackout": not seen.tally.count("stale", slice(drain.WARM_UP_S)),
+            LATE: not figures["on_time"] and not options.no_retry,
+        }
+        if options.load_only:
+            return _judged(figures, faults | {UNDRAINED: not figures["catch_up_s"]})
         if seen.catch_up_s is None:
             if _skip_until(lab, lambda: all(s.serial() == workload.last_serial for s in alive)):
                 figures["catch_up_s"] = round(lab.now() - BLACKOUT_S - LIGHT_S, 1)
@@ -66,16 +75,16 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             note(fault)
         figures |= {"tickets": count, "tickets_bad": len(bad)}
         zones = lab.status(alive[0])["zones"]
-        faults = {
-            "a wrong answer": figures["wrong_answers"],
-            "an older serial": figures["older_serials"],
+        faults |= {
             "a lost or wrong ticket": bad,
             "no miss got a ticket": not count,
-            "the backlog did not drain": not figures["catch_up_s"],
-            "no stale mark in the blackout": not seen.tally.count("stale", slice(drain.WARM_UP_S)),
+            UNDRAINED: not figures["catch_up_s"],
             "still stale after the drain": any(zone["stale"] for zone in zones),
-            LATE: not figures["on_time"] and not options.no_retry,
         }
+    return _judged(figures, faults)
+
+
+def _judged(figures: Figures, faults: dict[str, object]) -> Figures:
     found = [fault for fault, happened in faults.items() if happened]
     return figures | {"faults": found, "passed": not found}
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from harness.load import Figures, Load, Tally
 from harness.machine import Server, note
+from harness.threads import ThreadMeter
 from harness.workload import Workload
 
 WARM_UP_S = 15
@@ -48,6 +49,7 @@ def watch(
     first, last = workload.first_serial, workload.last_serial
     serials = {server.name: first for server in servers}
     peak, sampled, moved, catch_up = 0, 0.0, 0.0, None
+    meter = ThreadMeter(alive)
     while catch_up is None and load.elapsed() < LIMIT_S:
         before = dict(serials)
         serials |= {server.name: max(serials[server.name], server.serial()) for server in alive}
@@ -61,6 +63,7 @@ def watch(
                 killed.kill()
                 alive.remove(killed)
                 note(f"killed {killed.name} at {progress:.0%}, load second {load.elapsed():.1f}")
+                meter = ThreadMeter(alive)
         if all(serials[server.name] == last for server in alive):
             catch_up = since
         elif since - sampled > 1:
@@ -68,6 +71,7 @@ def watch(
             if stalled() and since - moved > TAIL_S:
                 break
         time.sleep(0.05)
+    threads = meter.figures()
     note(f"{'current' if catch_up else 'stalled'} at load second {load.elapsed():.1f}: {serials}")
     load.sleep_until(int(load.elapsed()) + TAIL_S + 0.9)
     cpu = cpu_of_dead + sum(server.cpu_seconds() for server in alive) - cpu_before
@@ -80,4 +84,4 @@ def watch(
         "resident_mib": max(server.resident_mib() for server in alive),
         "cpu_us_per_lookup": round(cpu * 1e6 / figures["lookups"], 2),
     }
-    return Drain(tally, killed, catch_up, figures)
+    return Drain(tally, killed, catch_up, figures | threads)

@@ -90,6 +90,13 @@ def _stat(pid: int | str) -> list[str]:
 
 
 @dataclass
+class ThreadUse:
+    name: str
+    cpu_seconds: float
+    turns: int
+
+
+@dataclass
 class Server:
     """A DNS server that this run started. One that forks is measured as its process group."""
 
@@ -128,6 +135,17 @@ class Server:
 
     def cpu_seconds(self) -> float:
         return self._total(lambda pid: sum(map(int, _stat(pid)[11:15])) / TICKS)
+
+    def threads(self) -> dict[int, ThreadUse]:
+        """What each live thread has used since it began, by its number."""
+        found = {}
+        for pid in self._pids():
+            for task in Path(f"/proc/{pid}/task").glob("*"):
+                with suppress(OSError, ValueError):
+                    nanos, _, turns = map(int, (task / "schedstat").read_text().split())
+                    name = (task / "comm").read_text().strip()
+                    found[int(task.name)] = ThreadUse(name, nanos / 1e9, turns)
+        return found
 
     def resident_mib(self) -> int:
         return self._mebibytes(*(("smaps_rollup", "Pss") if self.forks else ("status", "VmRSS")))

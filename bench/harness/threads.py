@@ -1,0 +1,46 @@
+"""Where some servers' CPU time goes during a stretch of a run."""
+
+import re
+import time
+from collections import defaultdict
+
+from harness.load import Figures
+from harness.machine import Server, ThreadUse
+
+LEAST_PERCENT = 0.2
+UNUSED = ThreadUse("", 0, 0)
+
+
+def _kind(thread_name: str) -> str:
+    """`dns-1` and `dns-2` are both `dns`. Linux keeps 15 characters of a name."""
+    return re.sub(r"[-#: ]*[\d.:]*$", "", thread_name)
+
+
+class ThreadMeter:
+    """Measures from its making."""
+
+    def __init__(self, servers: list[Server]) -> None:
+        self.began = time.monotonic()
+        self.before = [(server, server.cpu_seconds(), server.threads()) for server in servers]
+
+    def figures(self) -> Figures:
+        """The servers' mean, in % of one core, and how often a second each kind of thread ran."""
+        server_seconds = (time.monotonic() - self.began) * len(self.before)
+        total = 0.0
+        percent: dict[str, float] = defaultdict(float)
+        turns: dict[str, float] = defaultdict(float)
+        for server, cpu_before, threads_before in self.before:
+            total += 100 * (server.cpu_seconds() - cpu_before) / server_seconds
+            for number, now in server.threads().items():
+                then, kind = threads_before.get(number, UNUSED), _kind(now.name)
+                percent[kind] += 100 * (now.cpu_seconds - then.cpu_seconds) / server_seconds
+                turns[kind] += (now.turns - then.turns) / server_seconds
+        shown = [kind for kind in percent if percent[kind] >= LEAST_PERCENT]
+        shown.sort(key=lambda kind: -percent[kind])
+        rest = max(0, total - sum(percent[kind] for kind in shown))
+        return {
+            "survivor_cpu": round(total, 1),
+            "thread_cpu": {kind: round(percent[kind], 1) for kind in shown}
+            | {"other": round(rest, 1)},
+            "thread_runs": {kind: round(turns[kind]) for kind in shown},
+        }
