@@ -66,6 +66,10 @@ final class Correspondent {
   /** The mission time of our first letter after that, or 0. */
   public long unansweredSince;
 
+  /** The format that it has said it reads, or 0 for format 1. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public int theirFormat;
+
   public List<Streams> channels = List.of();
 
   /** What our sheets give as our epoch. */

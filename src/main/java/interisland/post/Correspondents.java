@@ -68,6 +68,11 @@ final class Correspondents {
     return them.owesReceipt || them.ourEpoch != replica.epoch();
   }
 
+  int format(String island) {
+    Correspondent them = all.get(island);
+    return them == null ? 1 : Math.clamp(them.theirFormat, 1, replica.format());
+  }
+
   long unacknowledged(String island, Post.Channel channel) {
     Correspondent them = all.get(island);
     return them == null ? 0 : them.on(channel).unacknowledged.size();
@@ -103,6 +108,7 @@ final class Correspondents {
     them.channels = freshStreams();
     them.outgoingRenewed = outgoingRenewed;
     them.owesRestart = true;
+    them.theirFormat = 0;
   }
 
   void restartIncoming(Correspondent them, boolean renewed) {

@@ -208,6 +208,9 @@ final class Mail {
       correspondents.restart(them, true);
     }
     them.theirEpoch = sheet.epoch();
+    if (replica.format() > 1 && sheet.format() > 1) {
+      them.theirFormat = Math.max(them.theirFormat, sheet.format());
+    }
     them.heardAt = replica.time();
     them.unansweredSince = 0;
     if (them.owesRestart) {
@@ -339,7 +342,8 @@ final class Mail {
   }
 
   byte[] seal(Correspondent them, Sheet.Body body) {
-    byte[] plain = new Sheet(them.announcedEpoch(), them.theirEpoch, body).toBytes();
+    byte[] plain =
+        new Sheet(them.announcedEpoch(), them.theirEpoch, replica.format(), body).toBytes();
     return topology.get().keyring().seal(them.island, Sheet.context(), plain);
   }
 

@@ -46,6 +46,14 @@ public interface Post {
     default void restarted(String island) {}
   }
 
+  /**
+   * The highest format that an island has said it reads, and this one writes: 1 until then, and
+   * again after that island is {@link Reader#restarted restarted}. It is replicated.
+   */
+  default int format(String island) {
+    return 1;
+  }
+
   void listen(Channel channel, Reader reader);
 
   /** Queues a letter. Only while a command is applied. */

@@ -96,6 +96,11 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   }
 
   @Override
+  public int format(String island) {
+    return correspondents.format(island);
+  }
+
+  @Override
   public void listen(Channel channel, Reader reader) {
     mail.listen(channel, reader);
   }
@@ -222,6 +227,13 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     custody.reload();
     correspondents.reload();
     loaded = true;
+  }
+
+  /** Even an idle correspondent is told, by a receipt. */
+  @Override
+  public void upgrade() {
+    List.copyOf(correspondents.all())
+        .forEach(them -> correspondents.change(them.island).owesReceipt = true);
   }
 
   @Override

@@ -12,13 +12,15 @@ import java.util.List;
  *
  * @param epoch the sender's
  * @param theirEpoch the receiver's as the sender knows it, or 0 before it has heard any
+ * @param format the highest that the sender reads, in bits that format 1 leaves 0 and ignores
  */
-record Sheet(long epoch, long theirEpoch, Body body) {
+record Sheet(long epoch, long theirEpoch, int format, Body body) {
   private static final int VERSION = 1;
   private static final int COVER = 6;
   private static final int RECEIPT = 7;
   private static final int LAST = 0x08;
   private static final int RENEWED = 0x10;
+  private static final int FORMAT_SHIFT = 5;
 
   /** The context in which sheets are sealed. */
   static byte[] context() {
@@ -50,14 +52,15 @@ record Sheet(long epoch, long theirEpoch, Body body) {
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
+    int flags = (format - 1) << FORMAT_SHIFT;
     switch (body) {
-      case Piece piece -> write(out, piece);
+      case Piece piece -> write(out, flags, piece);
       case Cover cover -> {
-        cover.chain().write(out.u8(COVER));
-        write(out, cover.head());
+        cover.chain().write(out.u8(flags | COVER));
+        write(out, 0, cover.head());
       }
       case Receipt receipt -> {
-        out.u8((receipt.renewed() ? RENEWED : 0) | RECEIPT);
+        out.u8(flags | (receipt.renewed() ? RENEWED : 0) | RECEIPT);
         receipt.channels().forEach(out::sized);
         receipt.settled().forEach(out::varint);
       }
@@ -65,8 +68,12 @@ record Sheet(long epoch, long theirEpoch, Body body) {
     return out.toBytes();
   }
 
-  private static void write(ByteWriter out, Piece piece) {
-    out.u8((piece.renewed() ? RENEWED : 0) | (piece.last() ? LAST : 0) | piece.channel().code())
+  private static void write(ByteWriter out, int flags, Piece piece) {
+    out.u8(
+            flags
+                | (piece.renewed() ? RENEWED : 0)
+                | (piece.last() ? LAST : 0)
+                | piece.channel().code())
         .varint(piece.number())
         .raw(piece.bytes());
   }
@@ -77,17 +84,18 @@ record Sheet(long epoch, long theirEpoch, Body body) {
     long theirEpoch = in.varint();
     int flags = in.u8();
     boolean renewed = (flags & RENEWED) != 0;
+    int format = 1 + (flags >> FORMAT_SHIFT);
     int kind = flags & RECEIPT;
     if (kind == RECEIPT) {
       List<byte[]> channels = Mail.CHANNELS.stream().map(_ -> in.sized()).toList();
       List<Long> settled = Mail.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
-      return new Sheet(epoch, theirEpoch, new Receipt(renewed, channels, settled));
+      return new Sheet(epoch, theirEpoch, format, new Receipt(renewed, channels, settled));
     }
     if (kind == COVER) {
       Chain chain = Chain.read(in, Mail.MAX_LETTER_PIECES);
-      return new Sheet(epoch, theirEpoch, new Cover(readPiece(in.u8(), in), chain));
+      return new Sheet(epoch, theirEpoch, format, new Cover(readPiece(in.u8(), in), chain));
     }
-    return new Sheet(epoch, theirEpoch, readPiece(flags, in));
+    return new Sheet(epoch, theirEpoch, format, readPiece(flags, in));
   }
 
   private static Piece readPiece(int flags, ByteReader in) {

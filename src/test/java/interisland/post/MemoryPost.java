@@ -22,6 +22,9 @@ public final class MemoryPost implements Post {
     public final List<Letter> sent = new ArrayList<>();
     public long delayMs = 50;
 
+    /** What islands have said that they read, where it is not 2. */
+    public final Map<String, Integer> formats = new HashMap<>();
+
     /** Letters that are sent from now on lie at a relay until this time. */
     public long notBeforeNanos;
 
@@ -76,6 +79,11 @@ public final class MemoryPost implements Post {
   /** Hands this island a letter at once, as a test of bad input does. */
   public void receive(Letter letter) {
     replica.entry(() -> readers.get(letter.channel()).read(letter.from(), letter.bytes()));
+  }
+
+  @Override
+  public int format(String island) {
+    return Math.min(replica.state.format(), network.formats.getOrDefault(island, 2));
   }
 
   @Override

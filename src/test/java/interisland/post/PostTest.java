@@ -56,6 +56,25 @@ class PostTest {
     assertThat(b.alarms.active()).isEmpty();
   }
 
+  @Test
+  void islandsLearnEachOthersFormatAndForgetItAtARestore() {
+    Space space = pair(1, RATE, MINUTE);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    assertThat(a.post().format("b")).isOne();
+    a.write("b", Channel.DELTA, 1, 100);
+    arrives(space, b, "a", 1, 2 * MINUTE);
+    assertThat(b.post().format("a")).as("it comes with the first letter").isEqualTo(2);
+    space.run(2 * MINUTE);
+    assertThat(a.post().format("b")).isEqualTo(2);
+    space.setDown("a", "b", true);
+    a.restore(2);
+    space.run(SECOND);
+    assertThat(a.post().format("b")).isOne();
+    space.setDown("a", "b", false);
+    assertThat(space.runUntil(() -> a.post().format("b") == 2, HOUR)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1000, 2", "5000, 1000, 20", "1000, 2000000, 4000", "1, 1000000000, 8000"})
   void keepsToTheRateAndFillsIt(double speed, long rate, int kilobytes) {
