@@ -1,7 +1,11 @@
 package interisland.server;
 
+import static java.net.StandardProtocolFamily.INET;
+import static java.net.StandardProtocolFamily.INET6;
+
 import interisland.fence.FencePort;
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -41,7 +45,7 @@ final class TcpListener implements AutoCloseable {
   private static final int SWEEPS_PER_IDLE_LIMIT = 4;
   private static final long ACCEPT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final ServerSocket socket = ServerSocketChannel.open().socket();
+  private final ServerSocket socket;
   private final List<TcpWorker> workers = new ArrayList<>();
   private final Answerer answerer;
   private final Limits limits;
@@ -57,6 +61,10 @@ final class TcpListener implements AutoCloseable {
       throws IOException {
     this.answerer = answerer;
     this.limits = limits;
+    // Left to choose, Java would take 0.0.0.0 to mean IPv6 as well.
+    this.socket =
+        ServerSocketChannel.open(address.getAddress() instanceof Inet4Address ? INET : INET6)
+            .socket();
     try {
       socket.setReuseAddress(true);
       socket.setSoTimeout((int) limits.idle().toMillis() / SWEEPS_PER_IDLE_LIMIT);

@@ -57,7 +57,7 @@ final class UdpWorker implements AutoCloseable {
 
   private final Answerer answerer;
   private final UdpSocket socket;
-  private final UdpSocket outlet;
+  private final SharedPort.Share share;
   private final UdpSocket probeSocket;
   private final Poller poller;
   private final Lobby<Batch> lobby;
@@ -93,10 +93,10 @@ final class UdpWorker implements AutoCloseable {
       throws IOException {
     this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
-    this.socket = share.requests();
+    this.socket = share.socket();
     this.shedding = new Shedding(socket);
     this.crew = place == 0 ? new Crew(workers, share::dealTo, System.nanoTime()) : null;
-    this.outlet = share.replies();
+    this.share = share;
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
     this.respondent = answerer.newRespondent();
@@ -170,7 +170,7 @@ final class UdpWorker implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
-    outlet.sendReplies(batch);
+    share.sendReplies(batch);
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
@@ -189,7 +189,7 @@ final class UdpWorker implements AutoCloseable {
       } else if (batch.isCut(slot)) {
         askForTcp(batch, slot);
       } else if (kind != Query.Kind.PLAIN) {
-        answerer.handle(batch.copy(slot), new LateReplies(outlet, batch.envelope(slot)));
+        answerer.handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)));
       } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
         slots[lookups++] = slot;
       } else {
@@ -216,7 +216,7 @@ final class UdpWorker implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
   private void miss(Batch batch, int slot, Query query) {
-    LateReplies replies = new LateReplies(outlet, batch.envelope(slot));
+    LateReplies replies = new LateReplies(socket, batch.envelope(slot));
     CompletableFuture<byte[]> reply = answerer.misses.answer(query, replies.client(), respondent);
     if (reply == null) {
       reply(batch, slot);
@@ -235,7 +235,7 @@ final class UdpWorker implements AutoCloseable {
     while (left > 0 && handedOver.tryAcquire()) {
       int slot = slots[--left];
       passed.add(
-          answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), outlet, handedOver));
+          answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, handedOver));
     }
     answerer.fence.pass(passed);
     return left;
@@ -261,7 +261,7 @@ final class UdpWorker implements AutoCloseable {
   @Override
   public void close() {
     socket.closeAfter(thread);
-    outlet.closeAfter(null);
+    share.outlet().closeAfter(null);
     probeSocket.closeAfter(null);
   }
 

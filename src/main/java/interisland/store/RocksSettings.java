@@ -1,5 +1,6 @@
 package interisland.store;
 
+import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -35,8 +36,8 @@ final class RocksSettings {
   private RocksSettings() {}
 
   /**
-   * Loads the native library from {@code java.library.path}, or else through a copy in the folder
-   * that lasts only until it is mapped.
+   * Loads RocksDB's and zstd's native libraries through copies in the folder, which last only until
+   * they are mapped. Left alone, zstd would use the temporary folder, and only when first needed.
    */
   static synchronized void loadLibrary(Path folder) {
     if (loaded) {
@@ -45,7 +46,14 @@ final class RocksSettings {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(Folders.create(folder).toString());
       RocksDB.loadLibrary();
+      Native.load(folder.toFile());
       loaded = true;
+    } catch (UnsatisfiedLinkError e) {
+      throw new UncheckedIOException(
+          new IOException(
+              "cannot execute a library in %s. Is it mounted noexec? (%s)"
+                  .formatted(folder, e.getMessage()),
+              e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

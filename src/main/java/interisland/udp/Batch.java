@@ -50,6 +50,7 @@ public final class Batch {
   private final int capacity;
   private final int maxBytes;
   private int size;
+  private int longestReply;
 
   /** Starts with a few slots, and grows when they are filled, so that a quiet node stays small. */
   private MemorySegment slots = MemorySegment.NULL;
@@ -134,12 +135,14 @@ public final class Batch {
     slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, length);
     prepareControl(slot);
     replies.set(slot);
+    longestReply = Math.max(longestReply, length);
   }
 
   /** Empties the batch, sending nothing. */
   public void clear() {
     empty(0, size);
     size = 0;
+    longestReply = 0;
     replies.clear();
   }
 
@@ -149,6 +152,10 @@ public final class Batch {
       headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, Envelope.CONTROL_BYTES);
       slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, maxBytes);
     }
+  }
+
+  int longestReply() {
+    return longestReply;
   }
 
   int maxBytes() {

@@ -29,6 +29,7 @@ final class Linux {
   static final int IP_PKTINFO = 8;
   static final int IP_MTU_DISCOVER = 10;
   static final int IP_PMTUDISC_PROBE = 3;
+  static final int IP_PMTUDISC_OMIT = 5;
   static final int IPPROTO_IPV6 = 41;
   static final int IPV6_V6ONLY = 26;
   static final int IPV6_RECVPKTINFO = 49;

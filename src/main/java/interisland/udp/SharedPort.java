@@ -20,15 +20,27 @@ public final class SharedPort {
   private static final long REMAINDER = 0x94;
   private static final long RETURN = 0x16;
 
+  /** With its headers, this is the 576 bytes that every IPv4 path carries. */
+  private static final int MAX_UNFRAGMENTED_BYTES = 548;
+
   /**
-   * One thread's sockets. Replies have their own, so that sending does not share memory with the
-   * processors that deliver requests. They are never fragmented, so keep them under 1,280 bytes.
+   * One thread's sockets. Both ignore what ICMP says of a path, as forged reports would otherwise
+   * force fragments.
+   *
+   * @param socket takes the requests, and may send anything
+   * @param outlet forbids fragments, which saves choosing an IP ID, and shares no memory with the
+   *     processors that deliver requests
    */
-  public record Share(UdpSocket requests, UdpSocket replies) {
+  public record Share(UdpSocket socket, UdpSocket outlet) {
+    /** Sends a batch's replies, and empties it. */
+    public void sendReplies(Batch batch) {
+      (batch.longestReply() <= MAX_UNFRAGMENTED_BYTES ? outlet : socket).sendReplies(batch);
+    }
+
     /** From now on only the first so many threads get requests. A refusal costs only speed. */
     public void dealTo(int threads) {
       try {
-        dealToFirst(threads, requests);
+        dealToFirst(threads, socket);
       } catch (IOException e) {
         LOG.debug("cannot deal requests to {} threads: {}", threads, e.getMessage());
       }
@@ -43,8 +55,8 @@ public final class SharedPort {
       while (sockets.size() < 2 * threads) {
         UdpSocket socket = UdpSocket.bind(address, true);
         sockets.add(socket);
-        UdpSocket.set(
-            socket.descriptor, Linux.IPPROTO_IP, Linux.IP_MTU_DISCOVER, Linux.IP_PMTUDISC_PROBE);
+        int discovery = sockets.size() > threads ? Linux.IP_PMTUDISC_PROBE : Linux.IP_PMTUDISC_OMIT;
+        UdpSocket.set(socket.descriptor, Linux.IPPROTO_IP, Linux.IP_MTU_DISCOVER, discovery);
         if (sockets.size() == threads) {
           dealToFirst(threads, socket);
         }

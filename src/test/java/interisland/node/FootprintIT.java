@@ -16,7 +16,10 @@ class FootprintIT {
   @Test
   void aNodeStartsFromItsOwnCacheAndCompressesThroughJni() throws Exception {
     Path folder = RunningLab.folder("footprint");
-    String options = "INTERISLAND_JAVA_OPTIONS=-Xlog:class+load:file=" + folder + "/%p.classes";
+    // No library can be unpacked and run in that temporary folder, as in one mounted noexec.
+    String options =
+        "INTERISLAND_JAVA_OPTIONS=-Djava.io.tmpdir=/proc -Xlog:class+load:file=%s/%%p.classes"
+            .formatted(folder);
     Shell.run("env", options, Shell.LAUNCHER, "lab", "up", "examples/small.toml", "--dir", folder)
         .ok();
     Lab lab = Lab.in(folder);

@@ -28,8 +28,8 @@ class SharedPortTest {
         assertThat(deal(client, shares)).doesNotContain(0);
       } finally {
         for (SharedPort.Share share : shares) {
-          share.requests().closeAfter(null);
-          share.replies().closeAfter(null);
+          share.socket().closeAfter(null);
+          share.outlet().closeAfter(null);
         }
       }
     } finally {
@@ -39,13 +39,13 @@ class SharedPortTest {
 
   /** How many requests each share gets. */
   private static List<Integer> deal(UdpSocket client, List<SharedPort.Share> shares) {
-    Poller poller = new Poller(shares.getFirst().requests(), shares.getLast().requests());
+    Poller poller = new Poller(shares.getFirst().socket(), shares.getLast().socket());
     List<Batch> taken = List.of(new Batch(DATAGRAMS, 1), new Batch(DATAGRAMS, 1));
     for (int i = 0; i < DATAGRAMS; i++) {
-      client.send(shares.getFirst().requests().address(), new byte[1]);
+      client.send(shares.getFirst().socket().address(), new byte[1]);
       poller.await(10_000_000_000L);
-      shares.getFirst().requests().receive(taken.getFirst());
-      shares.getLast().requests().receive(taken.getLast());
+      shares.getFirst().socket().receive(taken.getFirst());
+      shares.getLast().socket().receive(taken.getLast());
     }
     return taken.stream().map(Batch::size).toList();
   }
