@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.interisland</groupId>
   <artifactId>interisland</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <name>Interisland</name>
   <description>A name gateway for networks whose links are slow and usually down</description>
 
@@ -63,6 +63,16 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty.http2</groupId>
+      <artifactId>jetty-http2-server</artifactId>
+      <version>12.1.15</version>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-alpn-java-server</artifactId>
+      <version>12.1.15</version>
     </dependency>
     <dependency>
       <groupId>org.pcollections</groupId>

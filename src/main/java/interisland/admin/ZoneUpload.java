@@ -60,17 +60,10 @@ public final class ZoneUpload {
       throw new Refusal(Refusal.Reason.INVALID, "'format' must be text or records");
     }
     if (format.equals("records")) {
+      call.hold(2L * MAX_PART_BYTES);
       return readRecords(new DataInputStream(call.body()), apex);
     }
-    byte[] text = call.body().readNBytes(MAX_TEXT_BYTES + 1);
-    if (text.length > MAX_TEXT_BYTES) {
-      throw new Refusal(
-          Refusal.Reason.TOO_LARGE,
-          "zone text is limited to "
-              + MAX_TEXT_BYTES
-              + " bytes; `interisland zone` takes larger files");
-    }
-    Zone zone = ZoneFiles.parse(text, "body");
+    Zone zone = ZoneFiles.parse(call.bytes(MAX_TEXT_BYTES), "body");
     if (!zone.apex().equals(apex)) {
       throw new Refusal(
           Refusal.Reason.INVALID, "the body holds the zone " + zone.apex() + ", not " + apex);

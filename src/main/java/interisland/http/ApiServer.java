@@ -1,45 +1,54 @@
 package interisland.http;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import interisland.access.Access;
+import interisland.codec.Json;
 import interisland.health.Refusal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
+import org.eclipse.jetty.http2.server.AbstractHTTP2ServerConnectionFactory;
+import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
+import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's HTTP port, on the JDK's server with a virtual thread for each call. */
+/** A node's HTTP port: HTTP/1.1 and HTTP/2 on Jetty, with a virtual thread for each call. */
 public final class ApiServer implements AutoCloseable {
-  public static final int MAX_CONNECTIONS = 16_384;
-  public static final int MAX_IDLE_CONNECTIONS = 1024;
   public static final int MAX_HEADER_BYTES = 16 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final int BACKLOG = 4096;
+  private static final int POOLED_BYTES = 2 << 20;
 
-  static {
-    // The JDK's server has no other settings than these, which it reads once.
-    Map.of(
-            "sun.net.httpserver.nodelay", true,
-            "jdk.httpserver.maxConnections", MAX_CONNECTIONS,
-            "sun.net.httpserver.maxIdleConnections", MAX_IDLE_CONNECTIONS,
-            "sun.net.httpserver.maxReqHeaderSize", MAX_HEADER_BYTES)
-        .forEach((key, value) -> System.getProperties().putIfAbsent(key, value.toString()));
-  }
+  /** What an HTTP/2 client may send before a call reads it. */
+  private static final int WINDOW_BYTES = 128 << 10;
 
-  private final HttpServer server;
+  private final Server server;
+  private final BoundedConnector connector;
   private final Access access;
   private final Router router;
-  private final Deadlines deadlines = new Deadlines();
-  private final Thread watchdog;
+  private final Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
 
   /** Starts to serve. */
   public ApiServer(
@@ -47,58 +56,110 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     this.access = access;
     router = new Router(groups);
-    if (tls.isPresent()) {
-      HttpsServer secure = HttpsServer.create(address, BACKLOG);
-      secure.setHttpsConfigurator(new HttpsConfigurator(tls.get()));
-      server = secure;
-    } else {
-      server = HttpServer.create(address, BACKLOG);
+    QueuedThreadPool threads = new QueuedThreadPool(8, 2);
+    threads.setName("http");
+    threads.setReservedThreads(0);
+    threads.setVirtualThreadsExecutor(Thread.ofVirtual().name("http")::start);
+    server =
+        new Server(
+            threads, null, new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
+    connector = new BoundedConnector(server, protocols(tls));
+    connector.setHost(address.getAddress().getHostAddress());
+    connector.setPort(address.getPort());
+    connector.setAcceptQueueSize(BACKLOG);
+    connector.setIdleTimeout(Call.SILENCE.toMillis());
+    server.addConnector(connector);
+    server.setErrorHandler(ApiServer::malformed);
+    server.setHandler(
+        new Handler.Abstract() {
+          @Override
+          public boolean handle(Request request, Response response, Callback done) {
+            serve(request, response, done);
+            return true;
+          }
+        });
+    connector.open();
+    LifeCycle.start(server);
+  }
+
+  private static ConnectionFactory[] protocols(Optional<SSLContext> tls) {
+    HttpConfiguration config = new HttpConfiguration();
+    config.setRequestHeaderSize(MAX_HEADER_BYTES);
+    config.setSendServerVersion(false);
+    // Each connection would otherwise keep a table of 96 KiB.
+    config.setHeaderCacheSize(0);
+    // Clients reach a gateway by its address, or a floating one, whatever its certificate says.
+    config.addCustomizer(new SecureRequestCustomizer(false));
+    HttpConnectionFactory http1 = new HttpConnectionFactory(config);
+    AbstractHTTP2ServerConnectionFactory http2 =
+        tls.isEmpty()
+            ? new HTTP2CServerConnectionFactory(config)
+            : new HTTP2ServerConnectionFactory(config);
+    http2.setInitialSessionRecvWindow(WINDOW_BYTES);
+    http2.setInitialStreamRecvWindow(WINDOW_BYTES);
+    if (tls.isEmpty()) {
+      return new ConnectionFactory[] {http1, http2};
     }
-    server.setExecutor(deadlines);
-    server.createContext("/", this::serve);
-    server.start();
-    watchdog = Thread.ofVirtual().name("http-watchdog").start(this::watch);
+    SslContextFactory.Server context = new SslContextFactory.Server();
+    context.setSslContext(tls.get());
+    ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory();
+    alpn.setDefaultProtocol(http1.getProtocol());
+    return new ConnectionFactory[] {
+      new SslConnectionFactory(context, alpn.getProtocol()), alpn, http2, http1
+    };
   }
 
   public InetSocketAddress address() {
-    return server.getAddress();
+    return new InetSocketAddress(connector.getHost(), connector.getLocalPort());
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
-    deadlines.stop();
-    Call call = new Call(exchange, access, deadlines);
-    try (exchange) {
-      try {
-        router.dispatch(call);
-      } catch (Refusal refusal) {
-        if (!call.replied()) {
-          call.refuse(refusal, Map.of());
-        }
-      } catch (RuntimeException e) {
-        LOG.error("{} {} failed", call.method(), exchange.getRequestURI().getRawPath(), e);
-        if (!call.replied()) {
-          call.json(500, Map.of("error", "an internal error; the node's log has the details"));
-        }
-      } finally {
-        deadlines.start(Deadlines.SILENCE);
-      }
+  private void serve(Request request, Response response, Callback done) {
+    // A client may be silent while it waits for us.
+    request.addIdleTimeoutListener(_ -> false);
+    EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
+    connector.count(connection, 1);
+    try (Call call = new Call(request, response, access, budget)) {
+      dispatch(call);
+      call.finish();
+    } catch (IOException | RuntimeException e) {
+      // Whatever has been sent must not pass for a whole reply.
+      done.failed(new Request.Handler.AbortException(e));
+      return;
+    } finally {
+      connector.count(connection, -1);
     }
+    done.succeeded();
   }
 
-  private void watch() {
+  private void dispatch(Call call) throws IOException {
     try {
-      while (true) {
-        Thread.sleep(Duration.ofSeconds(1));
-        deadlines.cutOffLate();
+      call.admit();
+      router.dispatch(call);
+    } catch (Refusal refusal) {
+      if (call.replied()) {
+        throw refusal;
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      call.refuse(refusal, Map.of());
+    } catch (RuntimeException e) {
+      LOG.error("{} {} failed", call.method(), call.path(), e);
+      if (call.replied()) {
+        throw e;
+      }
+      call.json(500, Map.of("error", "an internal error; the node's log has the details"));
     }
+  }
+
+  /** Replies to what Jetty itself refuses. */
+  private static boolean malformed(Request request, Response response, Callback done) {
+    String cause = String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
+    response.getHeaders().put("Content-Type", "application/json");
+    response.write(
+        true, ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(Map.of("error", cause))), done);
+    return true;
   }
 
   @Override
   public void close() {
-    watchdog.interrupt();
-    server.stop(0);
+    LifeCycle.stop(server);
   }
 }

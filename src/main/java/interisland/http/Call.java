@@ -3,8 +3,6 @@ package interisland.http;
 import static interisland.health.Refusal.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
 import interisland.access.Access;
 import interisland.access.Grant;
 import interisland.codec.Json;
@@ -12,13 +10,17 @@ import interisland.health.Refusal;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,39 +32,76 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** One HTTP request and its reply. The handler's thread owns it. */
-public final class Call {
+public final class Call implements AutoCloseable {
   /** How long a call waits for the island before it fails as unavailable. */
   public static final Duration PATIENCE = Duration.ofSeconds(10);
 
   public static final int MAX_JSON_BYTES = 16 << 20;
 
-  private static final int WRITE_BYTES = 64 << 10;
+  /** A client that sends or reads nothing for this long, while it is waited for, is cut off. */
+  static final Duration SILENCE = Duration.ofSeconds(30);
+
+  /** What any call is taken to hold: its thread, its headers, its buffers and a small reply. */
+  private static final int CALL_BYTES = 32 << 10;
+
+  private static final int SMALL_REPLY_BYTES = 4 << 10;
+
+  /** A body is held as bytes and as objects. */
+  private static final int HELD_A_REPLY_BYTE = 4;
+
+  private static final int HELD_A_JSON_BYTE = 16;
+  private static final int CHUNK_BYTES = 16 << 10;
   private static final String BEARER = "Bearer ";
 
-  private final HttpExchange exchange;
+  private final Request request;
+  private final Response response;
   private final Access access;
-  private final Deadlines deadlines;
+  private final Optional<Grant> grant;
+  private final Budget.Share share;
+  private @Nullable InputStream body;
+  private @Nullable OutputStream stream;
   private @Nullable Map<String, String> query;
-  private boolean authenticated;
   private boolean challenged;
   private boolean replied;
 
-  Call(HttpExchange exchange, Access access, Deadlines deadlines) {
-    this.exchange = exchange;
+  Call(Request request, Response response, Access access, Budget budget) {
+    this.request = request;
+    this.response = response;
     this.access = access;
-    this.deadlines = deadlines;
+    grant = mayShowToken() ? token().flatMap(access::token) : Optional.empty();
+    share = budget.share(client(), grant.isPresent());
+  }
+
+  /** No load may fail the machine's own health check, which decides where its address goes. */
+  void admit() {
+    if (!(isLocal() && path().equals("/healthz"))) {
+      hold(CALL_BYTES);
+    }
+  }
+
+  /** Charges this much heap to the call until it ends. Refuses it if the budget has no room. */
+  public void hold(long bytes) {
+    share.add(bytes);
+  }
+
+  /** Gives back some of what {@link #hold} has charged. */
+  public void release(long bytes) {
+    share.add(-bytes);
   }
 
   public String method() {
-    return exchange.getRequestMethod();
+    return request.getMethod();
   }
 
   public String path() {
-    return Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
+    return Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
   }
 
   public String lastSegment() {
@@ -70,11 +109,31 @@ public final class Call {
   }
 
   public InetAddress client() {
-    return exchange.getRemoteAddress().getAddress();
+    return address(request.getConnectionMetaData().getRemoteSocketAddress());
+  }
+
+  private static InetAddress address(SocketAddress socket) {
+    return ((InetSocketAddress) socket).getAddress();
+  }
+
+  private boolean isLocal() {
+    return client().isLoopbackAddress()
+        || client().equals(address(request.getConnectionMetaData().getLocalSocketAddress()));
+  }
+
+  /** The connection decides, and not the scheme that a request claims. */
+  private boolean mayShowToken() {
+    return isLocal() || request.getConnectionMetaData().getConnection().getEndPoint().isSecure();
+  }
+
+  private Optional<String> token() {
+    return Optional.ofNullable(header("Authorization"))
+        .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+        .map(header -> header.substring(BEARER.length()).strip());
   }
 
   public @Nullable String header(String name) {
-    return exchange.getRequestHeaders().getFirst(name);
+    return request.getHeaders().get(name);
   }
 
   /** A parameter of the query. An empty one counts as absent. */
@@ -84,7 +143,7 @@ public final class Call {
 
   private Map<String, String> query() {
     if (query == null) {
-      query = parse(Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""));
+      query = parse(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
     }
     return query;
   }
@@ -144,70 +203,79 @@ public final class Call {
 
   /** What the caller's token allows. Refuses a call without one. */
   public Grant grant() {
-    boolean local =
-        client().isLoopbackAddress() || client().equals(exchange.getLocalAddress().getAddress());
-    if (!local && !(exchange instanceof HttpsExchange)) {
+    if (!mayShowToken()) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
           "a token is taken only over TLS or from this machine; set http_tls in the node's config");
     }
-    String header = Objects.requireNonNullElse(header("Authorization"), "");
-    boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    Optional<Grant> grant =
-        bearer ? access.token(header.substring(BEARER.length()).strip()) : Optional.empty();
-    authenticated = grant.isPresent();
-    challenged = !authenticated;
+    challenged = grant.isEmpty();
     return grant.orElseThrow(
         () ->
             new Refusal(
                 Refusal.Reason.FORBIDDEN,
-                bearer
+                token().isPresent()
                     ? "the token is not known here"
                     : "this call needs the header 'Authorization: Bearer TOKEN'"));
   }
 
-  /** The body, of any length, for a caller with a {@link #grant}. Silence ends it. */
+  /**
+   * The body, of any length, for a caller with a {@link #grant}. Silence ends it. Its reader must
+   * {@link #hold} what it keeps.
+   */
   public InputStream body() {
-    return new FilterInputStream(exchange.getRequestBody()) {
-      @Override
-      public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
-      }
-
-      @Override
-      public int read(byte[] bytes, int offset, int length) throws IOException {
-        deadlines.start(Deadlines.SILENCE);
-        try {
-          return in.read(bytes, offset, length);
-        } finally {
-          deadlines.stop();
-        }
-      }
-
-      @Override
-      public void close() {
-        // The reply closes it, once the client has finished sending.
-      }
-    };
+    if (body == null) {
+      body =
+          new FilterInputStream(Content.Source.asInputStream(request)) {
+            @Override
+            public void close() {
+              // The rest is read after the reply.
+            }
+          };
+    }
+    return body;
   }
 
-  /** A small body, which must all arrive soon. */
+  /** The whole body. */
   public byte[] bytes(int limit) throws IOException {
-    deadlines.start(Deadlines.SILENCE);
-    byte[] bytes = exchange.getRequestBody().readNBytes(limit + 1);
-    deadlines.stop();
-    if (bytes.length > limit) {
-      throw new Refusal(
-          Refusal.Reason.TOO_LARGE, "the body is over its limit of " + limit + " bytes");
+    List<byte[]> chunks = new ArrayList<>();
+    int length = 0;
+    for (byte[] chunk = chunk(); chunk.length > 0; chunk = chunk()) {
+      length += chunk.length;
+      if (length > limit) {
+        throw new Refusal(
+            Refusal.Reason.TOO_LARGE, "the body is over its limit of " + limit + " bytes");
+      }
+      hold(2L * chunk.length);
+      chunks.add(chunk);
     }
-    return bytes;
+    ByteBuffer whole = ByteBuffer.allocate(length);
+    chunks.forEach(whole::put);
+    return whole.array();
+  }
+
+  /** Empty at the end of the body, which without a token must come soon. */
+  private byte[] chunk() throws IOException {
+    byte[] chunk = new byte[CHUNK_BYTES];
+    int length = 0;
+    while (length < chunk.length) {
+      int read = body().read(chunk, length, chunk.length - length);
+      if (read < 0) {
+        return Arrays.copyOf(chunk, length);
+      }
+      if (grant.isEmpty() && System.nanoTime() - request.getHeadersNanoTime() > SILENCE.toNanos()) {
+        throw new IOException("the body came too slowly");
+      }
+      length += read;
+    }
+    return chunk;
   }
 
   /** The body as one JSON value. */
   public <T> T read(Class<T> type) throws IOException {
     try {
-      T value = Json.MAPPER.readValue(bytes(MAX_JSON_BYTES), type);
+      byte[] json = bytes(MAX_JSON_BYTES);
+      hold((long) HELD_A_JSON_BYTE * json.length);
+      T value = Json.MAPPER.readValue(json, type);
       if (value == null) {
         throw invalid("the body is null");
       }
@@ -247,7 +315,7 @@ public final class Call {
   }
 
   public void setHeader(String name, String value) {
-    exchange.getResponseHeaders().set(name, value);
+    response.getHeaders().put(name, value);
   }
 
   public void json(int status, Object value) throws IOException {
@@ -279,47 +347,55 @@ public final class Call {
         body);
   }
 
+  /** A large reply may be refused for want of memory, unless it reports an order carried out. */
   public void reply(int status, String contentType, byte[] body) throws IOException {
-    boolean empty = body.length == 0 || method().equals("HEAD");
-    begin(status, contentType, empty ? -1 : body.length);
-    if (empty) {
-      return;
+    if (body.length > SMALL_REPLY_BYTES
+        && status < 400
+        && (grant.isEmpty() || method().equals("GET"))) {
+      hold((long) HELD_A_REPLY_BYTE * body.length);
     }
-    OutputStream out = exchange.getResponseBody();
-    for (int at = 0; at < body.length; at += WRITE_BYTES) {
-      deadlines.start(Deadlines.SILENCE);
-      out.write(body, at, Math.min(WRITE_BYTES, body.length - at));
-    }
-    out.flush();
-    // Closing on unread input resets the connection, and the client may never see the reply.
-    InputStream rest = authenticated ? body() : exchange.getRequestBody();
-    if (rest.read() >= 0) {
-      rest.transferTo(OutputStream.nullOutputStream());
-    }
+    begin(status, contentType);
+    response.getHeaders().put("Content-Length", body.length);
+    // The JDK copies each write to a direct buffer, which it then keeps.
+    int at = 0;
+    do {
+      int length = Math.min(4 * CHUNK_BYTES, body.length - at);
+      Content.Sink.write(response, at + length == body.length, ByteBuffer.wrap(body, at, length));
+      at += length;
+    } while (at < body.length);
   }
 
   /** Begins a reply of 200 and any length. A client that stops reading is cut off. */
-  public OutputStream stream(String contentType) throws IOException {
-    begin(200, contentType, 0);
-    OutputStream timed =
-        new FilterOutputStream(exchange.getResponseBody()) {
-          @Override
-          public void write(byte[] bytes, int offset, int length) throws IOException {
-            deadlines.start(Deadlines.SILENCE);
-            out.write(bytes, offset, length);
-          }
-        };
-    return new BufferedOutputStream(timed, WRITE_BYTES);
+  public OutputStream stream(String contentType) {
+    begin(200, contentType);
+    stream = new BufferedOutputStream(Content.Sink.asOutputStream(response), 4 * CHUNK_BYTES);
+    return stream;
   }
 
-  private void begin(int status, String contentType, long length) throws IOException {
+  private void begin(int status, String contentType) {
     replied = true;
+    response.setStatus(status);
     setHeader("Content-Type", contentType);
     setHeader("X-Content-Type-Options", "nosniff");
     // A cached answer could show an older serial than a later one did.
-    exchange.getResponseHeaders().putIfAbsent("Cache-control", List.of("no-store"));
-    deadlines.start(Deadlines.SILENCE);
-    exchange.sendResponseHeaders(status, length);
+    if (!response.getHeaders().contains("Cache-Control")) {
+      setHeader("Cache-Control", "no-store");
+    }
+  }
+
+  /** Closing on unread input resets the connection, and the client may never see the reply. */
+  void finish() throws IOException {
+    if (stream != null) {
+      stream.close();
+    }
+    if (request.getLength() > 0 || header("Transfer-Encoding") != null) {
+      while (chunk().length > 0) {}
+    }
+  }
+
+  @Override
+  public void close() {
+    share.close();
   }
 
   boolean replied() {
@@ -330,12 +406,20 @@ public final class Call {
     Map<String, String> parameters = new HashMap<>();
     for (String pair : query.split("&", -1)) {
       String[] parts = pair.split("=", 2);
-      String name = URLDecoder.decode(parts[0], UTF_8);
-      String value = parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8);
+      String name = decode(parts[0]);
+      String value = parts.length == 1 ? "" : decode(parts[1]);
       if (parameters.put(name, value) != null && !name.isEmpty()) {
         throw invalid("the parameter '" + name + "' is given twice");
       }
     }
     return parameters;
+  }
+
+  private static String decode(String text) {
+    try {
+      return URLDecoder.decode(text, UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw invalid("a '%' in the query must be followed by two hex digits: " + text);
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -35,13 +36,21 @@ final class TransactionLines {
                   .build())
           .build();
 
+  /** The heap that a record takes while it is saved: as objects, in a command and in the log. */
+  private static final int HELD_AN_EDIT = 256;
+
+  private static final int HELD_A_BYTE = 4;
+
   private final InputStream in;
+  private final LongConsumer hold;
   private @Nullable JsonParser parser;
   private int line = 1;
   private long edits;
   private long bytes;
 
-  TransactionLines(InputStream in) {
+  /** The consumer is told the heap that each record will take, and may refuse it. */
+  TransactionLines(InputStream in, LongConsumer hold) {
+    this.hold = hold;
     this.in = in;
   }
 
@@ -81,6 +90,7 @@ final class TransactionLines {
   }
 
   private Transaction transaction(JsonParser parser) {
+    hold.accept(HELD_AN_EDIT);
     edits = 0;
     bytes = 0;
     Name zone = null;
@@ -118,8 +128,10 @@ final class TransactionLines {
     if (token == JsonToken.START_ARRAY) {
       while ((token = parser.nextToken()) == JsonToken.VALUE_STRING) {
         Rr record = RecordText.parse(parser.getString());
-        bytes += record.owner().length() + record.data().length;
+        int size = record.owner().length() + record.data().length;
+        bytes += size;
         Updater.requireRoom(++edits, bytes);
+        hold.accept(HELD_AN_EDIT + (long) HELD_A_BYTE * size);
         records.add(record);
       }
     }

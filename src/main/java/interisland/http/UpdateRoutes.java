@@ -26,6 +26,9 @@ public final class UpdateRoutes implements RouteGroup {
   /** Long records count as several. */
   private static final int BYTES_AN_EDIT = 512;
 
+  /** The parser's buffers, with the longest record in them. */
+  private static final int PARSER_BYTES = 2 * TransactionLines.MAX_RECORD_CHARACTERS;
+
   /** Long enough for the largest transaction; a lost majority fails much sooner. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -49,6 +52,8 @@ public final class UpdateRoutes implements RouteGroup {
     private final Map<Name, Integer> serials = new HashMap<>();
     private long applied;
     private int faultLine;
+    private long batchHeld;
+    private long savingHeld;
     private @Nullable CompletableFuture<Applied> saving;
     private List<Integer> savingLines = List.of();
     private List<Transaction> batch = new ArrayList<>();
@@ -90,7 +95,8 @@ public final class UpdateRoutes implements RouteGroup {
     }
 
     private void saveAll(Grant grant) {
-      TransactionLines lines = new TransactionLines(call.body());
+      call.hold(PARSER_BYTES);
+      TransactionLines lines = new TransactionLines(call.body(), this::hold);
       long edits = 0;
       for (Transaction next = read(lines, grant); next != null; next = read(lines, grant)) {
         batch.add(next);
@@ -120,11 +126,18 @@ public final class UpdateRoutes implements RouteGroup {
       }
     }
 
+    private void hold(long bytes) {
+      call.hold(bytes);
+      batchHeld += bytes;
+    }
+
     private void handOver() {
       awaitSaved();
       if (!batch.isEmpty()) {
         saving = updater.apply(batch);
         savingLines = batchLines;
+        savingHeld = batchHeld;
+        batchHeld = 0;
         batch = new ArrayList<>();
         batchLines = new ArrayList<>();
       }
@@ -137,6 +150,7 @@ public final class UpdateRoutes implements RouteGroup {
       faultLine = savingLines.getFirst();
       Applied result = Call.await(saving, PATIENCE);
       saving = null;
+      call.release(savingHeld);
       applied += result.count();
       serials.putAll(result.serials());
       Refusal refusal = result.refusal();
