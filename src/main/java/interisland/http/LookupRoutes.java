@@ -27,6 +27,9 @@ public final class LookupRoutes implements RouteGroup {
 
   public static final int MAX_SECRET_CHARACTERS = 256;
 
+  /** A page of an inbox is longer only if its one answer is. */
+  public static final int MAX_PAGE_BYTES = 1 << 20;
+
   private final Replica replica;
   private final Views views;
   private final TicketDesk desk;
@@ -87,8 +90,15 @@ public final class LookupRoutes implements RouteGroup {
             wait.plus(Call.PATIENCE));
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode answers = body.putArray("answers");
+    long bytes = 0;
     for (Counter.Slip slip : collected.slips()) {
-      describe(answers.addObject().put("seq", slip.seq()), slip, collected.zones());
+      ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
+      describe(answer, slip, collected.zones());
+      bytes += Json.MAPPER.writeValueAsBytes(answer).length;
+      if (bytes > MAX_PAGE_BYTES && !answers.isEmpty()) {
+        break;
+      }
+      answers.add(answer);
     }
     call.json(200, body);
   }

@@ -1,6 +1,6 @@
 package interisland.server;
 
-import java.net.InetAddress;
+import interisland.ticket.Host;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +21,27 @@ final class Floods {
 
   private final Meter[] meters = Stream.generate(Meter::new).limit(METERS).toArray(Meter[]::new);
 
+  private final long salt;
+
+  /** No host may know the salt, or it could hide behind another address of its own. */
+  Floods(long salt) {
+    this.salt = salt;
+  }
+
   /** Counts a miss. */
-  boolean admits(InetAddress client, long nanos) {
-    return meters[Math.floorMod(client.hashCode(), METERS)].admits(
+  boolean admits(Host client, long nanos) {
+    return meters[Math.floorMod(client.hash(salt), METERS)].admits(
         client, Math.floorDiv(nanos, PERIOD_NANOS));
   }
 
   /** Counts the first address of each period, or one that is flooding, and holds back no other. */
   private static final class Meter {
-    private @Nullable InetAddress address;
+    private @Nullable Host address;
     private long period;
     private int misses;
     private boolean flooding;
 
-    synchronized boolean admits(InetAddress client, long now) {
+    synchronized boolean admits(Host client, long now) {
       if (now > period || address == null) {
         flooding = now == period + 1 && misses > MAX_PER_PERIOD;
         address = flooding ? address : client;

@@ -1,6 +1,7 @@
 package interisland.server;
 
 import interisland.lookup.Query;
+import interisland.ticket.Host;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketDesk;
 import interisland.time.Loop;
@@ -23,25 +24,27 @@ final class Misses {
   private final TicketDesk desk;
   private final Loop loop;
   private final Respondent late;
-  private final Floods floods = new Floods();
+  private final Floods floods;
   private final AtomicInteger waiting = new AtomicInteger();
-  private final Map<InetAddress, Integer> waitingByAddress = new ConcurrentHashMap<>();
+  private final Map<Host, Integer> waitingByAddress = new ConcurrentHashMap<>();
 
   /** The loop owns the respondent, and writes with it the replies that had to wait. */
   Misses(TicketDesk desk, Loop loop, Respondent late) {
     this.desk = desk;
     this.loop = loop;
     this.late = late;
+    floods = new Floods(loop.nanos());
   }
 
   /** Gives the reply that is to come, or null if the caller's respondent has written it. */
   @Nullable CompletableFuture<byte[]> answer(Query query, InetAddress client, Respondent caller) {
-    if (!floods.admits(client, loop.nanos())) {
+    Host host = Host.of(client);
+    if (!floods.admits(host, loop.nanos())) {
       caller.noTicket(query, "this address misses too fast; ask again more slowly");
       return null;
     }
     if (waiting.get() >= MAX_WAITING
-        || waitingByAddress.getOrDefault(client, 0) >= MAX_WAITING_PER_ADDRESS) {
+        || waitingByAddress.getOrDefault(host, 0) >= MAX_WAITING_PER_ADDRESS) {
       caller.overloaded(query);
       return null;
     }
@@ -51,11 +54,11 @@ final class Misses {
       caller.pending(query, ticket.resultNow());
       return null;
     }
-    return await(ticket, query.copy(), client);
+    return await(ticket, query.copy(), host);
   }
 
   private CompletableFuture<byte[]> await(
-      CompletableFuture<TicketDesk.Pending> ticket, Query query, InetAddress client) {
+      CompletableFuture<TicketDesk.Pending> ticket, Query query, Host client) {
     count(client, 1);
     return ticket.handleAsync(
         (pending, failure) -> {
@@ -70,7 +73,7 @@ final class Misses {
         loop);
   }
 
-  private void count(InetAddress client, int change) {
+  private void count(Host client, int change) {
     waiting.addAndGet(change);
     waitingByAddress.merge(client, change, (a, b) -> a + b == 0 ? null : a + b);
   }

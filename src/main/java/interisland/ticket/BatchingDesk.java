@@ -7,7 +7,6 @@ import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.partial.Partials;
 import interisland.state.Replica;
-import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,10 +44,7 @@ public final class BatchingDesk implements TicketDesk {
   private static final int FULL_DISK_PATIENCE_MS = 1000;
 
   private record Waiting(
-      InetAddress address,
-      Application application,
-      String key,
-      CompletableFuture<Pending> result) {}
+      Host address, Application application, String key, CompletableFuture<Pending> result) {}
 
   private final Tickets tickets;
   private final Replica replica;
@@ -63,7 +59,7 @@ public final class BatchingDesk implements TicketDesk {
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
   // The state loop owns these.
-  private final Turns<InetAddress, Waiting> turns = new Turns<>(MAX_PROPOSED_PER_ADDRESS);
+  private final Turns<Host, Waiting> turns = new Turns<>(MAX_PROPOSED_PER_ADDRESS);
   private final Pace pace;
   private int inFlight;
   private boolean pausing;
@@ -98,7 +94,7 @@ public final class BatchingDesk implements TicketDesk {
       queued.decrementAndGet();
       return earlier;
     }
-    arrived.add(new Waiting(requester.address(), application, key, result));
+    arrived.add(new Waiting(Host.of(requester.address()), application, key, result));
     if (scheduled.compareAndSet(false, true)) {
       replica.loop().execute(this::propose);
     }

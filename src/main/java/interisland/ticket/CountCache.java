@@ -1,6 +1,5 @@
 package interisland.ticket;
 
-import interisland.dns.Name;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -21,16 +20,21 @@ final class CountCache {
   /** How many slots, from that of its hash, an owner may be in. */
   private static final int REACH = 8;
 
+  private final long salt;
   private int slots = 64;
   private ByteBuffer memory = ByteBuffer.allocate(slots * SLOT_BYTES);
   private int evictions;
+
+  CountCache(long salt) {
+    this.salt = salt;
+  }
 
   long get(byte[] owner) {
     int at = find(owner);
     return holds(at, owner) ? memory.getLong(at + COUNT_AT) : UNKNOWN;
   }
 
-  /** The owner has from 1 to 23 bytes. */
+  /** The owner is an address or an inbox. */
   void put(byte[] owner, long count) {
     int at = find(owner);
     boolean evicts = memory.get(at) != 0 && !holds(at, owner);
@@ -44,7 +48,7 @@ final class CountCache {
 
   /** The owner's slot, or else a free one, or else the one that it is to take over. */
   private int find(byte[] owner) {
-    long hash = Name.hash(owner, 0, owner.length);
+    long hash = Host.of(owner).hash(salt);
     for (int step = 0; step < REACH; step++) {
       int at = place(hash + step);
       if (memory.get(at) == 0 || holds(at, owner)) {

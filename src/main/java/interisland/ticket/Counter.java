@@ -1,6 +1,5 @@
 package interisland.ticket;
 
-import interisland.consensus.ReplicatedLog;
 import interisland.health.Refusal;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
@@ -11,11 +10,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
- * Where tickets are collected. A read first catches up with the log, so a ticket issued on one node
- * is known on all, and its records come from a fenced view (P2). Any thread may call.
+ * Where tickets are collected. A read first passes the fence, so it sees every answer that any node
+ * has shown, and its records come from a fenced view (P2). Any thread may call.
  */
 public final class Counter {
   /** The most answers in one page of an inbox. */
@@ -47,38 +45,27 @@ public final class Counter {
    * of its name would be answered.
    */
   public CompletableFuture<Collected> ticket(String id) {
-    return read(
-        () -> {
-          Ticket ticket = tickets.book().find(id);
-          return ticket != null && ticket.answered() ? List.of(ticket) : List.of();
-        },
-        () -> {
-          Ticket ticket = find(id);
-          return tickets.awaitsItsTurn(ticket)
-              ? replica
-                  .propose(new TicketCommand.Hasten(id))
-                  .thenComposeAsync(_ -> collect(List.of(find(id))), replica.loop())
-              : collect(List.of(ticket));
-        });
+    return catchUp()
+        .thenComposeAsync(
+            _ ->
+                tickets.book().find(id) == null
+                    ? replica.log().barrier().thenComposeAsync(_ -> show(id), replica.loop())
+                    : show(id),
+            replica.loop());
   }
 
-  /**
-   * Catching up costs a log entry, so it is left out if this node has all that the log could show.
-   *
-   * @param complete gives the tickets if no later entry can add to them, and otherwise none
-   */
-  private CompletableFuture<Collected> read(
-      Supplier<List<Ticket>> complete, Supplier<CompletableFuture<Collected>> afterCatchingUp) {
-    return CompletableFuture.completedFuture(replica.log())
-        .thenComposeAsync(
-            log -> {
-              List<Ticket> found =
-                  log.role() == ReplicatedLog.Role.CATCHING_UP ? List.of() : complete.get();
-              return found.isEmpty()
-                  ? log.barrier().thenComposeAsync(_ -> afterCatchingUp.get(), replica.loop())
-                  : collect(found);
-            },
-            replica.loop());
+  /** Only from format 2 does every answer make a view. */
+  private CompletableFuture<?> catchUp() {
+    return replica.format() > 1 ? views.read() : replica.log().barrier();
+  }
+
+  private CompletableFuture<Collected> show(String id) {
+    Ticket ticket = find(id);
+    return tickets.awaitsItsTurn(ticket)
+        ? replica
+            .propose(new TicketCommand.Hasten(id))
+            .thenComposeAsync(_ -> collect(List.of(find(id))), replica.loop())
+        : collect(List.of(ticket));
   }
 
   private Ticket find(String id) {
@@ -95,20 +82,21 @@ public final class Counter {
   public CompletableFuture<Collected> inbox(Requester requester, long after, long waitMs) {
     long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
     byte[] inbox = requester.inbox();
-    return read(
-        () -> {
-          TicketBook book = tickets.book();
-          List<Ticket> page =
-              book.inboxSize(inbox) - after < MAX_PAGE
-                  ? List.of()
-                  : book.inbox(inbox, after, MAX_PAGE);
-          return page.size() == MAX_PAGE ? page : List.of();
-        },
-        () -> poll(inbox, after, deadline));
+    return catchUp().thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
   }
 
   private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {
-    List<Ticket> page = tickets.book().inbox(inbox, after, MAX_PAGE);
+    Counts counts = tickets.book().counts;
+    OptionalLong base = counts.base(inbox);
+    if (base.isEmpty() && counts.mayResumeFrom(after)) {
+      return replica
+          .propose(new TicketCommand.Resume(inbox, after))
+          .thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
+    }
+    List<Ticket> page =
+        base.isEmpty()
+            ? List.of()
+            : tickets.book().inbox(inbox, Math.max(0, after - base.getAsLong()), MAX_PAGE);
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
     return page.isEmpty() && leftMs > 0
         ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
@@ -117,9 +105,14 @@ public final class Counter {
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {
     TicketIds ids = tickets.book().ids;
+    long base =
+        page.isEmpty() || !page.getFirst().answered()
+            ? 0
+            : tickets.book().counts.base(page.getFirst().application().inbox()).orElse(0);
     List<Slip> slips =
         page.stream()
-            .map(each -> new Slip(ids.id(each), each.question(), each.seq(), each.homeless()))
+            .map(
+                each -> new Slip(ids.id(each), each.question(), base + each.seq(), each.homeless()))
             .toList();
     return views
         .readAtLeast(views.latest().position())

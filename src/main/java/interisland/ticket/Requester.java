@@ -17,6 +17,10 @@ public record Requester(InetAddress address, @Nullable String secret) {
   /** The length of no address, so that no secret can name an address's inbox. */
   private static final int SECRET_KEY_BYTES = 17;
 
+  static boolean isOfSecret(byte[] inbox) {
+    return inbox.length == SECRET_KEY_BYTES;
+  }
+
   /** The name of the inbox. A secret itself is never stored. */
   byte[] inbox() {
     return secret == null

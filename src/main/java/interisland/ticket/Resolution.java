@@ -13,9 +13,10 @@ import interisland.store.Store;
 import interisland.store.StoredQueue;
 import interisland.zone.Zones;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Resolution {
   /** How many tickets and wakes one command looks at. */
   private static final int SLICE = 256;
+
+  private static final Comparator<Question> QUESTIONS =
+      Comparator.comparing(Question::name)
+          .thenComparingInt(Question::type)
+          .thenComparing(Question::confirm);
 
   private static final long RECENT_MS = Duration.ofDays(1).toMillis();
 
@@ -109,7 +115,7 @@ final class Resolution {
       } else {
         queue.replaceFirst(new Wake(wake.name, wake.arrival, next, wake.at).toBytes());
       }
-      Map<Question, Fate> fates = new HashMap<>();
+      Map<Question, Fate> fates = new TreeMap<>(QUESTIONS);
       for (Page.Row row : page.rows()) {
         Ticket ticket = TicketBook.waiter(row);
         Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
@@ -125,6 +131,10 @@ final class Resolution {
 
   void answer(Ticket ticket, boolean homeless) {
     book.answer(ticket, homeless, replica.time());
+    if (replica.format() > 1) {
+      // The read fence then keeps any node from calling it pending once another has shown it.
+      replica.makeView();
+    }
     delivered.accept(ticket.application());
   }
 

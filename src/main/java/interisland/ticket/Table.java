@@ -30,7 +30,11 @@ enum Table {
   /** Address, to how many of its tickets went to the inboxes of secrets. */
   ANSWERED_TO_SECRETS,
   /** A count, to a later secret of the IDs and the first ticket that it holds for. */
-  RENEWALS;
+  RENEWALS,
+  /** How far the sweep of idle counts has got. */
+  SWEEP,
+  /** Inbox, to the seq before its first place, or to nothing until it is first read. */
+  INBOX_BASES;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -5,17 +5,18 @@ import interisland.codec.ByteWriter;
 import interisland.store.Store;
 
 /**
- * One table of counts that only rise, by address or inbox. Every change is written through. The
- * state loop owns it.
+ * One table of counts that only rise, by address or inbox. Every change is written through, and
+ * clears the mark of an idle count, which is one more byte. The state loop owns it.
  */
 final class Tallies {
   private final Store store;
   private final Table table;
-  private final CountCache cache = new CountCache();
+  private final CountCache cache;
 
-  Tallies(Store store, Table table) {
+  Tallies(Store store, Table table, long salt) {
     this.store = store;
     this.table = table;
+    cache = new CountCache(salt);
   }
 
   long get(byte[] owner) {
@@ -34,6 +35,26 @@ final class Tallies {
     store.put(key(owner), new ByteWriter().varint(count).toBytes());
     cache.put(owner, count);
     return count;
+  }
+
+  /** Whether the count is marked, or there is none. */
+  boolean isIdle(byte[] owner) {
+    byte[] value = store.get(key(owner));
+    return value == null || value.length > new ByteWriter().varint(get(owner)).size();
+  }
+
+  /** Returns whether it was idle already. */
+  boolean markIdle(byte[] owner) {
+    if (isIdle(owner)) {
+      return true;
+    }
+    store.put(key(owner), new ByteWriter().varint(get(owner)).u8(1).toBytes());
+    return false;
+  }
+
+  void forget(byte[] owner) {
+    store.delete(key(owner));
+    cache.put(owner, 0);
   }
 
   private byte[] key(byte[] owner) {

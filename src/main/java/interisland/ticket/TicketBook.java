@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
+import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.store.Page;
 import interisland.store.Store;
@@ -21,11 +22,9 @@ final class TicketBook {
   private static final byte[] TOTALS = Table.TOTALS.key().toBytes();
 
   final TicketIds ids;
+  final Counts counts;
   private final Store store;
   private final StoredQueue answered;
-  private final Tallies issuedByAddress;
-  private final Tallies inboxSizes;
-  private final Tallies answeredToSecrets;
   private long issued;
   private long open;
 
@@ -33,9 +32,7 @@ final class TicketBook {
     this.store = store;
     ids = new TicketIds(store, secret);
     answered = new StoredQueue(store, Table.ANSWERED.key().toBytes());
-    issuedByAddress = new Tallies(store, Table.ISSUED);
-    inboxSizes = new Tallies(store, Table.INBOX_SIZES);
-    answeredToSecrets = new Tallies(store, Table.ANSWERED_TO_SECRETS);
+    counts = new Counts(store, new ByteReader(Sha256.of(secret, secret)).u64());
     byte[] totals = store.get(TOTALS);
     if (totals != null) {
       ByteReader in = new ByteReader(totals);
@@ -52,20 +49,8 @@ final class TicketBook {
     return open;
   }
 
-  /** Whether an address has at least this many tickets pending. */
-  boolean hasPending(byte[] address, long count) {
-    long given = issuedTo(address);
-    return given >= count && given - inboxSize(address) - answeredToSecrets.get(address) >= count;
-  }
-
-  /** How many tickets an address was ever given, for whichever inbox. */
-  long issuedTo(byte[] address) {
-    return issuedByAddress.get(address);
-  }
-
-  /** The last seq of an inbox. */
-  long inboxSize(byte[] inbox) {
-    return inboxSizes.get(inbox);
+  boolean holdsAnswer(byte[] inbox) {
+    return store.get(inbox(inbox).u64(counts.inboxSize(inbox)).toBytes()) != null;
   }
 
   void saveTotals() {
@@ -99,7 +84,7 @@ final class TicketBook {
     store.put(key(ticket.number()), ticket.toBytes());
     setNumber(latestKey(application), ticket.number());
     store.put(waitingKey(ticket), ticket.toWaitingBytes());
-    issuedByAddress.addOne(application.address());
+    counts.issue(application);
     return ticket;
   }
 
@@ -114,7 +99,7 @@ final class TicketBook {
 
   void answer(Ticket ticket, boolean homeless, long now) {
     Application application = ticket.application();
-    long seq = inboxSizes.addOne(application.inbox());
+    long seq = counts.answer(application);
     long number = ticket.number();
     open--;
     store.delete(waitingKey(ticket));
@@ -122,9 +107,6 @@ final class TicketBook {
         key(number),
         new Ticket(number, ticket.epoch(), application, ticket.awaited(), seq, homeless).toBytes());
     setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
-    if (!Arrays.equals(application.inbox(), application.address())) {
-      answeredToSecrets.addOne(application.address());
-    }
     answered.add(new ByteWriter().varint(now).varint(number).toBytes());
   }
 
@@ -145,9 +127,9 @@ final class TicketBook {
     }
   }
 
-  /** The answered tickets of an inbox that follow a seq. */
+  /** The answered tickets of an inbox that follow a place. */
   List<Ticket> inbox(byte[] inbox, long after, int limit) {
-    if (inboxSize(inbox) <= after) {
+    if (counts.inboxSize(inbox) <= after) {
       return List.of();
     }
     byte[] from = inbox(inbox).u64(after + 1).toBytes();

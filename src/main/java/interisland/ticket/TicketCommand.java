@@ -36,6 +36,12 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Discards some of the tickets that were answered long ago. */
   record Expire() implements TicketCommand {}
 
+  /** Looks at some of the counts of addresses and inboxes, to forget the idle ones. */
+  record Sweep() implements TicketCommand {}
+
+  /** Has an inbox that may once have been forgotten go on from its first reader's seq. */
+  record Resume(byte[] inbox, long seq) implements TicketCommand {}
+
   /** Sets how many tickets one address may have pending. */
   record SetLimit(long perAddress) implements TicketCommand {}
 

@@ -193,6 +193,8 @@ public final class Tickets implements Subject<TicketCommand> {
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
       case TicketCommand.Expire _ -> expire();
+      case TicketCommand.Sweep _ -> sweep();
+      case TicketCommand.Resume resume -> book().counts.resume(resume.inbox(), resume.seq());
       case TicketCommand.SetLimit limit -> setLimits(limit.perAddress(), nameLimit);
       case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }
@@ -215,7 +217,7 @@ public final class Tickets implements Subject<TicketCommand> {
         return denied(
             Refusal.Reason.DISK_FULL, "no new tickets: the gateway's disk is nearly full");
       }
-      if (book.hasPending(application.address(), limitPerAddress)) {
+      if (book.counts.hasPending(application.address(), limitPerAddress)) {
         return denied(
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
@@ -248,7 +250,8 @@ public final class Tickets implements Subject<TicketCommand> {
       return "this island holds or awaits its limit of " + nameLimit + " names on demand";
     }
     long reserve = nameLimit / RESERVE_DIVISOR;
-    return room <= reserve && book().issuedTo(address) >= Math.ceilDiv(reserve, RESERVE_SHARES)
+    return room <= reserve
+            && book().counts.issuedTo(address) >= Math.ceilDiv(reserve, RESERVE_SHARES)
         ? "this island is near its limit of names on demand, and keeps the rest for other addresses"
         : null;
   }
@@ -295,6 +298,13 @@ public final class Tickets implements Subject<TicketCommand> {
     }
   }
 
+  private void sweep() {
+    Counts counts = book().counts;
+    if (counts.isSweepDue(replica.time())) {
+      stride.slice(replica, () -> counts.sweepSlice(replica.time(), book()::holdsAnswer));
+    }
+  }
+
   private void setLimits(long perAddress, long names) {
     if (perAddress < 0 || names < 0) {
       throw new Refusal(Refusal.Reason.INVALID, "a limit cannot be negative");
@@ -318,9 +328,12 @@ public final class Tickets implements Subject<TicketCommand> {
     if (loaded().resolution.isDue()) {
       return stride.mayStep() ? new TicketCommand.Resolve() : null;
     }
-    return book().keepsAnswerBefore(replica.clock().now() - KEEP_ANSWERED_MS)
-        ? new TicketCommand.Expire()
-        : null;
+    long now = replica.clock().now();
+    if (book().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
+      return new TicketCommand.Expire();
+    }
+    boolean sweep = replica.format() > 1 && issued > 0 && book().counts.isSweepDue(now);
+    return sweep && stride.mayStep() ? new TicketCommand.Sweep() : null;
   }
 
   /** Zones may be installed at founding before the tickets are, when nothing can be waiting. */

@@ -118,6 +118,25 @@ class ApiServerTest {
   }
 
   @Test
+  void anInboxOfLargeAnswersComesInSmallPages() {
+    for (int i = 0; i < 20; i++) {
+      assertThat(get("/v1/lookup?name=h" + i + ".cdn.earth").code).isEqualTo(202);
+    }
+    String[] pool = new String[4000];
+    for (int i = 0; i < pool.length; i++) {
+      pool[i] = "*.cdn.earth. 60 IN A 10.0." + (i >> 8) + "." + (i & 255);
+    }
+    island.install("earth", Island.build("earth.", 7, pool));
+    for (int seq = 0; seq < 20; ) {
+      var answers = get("/v1/inbox?wait_s=60&after=" + seq).json().get("answers");
+      assertThat(answers.toString()).hasSizeBetween(100_000, LookupRoutes.MAX_PAGE_BYTES + 100);
+      for (var answer : answers) {
+        assertThat(answer.get("seq").asInt()).isEqualTo(++seq);
+      }
+    }
+  }
+
+  @Test
   void badRequestsNameTheirCauses() {
     Map.of(
             "/v1/lookup",

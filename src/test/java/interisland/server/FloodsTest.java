@@ -6,14 +6,15 @@ import static interisland.server.Floods.THINNING;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.ticket.Host;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FloodsTest {
-  private final Floods floods = new Floods();
+  private final Floods floods = new Floods(7);
 
   private long admitted(int host, int misses, int period) {
-    var address = host(host).address();
+    var address = Host.of(host(host).address());
     return IntStream.range(0, misses)
         .filter(_ -> floods.admits(address, period * PERIOD_NANOS))
         .count();
@@ -32,6 +33,15 @@ class FloodsTest {
     assertThat(admitted(1, 1000 * THINNING, 1)).isEqualTo(1000);
     assertThat(admitted(1, 10 * THINNING, 2)).isEqualTo(10);
     assertThat(admitted(1, 1000, 3)).isEqualTo(1000);
+  }
+
+  @Test
+  void anAddressWithTheSameHashCodeDoesNotHideAFlood() {
+    floods.admits(new Host(1, 1L << 32), 0);
+    Host twin = new Host(1, 1);
+    assertThat(twin).hasSameHashCodeAs(new Host(1, 1L << 32));
+    assertThat(IntStream.range(0, 2 * MAX_PER_PERIOD).filter(_ -> floods.admits(twin, 0)).count())
+        .isEqualTo(MAX_PER_PERIOD + MAX_PER_PERIOD / THINNING);
   }
 
   @Test

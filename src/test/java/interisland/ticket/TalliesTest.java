@@ -16,7 +16,7 @@ class TalliesTest {
 
   @Test
   void countsSurviveTheCachesGrowthAndEvictions() {
-    Tallies tallies = new Tallies(new MemoryStore(), Table.ISSUED);
+    Tallies tallies = new Tallies(new MemoryStore(), Table.ISSUED, 7);
     long[] expected = new long[30_000];
     new SplittableRandom(1)
         .ints(200_000, 0, expected.length)
@@ -25,7 +25,7 @@ class TalliesTest {
 
   @Test
   void theHostsOfALargeIslandAreRemembered() {
-    CountCache cache = new CountCache();
+    CountCache cache = new CountCache(7);
     int hosts = 300_000;
     IntStream.range(0, 4 * hosts).forEach(i -> cache.put(owner(i % hosts * 3), i % hosts));
     assertThat(IntStream.range(0, hosts).filter(i -> cache.get(owner(i * 3)) == i).count())

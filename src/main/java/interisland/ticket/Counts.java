@@ -1,0 +1,136 @@
+package interisland.ticket;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.store.Page;
+import interisland.store.Store;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * What is counted for each address and inbox. A sweep forgets those that have not changed since the
+ * last one. An inbox that begins after that may be a forgotten one, so its numbers go on from
+ * wherever its first reader says that they had got. The state loop owns it.
+ */
+final class Counts {
+  static final long SWEEP_PAUSE_MS = Duration.ofDays(180).toMillis();
+
+  private static final int SLICE = 256;
+  private static final byte[] SWEEP = Table.SWEEP.key().toBytes();
+  private static final byte[] FIRST = Table.ISSUED.key().toBytes();
+  private static final byte[] END = Store.after(Table.INBOX_SIZES.key().toBytes());
+
+  private final Store store;
+  private final Tallies issued;
+  private final Tallies inboxSizes;
+  private final Tallies answeredToSecrets;
+  private long sweptAt;
+  private byte[] cursor = FIRST;
+  private long highestForgotten;
+
+  Counts(Store store, long salt) {
+    this.store = store;
+    issued = new Tallies(store, Table.ISSUED, salt);
+    inboxSizes = new Tallies(store, Table.INBOX_SIZES, salt);
+    answeredToSecrets = new Tallies(store, Table.ANSWERED_TO_SECRETS, salt);
+    byte[] sweep = store.get(SWEEP);
+    if (sweep != null) {
+      ByteReader in = new ByteReader(sweep);
+      sweptAt = in.varint();
+      cursor = in.sized();
+      highestForgotten = in.varint();
+    }
+  }
+
+  /** Whether an address has at least this many tickets pending. */
+  boolean hasPending(byte[] address, long count) {
+    long given = issuedTo(address);
+    return given >= count && given - inboxSize(address) - answeredToSecrets.get(address) >= count;
+  }
+
+  /** How many tickets an address was given, for whichever inbox. */
+  long issuedTo(byte[] address) {
+    return issued.get(address);
+  }
+
+  /** The last place in an inbox. Its seq is that much above the inbox's {@link #base}. */
+  long inboxSize(byte[] inbox) {
+    return inboxSizes.get(inbox);
+  }
+
+  void issue(Application application) {
+    issued.addOne(application.address());
+  }
+
+  /** Returns the ticket's place in its inbox. */
+  long answer(Application application) {
+    if (!Arrays.equals(application.inbox(), application.address())) {
+      answeredToSecrets.addOne(application.address());
+    }
+    long place = inboxSizes.addOne(application.inbox());
+    if (place == 1 && highestForgotten > 0) {
+      store.put(baseKey(application.inbox()), new byte[0]);
+    }
+    return place;
+  }
+
+  /** The seq before an inbox's first place; empty while that is up to its first reader. */
+  OptionalLong base(byte[] inbox) {
+    byte[] base = highestForgotten == 0 ? null : store.get(baseKey(inbox));
+    return base == null
+        ? OptionalLong.of(0)
+        : base.length == 0 ? OptionalLong.empty() : OptionalLong.of(new ByteReader(base).varint());
+  }
+
+  /** Whether a reader could have had this seq from an inbox that is now forgotten. */
+  boolean mayResumeFrom(long seq) {
+    return seq >= 0 && seq <= highestForgotten;
+  }
+
+  void resume(byte[] inbox, long seq) {
+    if (base(inbox).isEmpty() && mayResumeFrom(seq)) {
+      store.put(baseKey(inbox), new ByteWriter().varint(seq).toBytes());
+    }
+  }
+
+  boolean isSweepDue(long elapsed) {
+    return elapsed - sweptAt > SWEEP_PAUSE_MS;
+  }
+
+  /** The predicate says whether an inbox still holds an answer. The first call starts the clock. */
+  void sweepSlice(long elapsed, Predicate<byte[]> holdsAnswer) {
+    Page page = sweptAt == 0 ? new Page(List.of(), null) : Page.read(store, cursor, END, SLICE);
+    for (Page.Row row : page.rows()) {
+      byte[] owner = Arrays.copyOfRange(row.key(), FIRST.length, row.key().length);
+      boolean address = Arrays.equals(row.key(), 0, FIRST.length, FIRST, 0, FIRST.length);
+      if (!(address ? issued : inboxSizes).markIdle(owner) || holdsAnswer.test(owner)) {
+        continue;
+      }
+      if (address && inboxSizes.isIdle(owner) && !hasPending(owner, 1)) {
+        issued.forget(owner);
+        answeredToSecrets.forget(owner);
+        forgetInbox(owner);
+      } else if (Requester.isOfSecret(owner)) {
+        forgetInbox(owner);
+      }
+    }
+    byte[] next = page.next();
+    cursor = next == null ? FIRST : next;
+    sweptAt = next == null ? elapsed : sweptAt;
+    store.put(
+        SWEEP, new ByteWriter().varint(sweptAt).sized(cursor).varint(highestForgotten).toBytes());
+  }
+
+  private void forgetInbox(byte[] inbox) {
+    highestForgotten = Math.max(highestForgotten, base(inbox).orElse(0) + inboxSize(inbox));
+    inboxSizes.forget(inbox);
+    store.delete(baseKey(inbox));
+  }
+
+  private static byte[] baseKey(byte[] inbox) {
+    return Table.INBOX_BASES.key().raw(inbox).toBytes();
+  }
+}
