@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** The side that asks: requests to each origin, and their replies. The state loop owns it. */
@@ -30,7 +30,7 @@ final class Asking {
   private final Post post;
   private final Holdings holdings;
   private final ReplyReader reader;
-  private final NavigableMap<String, Origin> origins = new TreeMap<>();
+  private final NavigableMap<String, Origin> origins = new ConcurrentSkipListMap<>();
   private final Map<String, List<Chore>> chores = new HashMap<>();
   private final Map<String, Long> quietUntil = new HashMap<>();
   private volatile long requestsSent;

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.post.Post;
 import interisland.state.Chore;
@@ -163,6 +164,26 @@ public final class Partials implements Subject<PartialCommand> {
     return new Fetch(island, asking.origin(island).ask(name));
   }
 
+  /** As {@link #want(Name, int, boolean)}, once for each new ticket. */
+  public @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn) {
+    return want(name, type, confirm);
+  }
+
+  /** Looks a name up as every member of the island does, for a command. */
+  public Answer lookUp(Name name, int type) {
+    return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
+  }
+
+  /** When, by the plan, a name that these zones miss will come. Any thread may call. */
+  public OptionalLong expectedAt(Zones zones, Name name, int type) {
+    String island = islandOf(zones, anchor(zones, name, type));
+    if (island == null) {
+      return OptionalLong.empty();
+    }
+    Origin origin = asking.find(island);
+    return expectedAt(new Fetch(island, origin == null ? 0 : origin.sentAt(name)));
+  }
+
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
   public boolean isComing(Name name, int type) {
     Zones zones = replica.zones().snapshot();
@@ -240,13 +261,7 @@ public final class Partials implements Subject<PartialCommand> {
 
   /** When, by the plan, a missing name will come. It changes nothing. */
   public OptionalLong expectedAt(Name name, int type) {
-    Zones zones = replica.zones().snapshot();
-    String island = islandOf(zones, anchor(zones, name, type));
-    if (island == null) {
-      return OptionalLong.empty();
-    }
-    Origin origin = asking.find(island);
-    return expectedAt(new Fetch(island, origin == null ? 0 : origin.sentAt(name)));
+    return expectedAt(replica.zones().snapshot(), name, type);
   }
 
   /** When, by the plan, a fetch will be answered. */

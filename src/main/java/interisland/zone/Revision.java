@@ -3,13 +3,16 @@ package interisland.zone;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The next version of a whole zone. Its changes go straight into the zone's table, but no snapshot
- * or checkpoint has them until it is committed. Any other change to the zone's records closes it,
- * and takes its changes back. The state loop owns it.
+ * The next version of a zone. Its changes go straight into the zone's table, but no snapshot or
+ * checkpoint has them until it is committed. Any other change to the zone's records closes it, and
+ * takes its changes back. The state loop owns it.
  */
 public final class Revision {
+  private static final ZoneInfo UNSHOWN = new ZoneInfo("", 0, 0, true);
+
   private final Contents contents;
   private final Table base;
   private final Contents.Summary baseSummary;
@@ -72,6 +75,16 @@ public final class Revision {
   /** Replaces the {@link Records} of the name that was just sought with the first of these. */
   public void put(byte[] name, int from, int to, long hash, byte[] records, int length) {
     contents.put(name, from, to, hash, records, length, scratch);
+  }
+
+  /** As {@link Zone#verdict}, in a partial replica. */
+  public @Nullable Verdict verdict(Name name) {
+    return new TableZone(latest(), baseSummary, UNSHOWN, head, soa).verdict(name);
+  }
+
+  /** As {@link ZoneEditor#hold}. */
+  public void hold(Name name, @Nullable Verdict verdict) {
+    contents.hold(name, verdict);
   }
 
   Table base() {

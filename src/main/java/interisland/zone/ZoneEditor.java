@@ -34,6 +34,9 @@ public interface ZoneEditor {
   /** Opens the next version of a zone, and closes any other. Null unless the zone is held whole. */
   @Nullable Revision revise(Name apex);
 
+  /** As {@link #revise}, for a partial replica that has an SOA. */
+  Revision revisePartial(Name apex);
+
   /** Closes an open revision, and keeps its changes. */
   void commit(Revision revision, Rr soa, Head head);
 

@@ -91,6 +91,15 @@ public final class ZoneTables implements ZoneEditor {
     if (zone == null || !zone.contents.summary().whole()) {
       return null;
     }
+    return revise(zone);
+  }
+
+  @Override
+  public Revision revisePartial(Name apex) {
+    return revise(requireNonNull(held.get(apex)));
+  }
+
+  private Revision revise(Held zone) {
     zone.revision = new Revision(zone.unrevised(), zone.head, requireNonNull(zone.soa), scratch);
     return zone.revision;
   }
@@ -132,7 +141,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void hold(Name apex, Name name, @Nullable Verdict verdict) {
-    change(apex).contents.hold(name, verdict);
+    change(apex).unrevised().hold(name, verdict);
   }
 
   @Override
