@@ -13,12 +13,14 @@ import interisland.http.Call;
 import interisland.http.RouteGroup;
 import interisland.http.Router;
 import interisland.plan.Plan;
+import interisland.state.Timekeeper;
 import interisland.state.Views;
 import interisland.trust.Curves;
 import interisland.trust.PartyKey;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,6 +82,14 @@ public final class DirectoryRoutes implements RouteGroup {
         "/v1/admin/keys/retire",
         order(call -> new DirectoryCommand.Retire(call.flag("force"))),
         "force");
+    router.post(
+        "/v1/admin/clocks/accept",
+        admin(
+            call -> {
+              var _ = orders.give(new Timekeeper.Accept());
+              Instant now = Instant.ofEpochMilli(island.state().clock().now());
+              call.json(200, Map.of("time", now.toString()));
+            }));
   }
 
   private interface Reading {

@@ -17,7 +17,7 @@ import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.plan.Contact;
 import interisland.plan.Routes;
-import interisland.time.MissionClock;
+import interisland.time.SystemClock;
 import interisland.zone.Zone;
 import interisland.zonefile.ZoneFiles;
 import java.nio.file.Path;
@@ -107,7 +107,7 @@ final class CheckCommand implements Callable<Integer> {
               .filter(p -> p.kind() == Party.Kind.ISLAND)
               .map(Party::name)
               .toList();
-      warnOfNoRoute(islands, federation.contacts(), MissionClock.SYSTEM.now(), warnings);
+      warnOfNoRoute(islands, federation.contacts(), new SystemClock().now(), warnings);
       return "a federation of %s and %s"
           .formatted(
               count(federation.parties().size(), "party"),

@@ -50,6 +50,7 @@ final class Commands {
           RestoreCommand.class,
           SalvageCommand.class,
           VouchCommand.class,
+          AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
           EmulatorCommand.class,

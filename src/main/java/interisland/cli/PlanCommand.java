@@ -10,7 +10,7 @@ import interisland.federation.Party;
 import interisland.health.Refusal;
 import interisland.plan.Contact;
 import interisland.plan.Routes;
-import interisland.time.MissionClock;
+import interisland.time.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -129,7 +129,7 @@ final class PlanCommand extends Order {
     long now =
         at != null
             ? at.toEpochMilli()
-            : start != null ? start.toEpochMilli() : MissionClock.SYSTEM.now();
+            : start != null ? start.toEpochMilli() : new SystemClock().now();
     return Outlook.of(
         new Routes(contacts), self, now, Duration.ofDays(days).toMillis(), limit, backlogs);
   }

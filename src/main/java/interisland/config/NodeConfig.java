@@ -7,6 +7,7 @@ import interisland.federation.Party;
 import interisland.plan.Contact;
 import interisland.time.LabClock;
 import interisland.time.MissionClock;
+import interisland.time.SystemClock;
 import interisland.trust.PartyKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -95,7 +96,7 @@ public record NodeConfig(
         top.optional("http").map(Section.Value::address),
         federation,
         secrets.partyKeys(),
-        top.optional("lab_clock").map(NodeConfig::labClock).orElse(MissionClock.SYSTEM),
+        top.optional("lab_clock").map(NodeConfig::labClock).orElse(new SystemClock()),
         gateway);
   }
 

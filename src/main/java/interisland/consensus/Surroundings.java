@@ -24,4 +24,8 @@ public record Surroundings(
     PeerNetwork network,
     RandomGenerator random,
     MissionClock clock,
-    Alarms alarms) {}
+    Alarms alarms) {
+  public Surroundings withClock(MissionClock other) {
+    return new Surroundings(raft, state, background, disk, network, random, other, alarms);
+  }
+}

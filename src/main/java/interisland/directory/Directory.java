@@ -80,7 +80,7 @@ public final class Directory implements Subject<DirectoryCommand> {
   }
 
   public DirectoryStatus status() {
-    return rotation().status();
+    return rotation().status(replica.clock().now() - replica.clock().elapsed());
   }
 
   @Override
@@ -114,7 +114,7 @@ public final class Directory implements Subject<DirectoryCommand> {
       case DirectoryCommand.Rotate(String privateKey) -> rotation().begin(privateKey);
       case DirectoryCommand.Retire(boolean force) -> rotation().retire(force);
       case DirectoryCommand.Tend(List<String> parties) -> {
-        rotation().advance(replica.time());
+        rotation().advance(replica.elapsed());
         parties.forEach(party -> gossip().send(party, replica.time()));
         return true;
       }
@@ -143,7 +143,7 @@ public final class Directory implements Subject<DirectoryCommand> {
 
   private @Nullable DirectoryCommand due() {
     List<String> parties = gossip().due(replica.clock());
-    return parties.isEmpty() && !rotation().isDue(replica.clock().now())
+    return parties.isEmpty() && !rotation().isDue(replica.clock().elapsed())
         ? null
         : new DirectoryCommand.Tend(parties);
   }

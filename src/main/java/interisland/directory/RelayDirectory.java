@@ -27,12 +27,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RelayDirectory {
   private static final byte[] LAST_FILES = Keyspace.DIRECTORY.key(6).toBytes();
+  private static final byte[] ELAPSED = Keyspace.CLOCK.key(1).toBytes();
+  private static final long SAVE_ELAPSED_MS = 60_000;
 
   /** What the files said when they were last taken. */
   private record Taken(Federation federation, String newestKey) {}
 
   private final Book book;
   private final MissionClock clock;
+
+  /** The elapsed time of all this relay's runs, less that of this one. */
+  private final long lead;
+
+  private long savedElapsed;
   private Consumer<Topology> listener = _ -> {};
   private @Nullable Rotation rotation;
 
@@ -45,6 +52,8 @@ public final class RelayDirectory {
       Curves curves,
       Link.Surroundings node) {
     clock = node.clock();
+    byte[] saved = store.get(ELAPSED);
+    lead = saved == null ? 0 : Cbor.decode(saved, Long.class) - clock.elapsed();
     book = new Book(name, store, curves, node.alarms(), this::changed);
     if (!book.isFounded()) {
       remember(file, keys.getFirst());
@@ -66,12 +75,17 @@ public final class RelayDirectory {
   }
 
   public DirectoryStatus status() {
-    return rotation().status();
+    return rotation().status(clock.now() - elapsed());
   }
 
   /** Does what is due. Call it a few times a second. */
   public void tend() {
-    rotation().advance(clock.now());
+    long elapsed = elapsed();
+    if (elapsed - savedElapsed > SAVE_ELAPSED_MS) {
+      savedElapsed = elapsed;
+      book.store.put(ELAPSED, Cbor.encode(elapsed));
+    }
+    rotation().advance(elapsed);
     rotation().gossip().due(clock).forEach(party -> rotation().gossip().send(party, clock.now()));
   }
 
@@ -120,6 +134,10 @@ public final class RelayDirectory {
   private void remember(Federation file, PartyKey newest) {
     book.store.put(
         LAST_FILES, Cbor.encode(new Taken(file.withAuthority(), newest.publicKey().text())));
+  }
+
+  private long elapsed() {
+    return clock.elapsed() + lead;
   }
 
   private void changed() {

@@ -23,17 +23,17 @@ record Rotation(Book book, Gossip gossip) {
     book.announceKey(privateKey);
   }
 
-  boolean isDue(long now) {
+  boolean isDue(long elapsed) {
     return isUnderWay()
         && (book.switchedAt() == 0
             ? gossip.unawareOfKeys().isEmpty()
-            : now >= book.switchedAt() + OVERLAP_MS);
+            : elapsed >= book.switchedAt() + OVERLAP_MS);
   }
 
-  void advance(long now) {
-    if (isDue(now) && book.switchedAt() == 0) {
-      book.switchKey(now);
-    } else if (isDue(now)) {
+  void advance(long elapsed) {
+    if (isDue(elapsed) && book.switchedAt() == 0) {
+      book.switchKey(elapsed);
+    } else if (isDue(elapsed)) {
       book.retireKeys();
     }
   }
@@ -56,13 +56,14 @@ record Rotation(Book book, Gossip gossip) {
     book.retireKeys();
   }
 
-  DirectoryStatus status() {
+  /** The offset is mission time less elapsed time. */
+  DirectoryStatus status(long offset) {
     boolean switched = book.switchedAt() != 0;
     return new DirectoryStatus(
         book.ownKeys(),
         !isUnderWay() ? "none" : switched ? "switched" : "announced",
         isUnderWay() && !switched ? gossip.unawareOfKeys() : List.of(),
-        switched ? Instant.ofEpochMilli(book.switchedAt() + OVERLAP_MS).toString() : null,
+        switched ? Instant.ofEpochMilli(book.switchedAt() + OVERLAP_MS + offset).toString() : null,
         book.federation().version(Statement.PLAN),
         book.federation().parties().size(),
         gossip.neighboursBehind());

@@ -16,6 +16,7 @@ import interisland.state.View;
 import interisland.ticket.BatchingDesk;
 import interisland.ticket.Counter;
 import interisland.ticket.TicketDesk;
+import interisland.time.IslandClock;
 import interisland.time.Loop;
 import interisland.transfer.KeyedExchange;
 import interisland.transfer.Transfers;
@@ -75,9 +76,10 @@ public final class Gateway {
   private byte[] secret;
 
   public Gateway(
-      Identity identity, Surroundings around, Ports ports, CheckpointPolicy checkpoints) {
+      Identity identity, Surroundings machine, Ports ports, CheckpointPolicy checkpoints) {
     this.identity = identity;
-    this.around = around;
+    IslandClock clock = new IslandClock(machine.clock());
+    around = machine.withClock(clock);
     this.ports = ports;
     secret = identity.secret();
     cluster = new ClusterNode(identity.self(), identity.seeds(), around, checkpoints);
@@ -93,6 +95,7 @@ public final class Gateway {
             cluster,
             borrowed,
             fence::publish);
+    state.timekeeper().drive(identity.self().name(), clock);
     island = Island.assemble(state, ports.curves());
     updater = new Updater(island.updates(), fence);
     desk = new BatchingDesk(island.tickets());

@@ -54,6 +54,7 @@ public final class IslandState implements Machine, Replica {
   private final List<Runnable> upgrades = new ArrayList<>();
   private final Chore upgrading = new Chore(this, this::dueUpgrade);
   private volatile int format = NEWEST_FORMAT;
+  private final Timekeeper timekeeper = new Timekeeper(this);
   private volatile long epoch;
   private long position;
   private long time;
@@ -74,6 +75,11 @@ public final class IslandState implements Machine, Replica {
     this.node = node;
     this.publisher = publisher;
     this.view = new View(0, List.of(), zones.snapshot());
+    add(timekeeper);
+  }
+
+  public Timekeeper timekeeper() {
+    return timekeeper;
   }
 
   /**
@@ -102,6 +108,7 @@ public final class IslandState implements Machine, Replica {
 
   /** Lets the subjects lead whenever this node does, and the zones be tidied. */
   public void start() {
+    timekeeper.start();
     node.loop()
         .repeat(
             LEAD_PAUSE_MS,
@@ -125,6 +132,7 @@ public final class IslandState implements Machine, Replica {
   @Override
   @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
   public <R> CompletableFuture<R> propose(Command<R> command) {
+    timekeeper.reportIfDue();
     return (CompletableFuture<R>) log.propose(encode(command));
   }
 
@@ -297,6 +305,11 @@ public final class IslandState implements Machine, Replica {
   @Override
   public long time() {
     return time;
+  }
+
+  @Override
+  public long elapsed() {
+    return timekeeper.elapsed();
   }
 
   @Override

@@ -33,6 +33,9 @@ public interface Replica {
   /** The mission time of the command being applied: the only time that a command may use. */
   long time();
 
+  /** The {@linkplain MissionClock#elapsed elapsed time} of the command being applied. */
+  long elapsed();
+
   /**
    * Has the entry being applied make a view even if it changes no zone, so that the read fence can
    * tell which nodes have applied it.

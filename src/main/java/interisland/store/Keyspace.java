@@ -16,7 +16,8 @@ public enum Keyspace {
   UPDATE(10),
   OUTSIDE(11),
   OWN_ZONES(12),
-  SHOWN(13);
+  SHOWN(13),
+  CLOCK(20);
 
   private final int code;
 

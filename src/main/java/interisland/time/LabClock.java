@@ -42,6 +42,7 @@ public final class LabClock implements MissionClock {
     }
   }
 
+  private final SystemClock machine = new SystemClock();
   private final Path file;
   private final ByteBuffer shared;
 
@@ -79,6 +80,11 @@ public final class LabClock implements MissionClock {
   @Override
   public long now() {
     return micros() / 1000;
+  }
+
+  @Override
+  public long elapsed() {
+    return line().at(machine.steadyMicros()) / 1000;
   }
 
   public long micros() {

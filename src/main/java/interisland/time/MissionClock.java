@@ -6,9 +6,15 @@ package interisland.time;
  */
 @FunctionalInterface
 public interface MissionClock {
-  MissionClock SYSTEM = System::currentTimeMillis;
-
   long now();
+
+  /**
+   * A time that began as mission time, and moves only as time really passes: setting a clock does
+   * not move it, though a lab's skip does. Whatever cannot be undone is stamped and timed by it.
+   */
+  default long elapsed() {
+    return now();
+  }
 
   /** Mission seconds per real second. */
   default double speed() {

@@ -44,7 +44,8 @@ public interface Zones {
     } else if (time == ZoneInfo.WITH_REPLIES) {
       time = confirmedAt(ZoneInfo.replySource(zone.info().origin()));
     }
-    return time >= now ? 0 : now - time;
+    // A confirmation in the future was timed by a wrong clock, and vouches for nothing.
+    return time == ALWAYS ? 0 : Math.abs(now - time);
   }
 
   default boolean isStale(Zone zone, long now) {

@@ -9,7 +9,7 @@ import interisland.peer.PeerCredentials;
 import interisland.peer.TlsNetwork;
 import interisland.store.Folders;
 import interisland.store.RocksDisk;
-import interisland.time.MissionClock;
+import interisland.time.SystemClock;
 import interisland.time.ThreadLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -69,7 +69,7 @@ class RealClusterTest {
                   disk,
                   network,
                   new SecureRandom(),
-                  MissionClock.SYSTEM,
+                  new SystemClock(),
                   alarms),
               new CheckpointPolicy(1 << 20, 1000, 0));
       machine = new ChainMachine(log.store(), new ChainMachine.Witness() {});

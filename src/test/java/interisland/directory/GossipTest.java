@@ -38,7 +38,7 @@ class GossipTest {
       parties.at(5).begin(parties.newKey().privateText());
       parties.cutOff.add("p2");
       parties.passDays(100);
-      assertThat(parties.at(0).status().waitingFor()).containsExactly("p2", "p5", "p6");
+      assertThat(parties.at(0).status(0).waitingFor()).containsExactly("p2", "p5", "p6");
       parties.cutOff.clear();
       parties.passDays(20);
       // Cut off again, it misses the authority's retirement and all that the new key signs.
@@ -111,7 +111,7 @@ class GossipTest {
     parties.at(2).begin(parties.newKey().privateText());
     parties.passDays(50);
     parties.assertAgreed();
-    assertThat(parties.at(2).status().rotation()).isEqualTo("none");
+    assertThat(parties.at(2).status(0).rotation()).isEqualTo("none");
   }
 
   @Test

@@ -24,7 +24,7 @@ import interisland.ticket.Counter;
 import interisland.ticket.Island;
 import interisland.ticket.TicketDesk;
 import interisland.ticket.Tickets;
-import interisland.time.MissionClock;
+import interisland.time.SystemClock;
 import interisland.time.ThreadLoop;
 import interisland.update.UpdateSubject;
 import interisland.update.Updater;
@@ -67,13 +67,13 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
     disk = new RocksDisk(folder);
     store = disk.openCopy(null, folder.resolve("store"));
     ZoneTables zones = new ZoneTables();
-    var node = new IslandState.Surroundings(loop, loop, MissionClock.SYSTEM, new Alarms());
+    var node = new IslandState.Surroundings(loop, loop, new SystemClock(), new Alarms());
     state = new IslandState("mars", store, zones, this, node, next -> view = next);
     ledger = new StoredLedger(store, zones);
     var updates = state.add(new UpdateSubject(state, ledger, apex -> false));
     Partials partials = state.add(new Partials(state, ledger, this, this));
     tickets = state.add(new Tickets(state, ledger, partials));
-    state.found(1, MissionClock.SYSTEM.now());
+    state.found(1, new SystemClock().now());
     tickets.found(new byte[32], Tickets.DEFAULT_LIMIT_PER_ADDRESS);
     zones.setConfirmedAt("mars", Zones.ALWAYS);
     zones.setClaims(List.of(new Claim(Name.of("earth"), "earth", false)));
@@ -120,7 +120,7 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
 
   @Override
   public CompletableFuture<Object> propose(byte[] command) {
-    return entry(() -> state.apply(position, MissionClock.SYSTEM.now(), command));
+    return entry(() -> state.apply(position, new SystemClock().now(), command));
   }
 
   @Override

@@ -174,7 +174,13 @@ public final class World {
 
   /** A node's clock, which is off by what the supplier says. */
   MissionClock clock(LongSupplier errorMs) {
+    long errorAtStart = errorMs.getAsLong();
     return new MissionClock() {
+      @Override
+      public long elapsed() {
+        return World.this.now() + errorAtStart;
+      }
+
       @Override
       public long now() {
         return World.this.now() + errorMs.getAsLong();

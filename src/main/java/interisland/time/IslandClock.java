@@ -1,0 +1,77 @@
+package interisland.time;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's time: its machine's while that agrees with the island's, and otherwise the island's,
+ * carried on by the time that passes here. One loop tells it what is agreed; any thread may read
+ * it.
+ */
+public final class IslandClock implements MissionClock {
+  /**
+   * @param lead the island's elapsed time less the machine's
+   */
+  private record Anchor(long lead, long offset) {}
+
+  private final MissionClock machine;
+  private volatile @Nullable Anchor anchor;
+  private volatile boolean starting = true;
+
+  public IslandClock(MissionClock machine) {
+    this.machine = machine;
+  }
+
+  /**
+   * What was agreed lies in the past, so of all that it implies the latest is nearest the truth.
+   */
+  public void follow(AgreedTime agreed) {
+    Anchor old = anchor;
+    long lead = agreed.elapsed() - machine.elapsed();
+    anchor = new Anchor(old == null ? lead : Math.max(old.lead, lead), agreed.offset());
+  }
+
+  /** Until now a later machine clock was believed, as the whole island may have been down. */
+  public void started() {
+    starting = false;
+  }
+
+  @Override
+  public long now() {
+    long own = machine.now();
+    Anchor known = anchor;
+    if (known == null) {
+      return own;
+    }
+    long agreed = machine.elapsed() + known.lead + known.offset;
+    return Math.abs(own - agreed) <= tolerance() || (starting && own > agreed) ? own : agreed;
+  }
+
+  @Override
+  public long elapsed() {
+    Anchor known = anchor;
+    return known == null
+        ? Math.min(machine.now(), machine.elapsed())
+        : machine.elapsed() + known.lead;
+  }
+
+  @Override
+  public double speed() {
+    return machine.speed();
+  }
+
+  public long tolerance() {
+    return during(AgreedTime.TOLERANCE_MS);
+  }
+
+  /** The machine is read first, so that a lab's skip in between cannot seem a step forward. */
+  public AgreedTime.Reading read(String node) {
+    long own = machine.now();
+    long elapsed = elapsed();
+    return new AgreedTime.Reading(node, elapsed, own - elapsed, tolerance());
+  }
+
+  /** How far the machine's clock has been set forward since this process started. */
+  public long stepped() {
+    return machine.now() - machine.elapsed();
+  }
+}
