@@ -160,7 +160,7 @@ public final class ScriptWriter {
   }
 
   /** The name that ends a record's data, if writing it as a name gives back exactly those bytes. */
-  private static @Nullable Name target(int type, byte[] data) {
+  public static @Nullable Name target(int type, byte[] data) {
     int offset = Guesses.targetOffset(type);
     if (offset < 0) {
       return null;

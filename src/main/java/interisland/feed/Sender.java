@@ -209,7 +209,7 @@ final class Sender {
         continue; // only a planned spot can be, and its letter is set right when it commits
       }
       Stretch stretch = stretch(feed, zone, id, spot, (int) room);
-      long bytes = bytes(stretch);
+      long bytes = stretch.steps().stream().mapToLong(Step::weight).sum();
       boolean large = stretch.steps().getFirst().pieces() > 0;
       if ((large || bytes > room) && !stretches.isEmpty()) {
         pipeline.nextZone = id;

@@ -11,6 +11,7 @@ import interisland.store.Keyspace;
 import interisland.store.Store;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,9 @@ final class History {
   private static final int HEADERS = 1;
   private static final int BLOCKS = 2;
   private static final int PIECES = 3;
+
+  /** These only guide a sender, so it does no harm that an earlier version wrote none. */
+  private static final int SURCHARGES = 4;
 
   /** Transactions that follow a head. */
   record Stretch(Head before, List<Step> steps) {}
@@ -94,6 +98,7 @@ final class History {
     if (stored != null) {
       Extent extent = Extent.decode(stored);
       if (extent.bytes > 0 || extent.staged > 0) {
+        store.deletePrefix(key(SURCHARGES, apex).toBytes());
         store.deletePrefix(key(PIECES, apex).toBytes());
         store.deletePrefix(key(HEADERS, apex).toBytes());
         store.deletePrefix(key(BLOCKS, apex).toBytes());
@@ -112,6 +117,11 @@ final class History {
     for (Piece piece : steps.takePieces()) {
       store.put(pieceKey(apex, piece.sequence(), piece.index()), piece.stored());
     }
+    steps
+        .surcharges()
+        .forEach(
+            (heavy, bytes) ->
+                store.put(key(SURCHARGES, apex, heavy), new ByteWriter().varint(bytes).toBytes()));
     boolean changed = extent.staged != steps.openPieces();
     extent.staged = steps.openPieces();
     for (Block block : steps.blocks()) {
@@ -167,6 +177,7 @@ final class History {
       return result;
     }
     long[] room = {maxBytes};
+    Map<Long, Long> surcharges = surcharges(apex, sequence, maxBytes);
     headers(
         apex,
         sequence,
@@ -178,11 +189,12 @@ final class History {
           }
           for (Step step : steps(apex, header)) {
             if (step.sequence() > sequence) {
-              room[0] -= step.stored().length;
+              Step weighed = step.heavier(surcharges.getOrDefault(step.sequence(), 0L));
+              room[0] -= weighed.weight();
               if (room[0] < 0 && !result.isEmpty()) {
                 return false;
               }
-              result.add(step);
+              result.add(weighed);
             }
           }
           return room[0] > 0 && header.pieces() == 0;
@@ -265,10 +277,30 @@ final class History {
       deletePieces(apex, header.last(), 0, header.pieces());
     }
     if (!gone.isEmpty()) {
+      if (!surcharges(apex, extent.oldest, 0).isEmpty()) {
+        store.deleteRange(
+            key(SURCHARGES, apex, 0), key(SURCHARGES, apex, gone.getLast().last() + 1));
+      }
       extent.oldest = gone.getLast().last();
       extent.oldestBytes = gone.getLast().bytesAfter();
       save(apex, extent);
     }
+  }
+
+  /** Those after a sequence, until they pass this sum. */
+  private Map<Long, Long> surcharges(Name apex, long sequence, long sum) {
+    Map<Long, Long> found = new HashMap<>();
+    long[] room = {sum};
+    store.scan(
+        key(SURCHARGES, apex, sequence + 1),
+        Store.after(key(SURCHARGES, apex).toBytes()),
+        (key, value) -> {
+          long bytes = new ByteReader(value).varint();
+          found.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), bytes);
+          room[0] -= bytes;
+          return room[0] >= 0;
+        });
+    return found;
   }
 
   private List<Step> prefix(Name apex, Header header, long sequence) {

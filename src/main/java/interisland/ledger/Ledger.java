@@ -5,10 +5,12 @@ import interisland.health.Refusal;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * and history. The state loop owns it, and changes are made only while a command is applied.
  */
 public interface Ledger {
+  /** Room to edit one name of the largest size, which is read three times. */
+  long MAX_HELD_BYTES = 4L * ZoneRules.MAX_OWNER_BYTES;
+
   /** Hears of each change once it is made. */
   interface Listener {
     /** The zone moved on from that head. */
@@ -72,6 +77,12 @@ public interface Ledger {
 
   void listen(Listener listener);
 
+  /**
+   * Runs a command whose drafts refuse to read more than {@link #MAX_HELD_BYTES} in all. A {@link
+   * Weigher} keeps commands far below that, unless names grow while they wait.
+   */
+  <T> T bounded(Supplier<T> command);
+
   /** Starts a history with a zone that a builder finished. Equal zones get equal heads. */
   void create(Zone built, ZoneInfo info, long epoch);
 
@@ -110,8 +121,9 @@ public interface Ledger {
   long oldestSequence(Name apex);
 
   /**
-   * The transactions that follow a sequence, in order, up to about this many bytes but at least
-   * one. None if that sequence is the head, or is no longer kept. One that has pieces comes alone.
+   * The transactions that follow a sequence, in order, up to about this {@link Step#weight} but at
+   * least one. None if that sequence is the head, or is no longer kept. One that has pieces comes
+   * alone.
    */
   List<Step> history(Name apex, long afterSequence, int maxBytes);
 

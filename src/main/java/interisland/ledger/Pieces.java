@@ -34,7 +34,8 @@ public final class Pieces {
    * Cuts edits into parts that each suit a command, and keeps the order of each name's. Any thread
    * may call.
    *
-   * @param recent some version of the zone, which serves only to make the pieces compress well
+   * @param recent some version of the zone, by which the parts are weighed (see {@link Weigher})
+   *     and ordered to compress well
    */
   public static List<Part> cut(List<Rr> deletes, List<Rr> adds, @Nullable Zone recent) {
     List<Item> items =
@@ -58,9 +59,10 @@ public final class Pieces {
           parts.add(new Part(new ArrayList<>(), new ArrayList<>()));
           partBytes = 0;
         }
+        partBytes += Weigher.ofName(recent, owner);
       }
       ownerBytes += bytes(record);
-      partBytes += bytes(record);
+      partBytes += bytes(record) + (item.add() ? Weigher.ofTarget(recent, record) : 0);
       checkOwner(record.owner(), ownerBytes);
       (item.add() ? parts.getLast().adds() : parts.getLast().deletes()).add(record);
     }

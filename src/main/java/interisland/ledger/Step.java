@@ -11,9 +11,21 @@ import interisland.dns.Rr;
  * @param sequence the zone's sequence after the transaction
  * @param stored its script, with the script's length before it, and then its delta
  * @param pieces how many pieces hold its edits. If there are any, the step itself has only the SOA.
+ * @param weight what it costs a receiver, in bytes of ordinary history: its size, and more if it
+ *     touches large names
  */
-public record Step(long sequence, Rr soaBefore, byte[] stored, int pieces)
+public record Step(long sequence, Rr soaBefore, byte[] stored, int pieces, long weight)
     implements DeltaCodec.Scripted {
+  Step(long sequence, Rr soaBefore, byte[] stored, int pieces) {
+    this(sequence, soaBefore, stored, pieces, stored.length);
+  }
+
+  Step heavier(long surcharge) {
+    return surcharge == 0
+        ? this
+        : new Step(sequence, soaBefore, stored, pieces, weight + surcharge);
+  }
+
   public Delta delta() {
     return Delta.read(atDelta(stored));
   }

@@ -6,14 +6,24 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Head;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A draft's steps, gathered into the blocks and pieces of its history, and the head after them. */
 final class Steps {
   private record Open(Head before, Rr soaBefore, ByteWriter steps) {}
 
+  /** Held bytes that cost a receiver as much as one byte of history does. */
+  private static final int HELD_BYTES_A_BYTE = 16;
+
+  /** A step whose surcharge is less than this many times its size has none. */
+  private static final int LEAST_SURCHARGE = 2;
+
   private final Workbench bench;
+  private final Map<Long, Long> surcharges = new LinkedHashMap<>();
+  private long heldBefore;
   private final Heads.Run run;
   private final List<History.Block> blocks = new ArrayList<>();
   private final List<History.Piece> pieces = new ArrayList<>();
@@ -58,6 +68,16 @@ final class Steps {
     Pieces.checkTransaction(openEdits + edits, openBytes + bytes);
   }
 
+  /** Starts to count the next step's work. */
+  void begin() {
+    heldBefore = bench.heldBytes();
+  }
+
+  /** What the transactions that touch large names add to their {@link Step#weight}, by sequence. */
+  Map<Long, Long> surcharges() {
+    return surcharges;
+  }
+
   /**
    * Adds the step of these edits, whose script is on the bench. It is a piece if its SOA is old.
    */
@@ -81,6 +101,10 @@ final class Steps {
       return;
     }
     block.steps().sized(step.array(), 0, step.size());
+    long surcharge = (bench.heldBytes() - heldBefore) / HELD_BYTES_A_BYTE;
+    if (surcharge > (long) LEAST_SURCHARGE * step.size()) {
+      surcharges.put(run.sequence(), surcharge);
+    }
     regular &= advance == 1;
     soa = edits.soa();
     if (openPieces > 0) {

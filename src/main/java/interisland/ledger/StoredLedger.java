@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public final class StoredLedger implements Ledger {
   @Override
   public void listen(Listener listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public <T> T bounded(Supplier<T> command) {
+    return bench.bounded(command);
   }
 
   @Override

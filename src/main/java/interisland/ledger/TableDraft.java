@@ -52,7 +52,7 @@ final class TableDraft implements Draft, Held {
 
   @Override
   public List<Rr> at(Name owner) {
-    return revision.at(owner);
+    return bench.read(revision, owner);
   }
 
   @Override
@@ -74,6 +74,7 @@ final class TableDraft implements Draft, Held {
   @Override
   public void applyEncoded(ScriptReader segment, int transactions) {
     for (int i = 0; i < transactions; i++) {
+      steps.begin();
       Edits edits = segment.next(this);
       checkSoa(edits.soa());
       if (pieces() > 0 && edits.count() > 0) {
@@ -130,6 +131,7 @@ final class TableDraft implements Draft, Held {
 
   /** Writes the edits that were just loaded. They have been checked, so nothing refuses. */
   private void write(Edits edits) {
+    steps.begin();
     bench.scripts.script(this, bench.newScript());
     bench.put(revision, edits);
     steps.add(edits);

@@ -4,12 +4,16 @@ import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.delta.Edits;
 import interisland.delta.ScriptWriter;
+import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.zone.Namesakes;
 import interisland.zone.Node;
 import interisland.zone.Records;
 import interisland.zone.Revision;
 import interisland.zone.ZoneRules;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what edits make of each name. All of a ledger's drafts share it, and its buffers. */
@@ -18,10 +22,44 @@ final class Workbench {
   final ScriptWriter scripts = new ScriptWriter();
   final Namesakes namesakes = new Namesakes();
 
+  private long bytesRead;
+  private long readLimit = Long.MAX_VALUE;
   private final ByteWriter script = new ByteWriter();
   private final ByteWriter step = new ByteWriter();
   private final ByteWriter after = new ByteWriter();
   private @Nullable ByteWriter spareBlock;
+
+  /** The size of all the held names that drafts have worked on. It is the same on every node. */
+  long heldBytes() {
+    return bytesRead + namesakes.bytesRead();
+  }
+
+  /** See {@link Ledger#bounded}. */
+  <T> T bounded(Supplier<T> work) {
+    readLimit = heldBytes() + Ledger.MAX_HELD_BYTES;
+    try {
+      return work.get();
+    } finally {
+      readLimit = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * As {@link Draft#at}. Every transaction reads before it writes, so a refusal leaves no trace.
+   */
+  List<Rr> read(Revision revision, Name owner) {
+    if (!owner.isWithin(revision.apex())) {
+      return List.of();
+    }
+    Node node = revision.seek(owner.wire(), 0, owner.length(), owner.hash());
+    bytesRead += node.recordsTo();
+    if (heldBytes() > readLimit) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "the names that it touches grew too large while it waited; send it again");
+    }
+    return Records.unpack(owner, node.bytes(), node.recordsFrom(), node.recordsTo());
+  }
 
   /**
    * An empty buffer for a block of history, which has already grown unless another draft has it.
@@ -61,13 +99,14 @@ final class Workbench {
   void put(Revision revision, Edits edits) {
     for (int edit = 0; edit < edits.count(); edit++) {
       workOut(revision, edits, edit);
-      revision.put(
-          edits.bytes(),
-          edits.name(edit),
-          edits.deletes(edit),
-          edits.hash(edit),
-          after.array(),
-          after.size());
+      bytesRead +=
+          revision.put(
+              edits.bytes(),
+              edits.name(edit),
+              edits.deletes(edit),
+              edits.hash(edit),
+              after.array(),
+              after.size());
     }
   }
 

@@ -6,6 +6,9 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.ledger.Draft;
+import interisland.ledger.Pieces;
+import interisland.ledger.Weigher;
+import interisland.zone.Zone;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -23,12 +27,17 @@ import org.xbill.DNS.Type;
 
 /** An RFC 2136 request. The numbers in its comments are that RFC's sections. */
 record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
+  /** A request cannot be cut into pieces, so it may touch little more than one largest name. */
+  static final long MAX_WEIGHT = ZoneRules.MAX_OWNER_BYTES + (4 << 20);
+
   /** A record of a request, whose class says what is meant by it. */
   record Item(int dclass, Rr record) {
     boolean isBare() {
       return record.ttl() == 0 && record.data().length == 0;
     }
   }
+
+  private record SetName(Name owner, int type) {}
 
   /** The rcode for the zone section (3.1). */
   static int checkZoneSection(Message message) {
@@ -58,6 +67,31 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     }
   }
 
+  /**
+   * Its {@link Weigher weight}, less its own size. Each test, or deletion of a set, is a search.
+   */
+  long weight(@Nullable Zone recent) {
+    List<Rr> records = updates.stream().map(Item::record).toList();
+    long weight =
+        new Weigher().weigh(recent, List.of(), records) - Pieces.bytes(List.of(), records);
+    for (Item item : prerequisites) {
+      weight += item.dclass() == DClass.IN ? 0 : Weigher.ofName(recent, item.record().owner());
+    }
+    return weight
+        + Stream.concat(
+                prerequisites.stream()
+                    .filter(item -> item.dclass() == DClass.IN)
+                    .map(item -> new SetName(item.record().owner(), item.record().type()))
+                    .distinct()
+                    .map(SetName::owner),
+                updates.stream()
+                    .filter(item -> item.dclass() == DClass.ANY)
+                    .skip(1)
+                    .map(item -> item.record().owner()))
+            .mapToLong(owner -> Weigher.ofName(recent, owner))
+            .sum();
+  }
+
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
   int applyTo(Draft draft) {
     int rcode = checkPrerequisites(draft);
@@ -74,7 +108,6 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
 
   /** Section 3.2. */
   private int checkPrerequisites(Draft draft) {
-    record SetName(Name owner, int type) {}
     Map<SetName, Set<Rr>> exact = new LinkedHashMap<>();
     for (Item item : prerequisites) {
       Rr record = item.record();

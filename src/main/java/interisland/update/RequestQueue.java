@@ -30,7 +30,8 @@ final class RequestQueue {
   private static final int MAX_IN_FLIGHT = 2;
   private static final long HOLD_MS = 50;
 
-  private record Waiting(byte[] request, Set<Name> zones, CompletableFuture<Object> result) {}
+  private record Waiting(
+      byte[] request, long weight, Set<Name> zones, CompletableFuture<Object> result) {}
 
   private final Replica replica;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -47,7 +48,10 @@ final class RequestQueue {
     this.replica = replica;
   }
 
-  /** Whether requests of this size, to so many zones, are enough for one command. */
+  /**
+   * Whether requests of this {@link interisland.ledger.Weigher weight}, to so many zones, are
+   * enough for one command.
+   */
   static boolean fillsCommand(long bytes, int zones) {
     return bytes + (long) zones * ZONE_BYTES >= COMMAND_BYTES;
   }
@@ -58,7 +62,7 @@ final class RequestQueue {
         "the disk is nearly full, so updates are refused until space is freed");
   }
 
-  CompletableFuture<Object> submit(byte[] request, Set<Name> zones) {
+  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones) {
     if (replica.log().diskNearlyFull()) {
       return CompletableFuture.failedFuture(diskFull());
     }
@@ -68,7 +72,7 @@ final class RequestQueue {
         return CompletableFuture.failedFuture(
             new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
       }
-      waiting.add(new Waiting(request, zones, result));
+      waiting.add(new Waiting(request, weight, zones, result));
     }
     proposeMore();
     return result;
@@ -87,7 +91,7 @@ final class RequestQueue {
         Waiting next = waiting.remove();
         if (!hold(next)) {
           batch.add(next);
-          bytes += next.request().length;
+          bytes += next.weight();
           zones.addAll(next.zones());
         }
       }

@@ -64,6 +64,10 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
 
   @Override
   public Object apply(UpdateCommand command) {
+    return replica.format() == 1 ? run(command) : ledger.bounded(() -> run(command));
+  }
+
+  private Object run(UpdateCommand command) {
     return switch (command) {
       case Requests requests -> apply(requests.requests());
       case UpdateCommand.Begin begin -> staging.begin(begin.zone());

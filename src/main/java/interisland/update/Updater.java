@@ -5,10 +5,12 @@ import interisland.dns.Name;
 import interisland.health.Failures;
 import interisland.health.Refusal;
 import interisland.ledger.Pieces;
+import interisland.ledger.Weigher;
 import interisland.state.Replica;
 import interisland.state.View;
 import interisland.state.Views;
 import interisland.update.UpdateCommand.Requests;
+import interisland.zone.Zone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -51,29 +53,39 @@ public final class Updater {
     Deque<Request> requests = new ArrayDeque<>();
     ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
     Set<Name> zones = new HashSet<>();
+    Weigher weigher = new Weigher();
+    long weight = 0;
     for (Transaction transaction : transactions) {
+      Zone recent = views.latest().zones().get(transaction.zone());
       boolean large = transaction.bytes() > Pieces.BYTES;
-      if (large || RequestQueue.fillsCommand(batch.size(), zones.size())) {
-        close(batch, zones, requests);
+      long own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
+      large |=
+          own > Pieces.BYTES
+              && Pieces.cut(transaction.deletes(), transaction.adds(), recent).size() > 1;
+      if (large || RequestQueue.fillsCommand(weight, zones.size())) {
+        close(batch, weight, zones, requests);
+        weight = 0;
       }
       if (large) {
         requests.add(large(transaction));
       } else {
+        int before = batch.size();
         transaction.write(batch);
+        weight += own - transaction.bytes() + batch.size() - before;
         zones.add(transaction.zone());
       }
     }
-    close(batch, zones, requests);
+    close(batch, weight, zones, requests);
     CompletableFuture<Applied> saved = new CompletableFuture<>();
     applyRest(requests, new ArrayList<>(), saved);
     return saved.thenCompose(this::shown);
   }
 
-  private void close(ByteWriter batch, Set<Name> zones, Deque<Request> requests) {
+  private void close(ByteWriter batch, long weight, Set<Name> zones, Deque<Request> requests) {
     if (!zones.isEmpty()) {
       byte[] request = batch.toBytes();
       Set<Name> touched = Set.copyOf(zones);
-      requests.add(() -> queue.submit(request, touched));
+      requests.add(() -> queue.submit(request, weight, touched));
       batch.clear();
       batch.u8(Requests.TRANSACTIONS);
       zones.clear();
@@ -122,10 +134,14 @@ public final class Updater {
       // dnsjava reads a WKS record without services, but cannot write it.
       return CompletableFuture.completedFuture(Rcode.FORMERR);
     }
+    long weight = update.weight(views.latest().zones().get(update.zone()));
+    if (weight > DynamicUpdate.MAX_WEIGHT) {
+      return CompletableFuture.completedFuture(Rcode.REFUSED);
+    }
     update.write(out);
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
-        .submit(out.toBytes(), Set.of(update.zone()))
+        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()))
         .thenCompose(result -> visible().thenApply(_ -> (Integer) result));
   }
 

@@ -11,6 +11,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.ledger.Pieces;
+import interisland.ledger.Weigher;
 import interisland.ownzone.ZoneDifference;
 import interisland.state.Replica;
 import interisland.upstream.TransferReader.Deltas;
@@ -205,24 +206,29 @@ final class Check {
   /** A few deltas, or a part of one, to a command, so that other commands pass between them. */
   private List<UpstreamCommand> commands(int from, List<Delta> deltas, @Nullable Zone ours) {
     List<UpstreamCommand> commands = new ArrayList<>();
+    Weigher weigher = new Weigher();
+    long[] weights = deltas.stream().mapToLong(delta -> weigh(delta, weigher, ours)).toArray();
     for (int first = 0, next = 0; first < deltas.size(); first = next) {
       int serial = first == 0 ? from : deltas.get(first - 1).serial();
-      if (isLarge(deltas.get(first))) {
+      if (weights[first] > Pieces.BYTES) {
         commands.addAll(parts(serial, deltas.get(next++), next == deltas.size(), ours));
         continue;
       }
+      long weight = 0;
       for (int edits = 0;
-          edits < EDITS_A_COMMAND && next < deltas.size() && !isLarge(deltas.get(next));
+          edits < EDITS_A_COMMAND && next < deltas.size() && weight + weights[next] <= Pieces.BYTES;
           next++) {
         edits += 1 + deltas.get(next).deletes().size() + deltas.get(next).adds().size();
+        weight += weights[next];
       }
       commands.add(advance(serial, deltas.subList(first, next), next == deltas.size()));
     }
     return commands;
   }
 
-  private static boolean isLarge(Delta delta) {
-    return Pieces.bytes(delta.deletes(), delta.adds()) > Pieces.BYTES;
+  private static long weigh(Delta delta, Weigher weigher, @Nullable Zone ours) {
+    long bytes = Pieces.bytes(delta.deletes(), delta.adds());
+    return bytes > Pieces.BYTES ? bytes : weigher.weigh(ours, delta.deletes(), delta.adds());
   }
 
   private List<UpstreamCommand> parts(

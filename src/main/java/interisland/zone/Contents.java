@@ -63,11 +63,14 @@ final class Contents {
     put(owner.wire(), 0, owner.length(), owner.hash(), records, records.length, node);
   }
 
-  /** The node must be what {@link Table#seek} has just given for the name. */
-  void put(byte[] name, int from, int to, long hash, byte[] records, int length, Node node) {
+  /**
+   * The node must be what {@link Table#seek} has just given for the name. Returns the size of the
+   * ancestors that had to be copied.
+   */
+  long put(byte[] name, int from, int to, long hash, byte[] records, int length, Node node) {
     boolean existed = node.exists();
     if (!existed && length == 0) {
-      return;
+      return 0;
     }
     size += (length == 0 ? 0 : 1) - (node.hasRecords() ? 1 : 0);
     int apexAt = to - apex.length();
@@ -79,6 +82,7 @@ final class Contents {
     cutLengths |= flags == 0 ? 0 : 1L << (to - from);
     node.set(name, from, apexAt, flags, node.children(), records, 0, length);
     int change = write(hash, existed, node);
+    long copied = 0;
     // The apex always exists, so its children are not counted.
     for (int child = from; change != 0 && child < apexAt; ) {
       int parent = child + name[child] + 1;
@@ -91,8 +95,10 @@ final class Contents {
       boolean parentExisted = node.exists();
       node.setChildren(name, parent, apexAt, node.children() + change);
       change = write(parentHash, parentExisted, node);
+      copied += node.recordsTo();
       child = parent;
     }
+    return copied;
   }
 
   void hold(Name name, @Nullable Verdict verdict) {

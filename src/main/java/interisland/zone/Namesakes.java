@@ -2,6 +2,9 @@ package interisland.zone;
 
 import interisland.dns.Name;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that share a {@link Name#tag} and own records, sorted, each with its entry. One thread
@@ -19,6 +22,14 @@ public final class Namesakes {
     }
   }
 
+  /** More than chance gives one tag, even among hundreds of millions of names. */
+  private static final int MAX_SEARCHED = 48;
+
+  /** Names that a {@link TagIndex} gave, whose entries are read only when they are asked for. */
+  private record Listed(Table table, List<Name> names) {}
+
+  private @Nullable Listed listed;
+  private long bytesRead;
   private Found[] found = {new Found()};
   private int count;
   private Name apex = Name.ROOT;
@@ -30,23 +41,36 @@ public final class Namesakes {
 
   /** Holds the name from its start. */
   public byte[] name(int rank) {
-    return found[rank].name;
+    return listed == null ? found[rank].name : listed.names().get(rank).wire();
   }
 
   public int length(int rank) {
-    return found[rank].length;
+    return listed == null ? found[rank].length : listed.names().get(rank).length();
   }
 
   public long hash(int rank) {
-    return found[rank].hash;
+    return listed == null ? found[rank].hash : listed.names().get(rank).hash();
   }
 
   public Node node(int rank) {
-    return found[rank].node;
+    Node node = found[listed == null ? rank : 0].node;
+    if (listed != null) {
+      listed.table().read(listed.names().get(rank), node);
+    }
+    bytesRead += node.recordsTo();
+    return node;
+  }
+
+  /** The size of all the entries that {@link #node} has given. */
+  public long bytesRead() {
+    return bytesRead;
   }
 
   /** Negative if the name is not here. */
   public int rankOf(Name name) {
+    if (listed != null) {
+      return Collections.binarySearch(listed.names(), name);
+    }
     int rank = count - 1;
     while (rank >= 0
         && !Arrays.equals(name(rank), 0, length(rank), name.wire(), 0, name.length())) {
@@ -59,6 +83,17 @@ public final class Namesakes {
     apex = zone;
     tag = sought;
     count = 0;
+    listed = null;
+  }
+
+  void list(Table table, List<Name> names) {
+    listed = new Listed(table, names);
+    count = names.size();
+  }
+
+  /** Whether the search should give way to a {@link TagIndex}. */
+  boolean areTooMany() {
+    return count > MAX_SEARCHED;
   }
 
   /** Where the next candidate is to be read. */

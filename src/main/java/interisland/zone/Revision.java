@@ -2,7 +2,6 @@ package interisland.zone;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +51,6 @@ public final class Revision {
     return open;
   }
 
-  /** As {@link Zone#at}. */
-  public List<Rr> at(Name owner) {
-    return latest().read(owner, scratch) ? scratch.records(owner) : List.of();
-  }
-
   public void withTag(int tag, Namesakes into) {
     latest().withTag(tag, into);
   }
@@ -72,9 +66,12 @@ public final class Revision {
     return scratch;
   }
 
-  /** Replaces the {@link Records} of the name that was just sought with the first of these. */
-  public void put(byte[] name, int from, int to, long hash, byte[] records, int length) {
-    contents.put(name, from, to, hash, records, length, scratch);
+  /**
+   * Replaces the {@link Records} of the name that was just sought with the first of these. Returns
+   * the size of the ancestors that had to be copied.
+   */
+  public long put(byte[] name, int from, int to, long hash, byte[] records, int length) {
+    return contents.put(name, from, to, hash, records, length, scratch);
   }
 
   /** As {@link Zone#verdict}, in a partial replica. */

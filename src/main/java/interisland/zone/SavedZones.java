@@ -221,11 +221,10 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     try {
       for (long left = count; left > 0; left--) {
         int length = frames.fill();
-        shards.add(new Shard(frames.buffer, length, OffHeap.Place.ANYWHERE));
+        shards.add(new Shard(frames.buffer, length, false, OffHeap.Place.ANYWHERE));
       }
     } catch (IOException | MalformedException e) {
-      shards.forEach(Shard::retain);
-      shards.forEach(Shard::release);
+      shards.forEach(Shard::discard);
       throw e;
     }
     return shards;

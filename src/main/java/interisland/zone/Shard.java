@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the one that it replaces, so a reader walks back to the one that its version may see. An index
  * slot is an offset in its low bits and a part of the hash in the rest; zero is empty. Callers keep
  * a {@link Layout} that lists the shard reachable while they use it.
+ *
+ * <p>Anyone can choose names whose {@link Name#hash} is the same. An index that such names have
+ * clogged is made anew by {@link SecretHash}, in memory only.
  */
 final class Shard {
   /** Depth, prefix, entry count, slot count and capacity, each four bytes. */
@@ -46,15 +49,20 @@ final class Shard {
   private static final int REPLACED_BACK = 4;
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** An index is clogged once this many slots, from a multiple of this, are all in use. */
+  private static final int CLOGGED_SLOTS = 256;
+
   final int depth;
   final int prefix;
   final long address;
+  private final boolean secret;
   private final int slots;
   private final int capacity;
   private final int offsetMask;
   private final int packedEnd;
   private final AtomicInteger layouts = new AtomicInteger();
   private volatile boolean retired;
+  private @Nullable TagIndex tagIndex;
   private int usedSlots;
   private int end;
   private int deadBytes;
@@ -69,7 +77,8 @@ final class Shard {
   private int fetched;
 
   /** Copies a block that {@link ShardImage#pack} or {@link #save} made. */
-  Shard(byte[] block, int length, OffHeap.Place place) {
+  Shard(byte[] block, int length, boolean secret, OffHeap.Place place) {
+    this.secret = secret;
     depth = Wire.u32(block, 0);
     prefix = Wire.u32(block, 4);
     usedSlots = Wire.u32(block, 8);
@@ -85,6 +94,9 @@ final class Shard {
   /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
   private Shard(Shard old, int capacity, OffHeap.Place place) {
     this.capacity = capacity;
+    secret = old.secret;
+    tagIndex = old.tagIndex;
+    old.tagIndex = null;
     depth = old.depth;
     prefix = old.prefix;
     slots = old.slots;
@@ -136,6 +148,9 @@ final class Shard {
    * length, or 0 if the shard had better get a new index. Any thread may call.
    */
   int save(long block, long version) {
+    if (secret) {
+      return 0;
+    }
     int length = copyTo(block, offsetMask, version);
     int used = 0;
     int deleted = 0;
@@ -175,6 +190,31 @@ final class Shard {
         : null;
   }
 
+  boolean isClogged() {
+    for (int slot = 0; slot < slots; slot += CLOGGED_SLOTS) {
+      if (isCloggedAt(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isCloggedAt(int slot) {
+    int from = slot & -CLOGGED_SLOTS;
+    int used = 0;
+    while (used < CLOGGED_SLOTS && from + used < slots && word(from + used) != 0) {
+      used++;
+    }
+    return used == CLOGGED_SLOTS && !secret;
+  }
+
+  TagIndex tagIndex(Name apex, long version) {
+    if (tagIndex == null) {
+      tagIndex = new TagIndex(apex, this, version);
+    }
+    return tagIndex;
+  }
+
   static int offsetMask(int capacity) {
     return -1 >>> Integer.numberOfLeadingZeros(capacity);
   }
@@ -196,7 +236,8 @@ final class Shard {
    * Copies the key's entry, deleted or not, and returns its slot. If there is none, returns the
    * complement of the slot that it would take.
    */
-  int find(long hash, byte[] name, int from, int keyLength, long version, Node into) {
+  int find(long nameHash, byte[] name, int from, int keyLength, long version, Node into) {
+    long hash = secret ? SecretHash.of(name, from, keyLength) : nameHash;
     int fingerprint = fingerprint(hash, offsetMask);
     for (int slot = home(hash, slots); ; slot = next(slot)) {
       int word = word(slot);
@@ -237,15 +278,25 @@ final class Shard {
     return sum;
   }
 
-  /** Offers the live entries that may have the tag whose lowest hash this is. */
-  void findNear(long lowest, long version, Namesakes into) {
+  /**
+   * Offers the live entries that may have the tag whose lowest hash this is. False if the {@link
+   * #tagIndex} must be asked instead.
+   */
+  boolean findNear(long lowest, long version, Namesakes into) {
+    if (secret || tagIndex != null) {
+      return false;
+    }
     int tagMask = tagMask();
     int tagBits = fingerprint(lowest, offsetMask) & tagMask;
     for (int slot = home(lowest, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
       if ((word & tagMask) == tagBits && isLive(word, version, into.candidate())) {
         into.consider();
+        if (into.areTooMany()) {
+          return false;
+        }
       }
     }
+    return true;
   }
 
   void forEach(long version, Consumer<Node> visitor) {
@@ -270,7 +321,7 @@ final class Shard {
   }
 
   /** Adds an entry at the slot that {@link #find} gave, unless the shard is too full. */
-  boolean append(int found, long hash, Node entry, long version) {
+  boolean append(int found, long nameHash, Node entry, long version) {
     int size = entry.recordsTo();
     boolean fresh = found < 0;
     if (size > capacity - end - MAX_APPEND_OVERHEAD
@@ -294,6 +345,10 @@ final class Shard {
     deadBytes += VERSION_BACK + (fresh ? 0 : storedBytes(replaced));
     deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - (fresh ? 0 : deleted(address + replaced));
     lastVersion = version;
+    if (tagIndex != null) {
+      tagIndex.written(entry);
+    }
+    long hash = secret ? SecretHash.of(entry.bytes(), 1, entry.keyLength()) : nameHash;
     VarHandle.releaseFence();
     ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
     return true;
@@ -305,6 +360,7 @@ final class Shard {
    * no older entry had to probe past it.
    */
   void revert(long version) {
+    tagIndex = lastVersion > version ? null : tagIndex;
     for (int slot = 0; slot < slots && lastVersion > version; slot++) {
       int word = word(slot);
       int newest = word & offsetMask;
@@ -321,6 +377,12 @@ final class Shard {
       retired = false;
       OffHeap.retire(-capacity);
     }
+  }
+
+  /** Frees a shard that no layout has listed. */
+  void discard() {
+    retain();
+    release();
   }
 
   void retain() {

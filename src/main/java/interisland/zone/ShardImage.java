@@ -15,6 +15,7 @@ final class ShardImage {
   /** Below the bits of a tag, so that its names share a shard. */
   private static final int MAX_DEPTH = 18;
 
+  private static final int LEAST_SHARE_DIVISOR = 16;
   private static final int MIN_SPARE_BYTES = 128;
   private static final int MIN_SPARE_SLOTS = 6;
   private static final int SPREAD = 32;
@@ -79,11 +80,14 @@ final class ShardImage {
     for (int i = 0; i < count; i++) {
       halves.get(hashes[i] << depth < 0 ? 1 : 0).add(hashes[i], entries, starts[i], length(i));
     }
-    return halves;
+    // Names that were chosen to stay together would deepen the layout for nothing.
+    return halves.stream().anyMatch(half -> half.count < count / LEAST_SHARE_DIVISOR)
+        ? List.of(this)
+        : halves;
   }
 
   /** Lays out a {@link Shard}'s block, with room for one more entry of the given size at least. */
-  byte[] pack(Room room, int nextEntryBytes) {
+  byte[] pack(Room room, int nextEntryBytes, boolean secret) {
     int slots = (int) ((long) count * room.slotsPercent / 100) + MIN_SPARE_SLOTS;
     int at = Shard.HEADER_BYTES + slots * Integer.BYTES;
     long length = (long) at + starts[count] + count;
@@ -99,12 +103,18 @@ final class ShardImage {
         .putInt(slots)
         .putInt(capacity);
     int offsetMask = Shard.offsetMask(capacity);
+    // Each search goes on from the last one with that home, or namesakes would cost their square.
+    int[] passed = new int[slots];
     for (int i = 0; i < count; i++) {
-      int slot = Shard.home(hashes[i], slots);
+      long hash =
+          secret ? SecretHash.of(entries, starts[i] + 1, entries[starts[i]] & 0xff) : hashes[i];
+      int home = Shard.home(hash, slots);
+      int slot = home + passed[home] - (home + passed[home] < slots ? 0 : slots);
       while (Wire.u32(block, Shard.HEADER_BYTES + slot * Integer.BYTES) != 0) {
         slot = slot + 1 == slots ? 0 : slot + 1;
+        passed[home]++;
       }
-      int word = Shard.fingerprint(hashes[i], offsetMask) | at;
+      int word = Shard.fingerprint(hash, offsetMask) | at;
       Wire.putU32(block, Shard.HEADER_BYTES + slot * Integer.BYTES, word);
       int size = length(i);
       block[at++] = (byte) Math.min(size, Shard.LONG_SIZE);
@@ -119,8 +129,13 @@ final class ShardImage {
   }
 
   Shard toShard(Room room, int nextEntryBytes, OffHeap.Place place) {
-    byte[] block = pack(room, nextEntryBytes);
-    return new Shard(block, block.length, place);
+    byte[] block = pack(room, nextEntryBytes, false);
+    Shard shard = new Shard(block, block.length, false, place);
+    if (!shard.isClogged()) {
+      return shard;
+    }
+    shard.discard();
+    return new Shard(pack(room, nextEntryBytes, true), block.length, true, place);
   }
 
   private int length(int index) {

@@ -70,10 +70,14 @@ record Table(Name apex, Layout layout, long version) {
     }
   }
 
+  /** For the writer alone, on its latest version. */
   void withTag(int tag, Namesakes into) {
     try {
       into.begin(apex, tag);
-      layout.shard(lowestHash(tag)).findNear(lowestHash(tag), version, into);
+      Shard shard = layout.shard(lowestHash(tag));
+      if (!shard.findNear(lowestHash(tag), version, into)) {
+        into.list(this, shard.tagIndex(apex, version).withTag(tag));
+      }
     } finally {
       Reference.reachabilityFence(layout);
     }
@@ -97,7 +101,7 @@ record Table(Name apex, Layout layout, long version) {
       int length = shard.save(scratch.address(), version);
       return length > 0
           ? scratch.asSlice(0, length).asByteBuffer()
-          : ByteBuffer.wrap(image(shard).pack(ShardImage.Room.SERVING, 0));
+          : ByteBuffer.wrap(image(shard).pack(ShardImage.Room.SERVING, 0, false));
     } finally {
       Reference.reachabilityFence(layout);
     }

@@ -23,6 +23,7 @@ final class TableWriter {
   TableWriter(Name apex, List<Shard> shards, Room room) {
     this.next = new Table(apex, new Layout(shards, 0), 0);
     this.room = room;
+    shards.stream().filter(Shard::isClogged).forEach(this::unclog);
   }
 
   static TableWriter empty(Name apex, Room room) {
@@ -62,6 +63,9 @@ final class TableWriter {
       Shard shard = layout.shard(hash);
       try {
         if (shard.append(slot, hash, entry, next.version())) {
+          if (slot < 0 && shard.isCloggedAt(~slot)) {
+            unclog(shard);
+          }
           return;
         }
       } finally {
@@ -127,6 +131,10 @@ final class TableWriter {
     Node found = new Node();
     next.seek(name, 0, name.length, hash, found);
     return found.slot;
+  }
+
+  private void unclog(Shard shard) {
+    replace(shard, repacked(shard, room, 0, Place.ANYWHERE));
   }
 
   private void renew(Shard shard, Room spare, int nextEntryBytes, Place place) {

@@ -139,6 +139,12 @@ final class TableZone implements Zone {
   }
 
   @Override
+  public int entryBytes(Name name) {
+    Node node = new Node();
+    return table.read(name, node) ? node.recordsTo() : 0;
+  }
+
+  @Override
   public boolean exists(Name name) {
     return whole() && (name.equals(apex()) || table.read(name, new Node()));
   }

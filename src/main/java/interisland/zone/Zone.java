@@ -45,6 +45,9 @@ public interface Zone {
    */
   List<Rr> at(Name owner);
 
+  /** The size of a name's entry, which any change to it must copy; 0 if it has none. */
+  int entryBytes(Name name);
+
   /** Whether a name of a whole zone owns records or has descendants. Wildcards do not count. */
   boolean exists(Name name);
 

@@ -79,6 +79,32 @@ class UpdaterTest {
   }
 
   @Test
+  void aSmallUpdateOfManyLargeNamesIsCutByWhatTheyHold() {
+    List<Rr> retimed = new ArrayList<>();
+    for (int n = 0; n < 100; n++) {
+      Name owner = Name.of("p" + n + ".earth.");
+      List<Rr> set = new ArrayList<>();
+      for (int i = 0; i < 250; i++) {
+        byte[] data = new byte[1000];
+        data[0] = (byte) i;
+        set.add(new Rr(owner, 65_300, 300, data));
+      }
+      apply(new Transaction(EARTH, List.of(), set));
+      retimed.add(new Rr(owner, 65_300, 60, new byte[1]));
+    }
+    long before = replica.state.position();
+    assertThat(apply(new Transaction(EARTH, List.of(), retimed)).refusal()).isNull();
+    assertThat(replica.state.position() - before).isGreaterThan(100);
+    assertThat(zone().at(Name.of("p99.earth."))).hasSize(251).allMatch(rr -> rr.ttl() == 60);
+
+    before = replica.state.position();
+    List<Transaction> each =
+        retimed.stream().map(rr -> new Transaction(EARTH, List.of(rr), List.of())).toList();
+    assertThat(replica.await(updater.apply(each)).count()).isEqualTo(100);
+    assertThat(replica.state.position() - before).isEqualTo(100);
+  }
+
+  @Test
   void theSerialWrapsThroughZero() {
     Name zone = Name.of("wrap.");
     for (int serial = 0; serial < 2; serial++) {
