@@ -54,7 +54,7 @@ def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
         return figures | {"restart_s": round(server.age_seconds(), 2)}
 
 
-def _day(system: str, options: Namespace, workload: Workload, rate: int) -> Figures:
+def one_day(system: str, options: Namespace, workload: Workload, rate: int) -> Figures:
     with command.folder(options) as home:
         if system == OURS:
             return day.run(options, workload, rate, home)
@@ -108,7 +108,7 @@ def _peer_day(kind: str, options: Namespace, workload: Workload, rate: int, home
 def catch_up(system: str, options: Namespace, workload: Workload) -> Figures:
     """The backlog on an unthrottled link at the given rate of lookups, with no node killed."""
     calm = Namespace(**vars(options) | {"link_rate": 0, "kill": "none"})
-    result = _day(system, calm, workload, options.rate)
+    result = one_day(system, calm, workload, options.rate)
     if set(result["faults"]) - {"late", day.LATE}:
         raise Failure(f"{system}: {result['faults']}")
     return {f"drain_{key}": result[key] for key in ("catch_up_s", "peak_mib", "p99_ms", "p999_ms")}
@@ -118,7 +118,7 @@ def worst_day(system: str, options: Namespace, workload: Workload) -> Figures:
     near = dict(zip(options.systems, options.near)).get(system)
     result = command.highest_passing(
         near or options.rate,
-        lambda rate: _day(system, options, workload, rate),
+        lambda rate: one_day(system, options, workload, rate),
         command.SEARCH_PRECISION if near else 2,
     )
     return {"worst_day_per_s": result["rate"] if result["passed"] else 0}
