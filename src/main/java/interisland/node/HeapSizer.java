@@ -40,6 +40,9 @@ public final class HeapSizer {
 
   /** Starts the thread that does it, for the life of the process. */
   public static void start() {
+    if (Boolean.getBoolean("trial.noSizer")) {
+      return;
+    }
     Thread.ofPlatform().name("heap-sizer").daemon().start(HeapSizer::run);
   }
 

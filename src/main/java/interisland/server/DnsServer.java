@@ -39,11 +39,9 @@ public final class DnsServer implements AutoCloseable {
     DnsServer server =
         new DnsServer(
             new TcpListener(address, workers, answerer, port, limits), address.getAddress());
-    OtherWork otherWork = new OtherWork();
     try {
       for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {
-        server.workers.add(
-            new UdpWorker(server.workers.size(), workers, share, answerer, port, otherWork));
+        server.workers.add(new UdpWorker(server.workers.size(), workers, share, answerer, port));
       }
     } catch (IOException e) {
       server.close();

@@ -1,20 +1,23 @@
 package interisland.server;
 
 /**
- * When a lookup worker takes its next batch. One thread owns it.
+ * How long a lookup worker lets queries gather in its socket. One thread owns it.
  *
- * <p>A round of the fence costs as much as dozens of lookups, so queries are left to gather between
- * rounds. That slows a client which waits for replies before it asks more, so long gaps are kept
- * for when other work needs the processors.
+ * <p>A round of the fence wakes three threads, which costs as much as dozens of lookups. So the gap
+ * between batches grows for as long as waiting brings more queries. It shrinks when they stop
+ * coming before it ends, as their clients are then waiting for the replies.
  */
 final class Pace {
-  /** For each query of the last batch but the first, so one question at a time never waits. */
-  private static final long CALM_NANOS_PER_QUERY = 25_000;
+  static final long MAX_GAP_NANOS = Long.getLong("trial.gap", 4000) * 1000;
 
-  private static final long MAX_CALM_NANOS = 500_000;
+  /** A larger batch saves little, and might overflow a socket of Linux's usual size. */
+  static final int ENOUGH_QUERIES = Integer.getInteger("trial.enough", 192);
 
-  private static final long BUSY_NANOS = 500_000;
-  private static final long BUSY_NANOS_PER_QUERY = 5_000;
+  /** Shared among a batch's queries, so that a light load soon finds out whether it is steady. */
+  private static final long PROBE_NANOS = 1_000_000;
+
+  /** In mean intervals. Independent clients leave so long a lull in one gap of 400. */
+  private static final int LULL = 6;
 
   private long takenAt;
   private long gapNanos;
@@ -30,22 +33,32 @@ final class Pace {
    * @param roundNanos how long the round under way is worth waiting for
    */
   long nanosToGather(long now, long roundNanos) {
-    long gap = takenAt - now + gapNanos;
-    return backlog ? gap : Math.max(gap, roundNanos);
+    return backlog ? 0 : Math.max(takenAt - now + gapNanos, roundNanos);
   }
 
   /**
    * Hears of each look at the socket.
    *
    * @param full whether more may be waiting there
-   * @param busy whether other work needs the processors
+   * @param quietNanos how long ago the last of the queries arrived
    */
-  void took(int queries, boolean full, boolean busy, long now) {
+  void took(int queries, boolean full, long quietNanos, long now) {
+    boolean remainder = backlog;
     backlog = full;
-    if (queries > 0) {
-      takenAt = now;
-      long calm = Math.min(MAX_CALM_NANOS, (queries - 1) * CALM_NANOS_PER_QUERY);
-      gapNanos = full ? 0 : busy ? BUSY_NANOS + queries * BUSY_NANOS_PER_QUERY : calm;
+    if (queries == 0) {
+      return;
+    }
+    long span = now - takenAt;
+    takenAt = now;
+    if (remainder) {
+      return;
+    }
+    if (queries == 1 || queries >= ENOUGH_QUERIES) {
+      gapNanos -= gapNanos / 4;
+    } else if (span > 2 * MAX_GAP_NANOS || quietNanos > Math.min(span / 2, LULL * span / queries)) {
+      gapNanos /= 2;
+    } else {
+      gapNanos = Math.min(MAX_GAP_NANOS, gapNanos + gapNanos / 8 + PROBE_NANOS / queries);
     }
   }
 }

@@ -7,6 +7,7 @@ import interisland.fence.Rounds;
 import interisland.lookup.Query;
 import interisland.state.View;
 import interisland.udp.Batch;
+import interisland.udp.Clocks;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
 import interisland.udp.RightOfWay;
@@ -73,7 +74,7 @@ final class UdpWorker implements AutoCloseable {
 
   private final Shedding shedding;
   private final @Nullable Crew crew;
-  private final OtherWork.Gauge otherWork;
+  private final Clocks clocks = new Clocks();
   private final Pace pace = new Pace(System.nanoTime());
 
   private final Batch floors = new Batch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
@@ -83,19 +84,15 @@ final class UdpWorker implements AutoCloseable {
   private final int[] slots = new int[BATCH_SLOTS];
 
   /** The worker at this place, counted from 0, among so many. */
-  UdpWorker(
-      int place,
-      int workers,
-      SharedPort.Share share,
-      Answerer answerer,
-      FencePort port,
-      OtherWork otherWork)
+  UdpWorker(int place, int workers, SharedPort.Share share, Answerer answerer, FencePort port)
       throws IOException {
-    this.otherWork = otherWork.new Gauge();
     this.answerer = answerer;
     this.socket = share.socket();
     this.shedding = new Shedding(socket);
-    this.crew = place == 0 ? new Crew(workers, share::dealTo, System.nanoTime()) : null;
+    this.crew =
+        place == 0 && !Boolean.getBoolean("trial.noCrew")
+            ? new Crew(workers, share::dealTo, System.nanoTime())
+            : null;
     this.share = share;
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
@@ -107,7 +104,9 @@ final class UdpWorker implements AutoCloseable {
   }
 
   private void run(int place, int workers) {
-    Seats.take(place, workers);
+    if (!Boolean.getBoolean("trial.noSeats")) {
+      Seats.take(place, workers);
+    }
     RightOfWay way = RightOfWay.over(() -> Urgency.claim(SLICE_NANOS));
     while (!socket.isStopped()) {
       turn();
@@ -152,7 +151,8 @@ final class UdpWorker implements AutoCloseable {
     if (crew != null) {
       crew.took(open.size(), open.isFull(), now);
     }
-    pace.took(open.size(), open.isFull(), otherWork.isHeavy(now), now);
+    long quiet = open.size() > 1 ? clocks.sinceLastArrival(socket) : 0;
+    pace.took(open.size(), open.isFull(), quiet, now);
     if (shedding.drops(open, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();

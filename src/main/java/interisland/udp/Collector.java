@@ -20,6 +20,9 @@ public final class Collector {
 
   /** Gives those that exist the most {@link Urgency}, and {@link Seats}. */
   public static void hasten() {
+    if (Boolean.getBoolean("trial.noCollector")) {
+      return;
+    }
     try {
       List<Integer> workers = threadsNamed("GC Thread#");
       for (int place = 0; place < workers.size(); place++) {

@@ -36,7 +36,7 @@ public final class RightOfWay {
     return new RightOfWay(
         new Clocks()::threadCpu,
         wanted -> {
-          if (wanted) {
+          if (wanted && !Boolean.getBoolean("trial.noWay")) {
             Urgency.claimUtmost(SLICE_NANOS);
           } else {
             share.run();

@@ -84,7 +84,7 @@ public final class Urgency {
 
   /** Settles for less if the process may not have that niceness. */
   private static void grant(int thread, int nice, long sliceNanos) {
-    if (!set(thread, nice, sliceNanos) && nice < 0) {
+    if (!Boolean.getBoolean("trial.noUrgency") && !set(thread, nice, sliceNanos) && nice < 0) {
       grant(thread, nice < NICE ? NICE : 0, sliceNanos);
     }
   }
