@@ -46,6 +46,10 @@ final class SalvageCommand implements Callable<Integer> {
       result.put("position", salvaged.position());
       result.put("holds_until", Instant.ofEpochMilli(salvaged.time()).toString());
       result.put("held_serials", held);
+      result.put("skipped", salvaged.skipped());
+      if (!salvaged.skipped().isEmpty()) {
+        output.note("These log entries cannot be applied, and are left out: " + salvaged.skipped());
+      }
       String risk = risk(config, salvaged, held);
       if (!accepted) {
         output.result(result, () -> risk);

@@ -1,5 +1,7 @@
 package interisland.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.codec.MalformedException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -35,6 +37,8 @@ final class Applier {
 
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long RULING_MS = 100;
+
   /** What an entry costs to replay besides its bytes, as bytes. */
   private static final int ENTRY_OVERHEAD = 256;
 
@@ -43,6 +47,7 @@ final class Applier {
   private final CheckpointPolicy policy;
   private final ReplicatedState state;
   private final Proposer proposer;
+  private final FailedEntries failures;
   private final Listener listener;
   private final AtomicBoolean stepDue = new AtomicBoolean();
   private volatile @Nullable LogStore newestLog;
@@ -59,6 +64,7 @@ final class Applier {
   private long wanted;
   private long restUntilNanos;
   private boolean writing;
+  private boolean awaitingRuling;
 
   /** The last checkpoint could not be written. Only another clears the alarm. */
   private boolean failed;
@@ -69,12 +75,14 @@ final class Applier {
       CheckpointPolicy policy,
       ReplicatedState state,
       Proposer proposer,
+      FailedEntries failures,
       Listener listener) {
     this.data = data;
     this.around = around;
     this.policy = policy;
     this.state = state;
     this.proposer = proposer;
+    this.failures = failures;
     this.listener = listener;
     restUntilNanos = around.state().nanos();
   }
@@ -162,6 +170,7 @@ final class Applier {
 
   private void follow(LogStore source, Checkpoint checkpoint) {
     log = source;
+    failures.follow(source);
     checkpointed = checkpoint.position();
     if (!sound || applied < checkpoint.position()) {
       try {
@@ -195,7 +204,7 @@ final class Applier {
     stepDue.set(false);
     LogStore source = log;
     long limit = committed;
-    if (source == null || held || !sound || !source.equals(newestLog)) {
+    if (source == null || held || !sound || awaitingRuling || !source.equals(newestLog)) {
       return;
     }
     if (applied < limit) {
@@ -203,7 +212,10 @@ final class Applier {
       if (entry == null) {
         return;
       }
-      guarded(source, () -> apply(entry));
+      guarded(source, () -> advance(source, entry, limit));
+      if (awaitingRuling) {
+        return;
+      }
     }
     if (sound && isCheckpointDue()) {
       guarded(source, this::checkpoint);
@@ -227,12 +239,50 @@ final class Applier {
     }
   }
 
-  private void apply(LogRecord entry) {
+  private void advance(LogStore source, LogRecord entry, long limit) {
     long start = around.state().nanos();
-    ReplicatedState.Outcome outcome = state.apply(entry);
+    switch (failures.rule(source, entry.position(), limit, state.mark().voters())) {
+      case WAIT -> {
+        awaitingRuling = true;
+        around
+            .state()
+            .schedule(
+                RULING_MS,
+                () -> {
+                  awaitingRuling = false;
+                  wake();
+                });
+      }
+      case SKIP -> {
+        passed(entry, state.skip(entry), start);
+        wanted = Math.max(wanted, applied);
+      }
+      case APPLY -> {
+        int format = state.format();
+        ReplicatedState.Outcome outcome;
+        try {
+          outcome = state.apply(entry);
+        } catch (UncheckedIOException e) {
+          throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+          // At once, so that no other task meets a state that is half changed.
+          failures.failed(entry.position(), e);
+          restore(requireNonNull(newestCheckpoint));
+          return;
+        }
+        passed(entry, outcome, start);
+        if (state.format() != format) {
+          wanted = Math.max(wanted, applied); // so that an earlier version refuses the folder
+        }
+      }
+    }
+  }
+
+  private void passed(LogRecord entry, ReplicatedState.Outcome outcome, long start) {
     applied = entry.position();
     bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
     nanosSinceCheckpoint.addAndGet(around.state().nanos() - start);
+    failures.applied(applied, outcome);
     proposer.applied(outcome, state.mark());
   }
 

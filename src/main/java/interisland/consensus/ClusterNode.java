@@ -45,8 +45,7 @@ public final class ClusterNode implements ReplicatedLog {
         new Proposer(
             self,
             around,
-            operation ->
-                around.raft().execute(() -> started().toLeader(new Message.Forward(operation))),
+            this::toLeader,
             new Proposer.Progress() {
               @Override
               public long committed() {
@@ -77,6 +76,12 @@ public final class ClusterNode implements ReplicatedLog {
   public void start(Machine machine, Supplier<CompletableFuture<List<Member>>> shownVoters) {
     DataFolder data = new DataFolder(around.disk());
     ReplicatedState state = new ReplicatedState(data, store, machine);
+    FailedEntries failures =
+        new FailedEntries(
+            self,
+            around,
+            this::giveVerdict,
+            () -> around.raft().execute(() -> started().overruled()));
     Participant created =
         new Participant(
             self,
@@ -85,8 +90,9 @@ public final class ClusterNode implements ReplicatedLog {
             policy,
             data,
             proposer,
-            listener -> new Applier(data, around, policy, state, proposer, listener),
+            listener -> new Applier(data, around, policy, state, proposer, failures, listener),
             shownVoters,
+            machine::format,
             seed);
     participant = created;
     around.raft().execute(created::start);
@@ -182,6 +188,17 @@ public final class ClusterNode implements ReplicatedLog {
   public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(() -> started().close(), around.raft())
         .thenRunAsync(store::close, around.state());
+  }
+
+  private void toLeader(byte[] operation) {
+    around.raft().execute(() -> started().toLeader(new Message.Forward(operation)));
+  }
+
+  /** The format cannot rise past an entry that fails, so this asks only who is running. */
+  private void giveVerdict(Operation.Verdict verdict) {
+    if (status().peers().stream().noneMatch(peer -> peer.reachable() && peer.reads() == 1)) {
+      toLeader(verdict.encode());
+    }
   }
 
   private CompletableFuture<Object> submit(Item item) {

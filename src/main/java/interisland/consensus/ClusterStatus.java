@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * One node's knowledge of its cluster, at most half a second old.
  *
  * @param cluster the identity of the founding, in hexadecimal; empty if not yet known
+ * @param format see {@link Machine#format}
  * @param leader the leader's name, if known
  * @param committed the last position known to be committed
  * @param checkpoint the position of the newest durable checkpoint
  */
 public record ClusterStatus(
     String cluster,
+    int format,
     Condition condition,
     int term,
     @Nullable String leader,

@@ -13,7 +13,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,19 +68,48 @@ public final class Founding {
   /**
    * Replays a stopped node's whole log, committed or not, into a checkpoint for {@link #refound}.
    * The result lies inside the node's folder, until the node next starts.
+   *
+   * @param skipped hears of each entry that fails, or that an operator has ordered skipped
    */
-  public static Path salvage(Disk disk, Function<Store, Machine> machine) {
+  public static Path salvage(Disk disk, Function<Store, Machine> machine, LongConsumer skipped) {
     DataFolder data = new DataFolder(disk);
     DataFolder.Contents contents = open(data);
     try (LogStore log = contents.log();
         SwappableStore store = new SwappableStore()) {
       data.clearScratch();
       ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
+      Set<Long> failed = new TreeSet<>(Set.of(log.orderedSkip()));
       state.restore(contents.checkpoint());
       for (LogRecord entry; (entry = log.entry(state.mark().position() + 1)) != null; ) {
-        state.apply(entry);
+        try {
+          var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
+        } catch (RuntimeException | StackOverflowError e) {
+          if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
+            throw e;
+          }
+          state.restore(contents.checkpoint());
+        }
       }
+      failed.stream()
+          .filter(each -> each > contents.checkpoint().position())
+          .forEach(skipped::accept);
       return state.beginCheckpoint(data.newScratch("salvage"), null).get().folder();
+    }
+  }
+
+  /** Tells a stopped node not to try an entry, and to ask its island to give it up. */
+  public static void skip(Disk disk, long position) {
+    DataFolder.Contents contents = open(new DataFolder(disk));
+    try (LogStore log = contents.log()) {
+      LogRecord entry = position > contents.checkpoint().position() ? log.entry(position) : null;
+      if (entry == null || !(Operation.decode(entry.operation()) instanceof Operation.Batch)) {
+        throw new Refusal(
+            Refusal.Reason.INVALID,
+            "this node has no commands to apply at %d; its checkpoint is at %d, and its log ends at %d"
+                .formatted(position, contents.checkpoint().position(), log.lastAtOpening()));
+      }
+      log.orderSkip(position);
+      log.sync();
     }
   }
 

@@ -23,6 +23,7 @@ final class LogStore implements AutoCloseable {
   private static final byte[] BASE = {'b'};
   private static final byte[] HORIZON = {'h'};
   private static final byte[] SELF = {'i'};
+  private static final byte[] SKIP = {'k'};
   private static final byte[] STAMP = {'s'};
   private static final byte[] VOTE = {'v'};
 
@@ -34,6 +35,8 @@ final class LogStore implements AutoCloseable {
   private int baseTerm;
   private boolean unsynced;
   private long appends;
+  private long lastAtOpening;
+  private long orderedSkip;
 
   LogStore(Store store) {
     this.store = store;
@@ -66,9 +69,28 @@ final class LogStore implements AutoCloseable {
     }
     AtomicLong last = new AtomicLong(checkpoint.position());
     scanFrom(last.get() + 1, entry -> last.compareAndSet(entry.position() - 1, entry.position()));
-    if (last.get() < horizon().position()) {
-      throw new MalformedException("the log lacks entry " + (last.get() + 1));
+    lastAtOpening = last.get();
+    scanFrom(
+        lastAtOpening + 1, afterGap -> !last.compareAndSet(lastAtOpening, afterGap.position()));
+    if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
+      throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
     }
+    byte[] skip = store.get(SKIP);
+    orderedSkip = skip == null ? 0 : new ByteReader(skip).u64();
+  }
+
+  /** The last entry that {@link #load} found. */
+  long lastAtOpening() {
+    return lastAtOpening;
+  }
+
+  /** The entry that an operator has told this node not to try, or 0. */
+  long orderedSkip() {
+    return orderedSkip;
+  }
+
+  void orderSkip(long position) {
+    promise(SKIP, new ByteWriter().u64(position));
   }
 
   long base() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ final class MemberChanges {
   private final Loop loop;
   private @Nullable Order order;
   private final Supplier<CompletableFuture<List<Member>>> shownVoters;
-
+  private final IntSupplier format;
   private final RandomGenerator random;
 
   /** On the leader: the latest request of each asker. */
@@ -73,7 +74,9 @@ final class MemberChanges {
       Loop loop,
       RandomGenerator random,
       Consumer<Message> toLeader,
-      Supplier<CompletableFuture<List<Member>>> shownVoters) {
+      Supplier<CompletableFuture<List<Member>>> shownVoters,
+      IntSupplier format) {
+    this.format = format;
     this.loop = loop;
     this.random = random;
     this.shownVoters = shownVoters;
@@ -178,6 +181,9 @@ final class MemberChanges {
         return "an island has at most " + Members.MAX_VOTERS + " members";
       }
       Message.Hello hello = peers.running().get(member);
+      if (hello != null && hello.reads() < format.getAsInt()) {
+        return member.name() + " runs a version too old for this island's data; upgrade it";
+      }
       if (hello == null || hello.committed() < logBase) {
         peers.send(member, new Message.Behind(logBase));
         return null;

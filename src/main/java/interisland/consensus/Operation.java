@@ -12,6 +12,7 @@ sealed interface Operation {
   int VOTERS = 1;
   int OPEN = 2;
   int BATCH = 3;
+  int VERDICT = 4;
 
   byte[] encode();
 
@@ -56,6 +57,25 @@ sealed interface Operation {
     }
   }
 
+  /**
+   * What became of an earlier entry on one node, once it has failed on some.
+   *
+   * @param needed on how many voters it must have failed to be skipped; 0 if this one applied it
+   */
+  record Verdict(Member member, long position, int needed) implements Operation {
+    boolean applied() {
+      return needed == 0;
+    }
+
+    @Override
+    public byte[] encode() {
+      return Members.write(new ByteWriter().u8(VERDICT), member)
+          .varint(position)
+          .u8(needed)
+          .toBytes();
+    }
+  }
+
   /** One piece of a batch. */
   record Item(Kind kind, byte[] bytes) {
     /** By their codes in the log. */
@@ -76,6 +96,7 @@ sealed interface Operation {
       case VOTERS -> new Voters(Members.readAll(in), Members.read(in));
       case OPEN -> new Open(Members.read(in), in.u64());
       case BATCH -> new Batch(Members.read(in), in.varint(), in.varint(), in.u64(), items(in));
+      case VERDICT -> new Verdict(Members.read(in), in.varint(), in.u8());
       default -> throw new MalformedException("an unknown kind of log entry");
     };
   }

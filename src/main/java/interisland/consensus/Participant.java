@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final CatchUp catchUp;
   private final Standing standing;
   private final Alarms alarms;
+  private final IntSupplier format;
 
   private volatile Condition condition = Condition.STOPPED;
   private volatile long leadsFrom = Long.MAX_VALUE;
@@ -78,18 +80,21 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       Proposer proposer,
       Function<Applier.Listener, Applier> applier,
       Supplier<CompletableFuture<List<Member>>> shownVoters,
+      IntSupplier format,
       long seed) {
     this.self = self;
     this.around = around;
     this.policy = policy;
     this.data = data;
+    this.format = format;
     this.proposer = proposer;
     random = new SplittableRandom(seed);
     clock = new RaftClock(around.raft());
     peers = new Peers(self, seeds, around);
     shelf = new CheckpointShelf(data, around);
     sender = new CheckpointSender(around, peers, this::pin, this::failed);
-    changes = new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters);
+    changes =
+        new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters, format);
     catchUp =
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
     standing = new Standing(self, around, peers, shelf);
@@ -187,6 +192,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   @Override
   public void forgot() {
     distrust("lacks entries that this node acknowledged to the leader");
+  }
+
+  void overruled() {
+    guarded(() -> distrust("holds the effects of a log entry that its island gave up"));
   }
 
   @Override
@@ -446,6 +455,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         && catchUp.wantsShortcut()) {
       peers.send(leader, new Message.Replaying(reached()));
     }
-    standing.report(condition, raft, term, leader, applier.applied());
+    standing.report(condition, raft, term, leader, applier.applied(), format.getAsInt());
   }
 }

@@ -135,6 +135,9 @@ final class Peers {
     all.remove(self);
     for (Member member : all) {
       Peer peer = known.get(member);
+      if (peer != null && silentMs(peer) > REACHABLE_MS) {
+        around.network().doubt(member.address());
+      }
       send(member, hello.apply(peer == null ? Incarnation.NONE : peer.incarnation));
     }
   }

@@ -31,10 +31,14 @@ final class ReplicatedState {
   /** One result, or refusal, for each item that is not a part. */
   record Applied(Batch batch, List<Object> results) implements Outcome {}
 
+  /** An entry that was applied here has failed on another node. */
+  record Disputed(long position, Tally.Ruling ruling) implements Outcome {}
+
   private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
 
   private static final int SESSIONS = 1;
   private static final int PARTS = 2;
+  private static final int TALLIES = 3;
 
   private final DataFolder data;
   private final SwappableStore store;
@@ -47,6 +51,10 @@ final class ReplicatedState {
     this.data = data;
     this.store = store;
     this.machine = machine;
+  }
+
+  int format() {
+    return machine.format();
   }
 
   Mark mark() {
@@ -83,10 +91,44 @@ final class ReplicatedState {
       }
       case Open open -> outcome = open(open, entry.position());
       case Batch batch -> outcome = run(batch, entry.position());
+      case Operation.Verdict verdict -> outcome = count(verdict);
     }
+    pass(entry, voters);
+    return outcome;
+  }
+
+  /**
+   * Passes the entry that follows {@link #mark} without its commands. Their session ends, so that
+   * none that was proposed after them applies.
+   */
+  Outcome skip(LogRecord entry) {
+    if (!(Operation.decode(entry.operation()) instanceof Batch batch)) {
+      return apply(entry);
+    }
+    endSession(batch.member());
+    store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
+    pass(entry, mark.voters());
+    return new Nothing();
+  }
+
+  private void pass(LogRecord entry, List<Member> voters) {
     mark = new Mark(entry.position(), entry.term(), voters);
     machine.applied(entry.position(), voters);
-    return outcome;
+  }
+
+  private Outcome count(Operation.Verdict verdict) {
+    byte[] stored = store.get(tallyKey(verdict.position()));
+    Tally before = stored == null ? Tally.NONE : Tally.decode(stored);
+    if (before.ruling() != Tally.Ruling.WAIT) {
+      return new Nothing();
+    }
+    Tally after = before.after(verdict);
+    store.put(tallyKey(verdict.position()), after.encode());
+    return new Disputed(verdict.position(), after.ruling());
+  }
+
+  private static byte[] tallyKey(long position) {
+    return Keyspace.CONSENSUS.key(TALLIES).u64(position).toBytes();
   }
 
   /** Fixes the present state. The supplier, which must be called, writes it on any thread. */

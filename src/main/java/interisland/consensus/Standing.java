@@ -21,7 +21,7 @@ final class Standing {
   private boolean ownDiskNearlyFull;
   private volatile boolean diskNearlyFull;
   private volatile ClusterStatus status =
-      new ClusterStatus("", Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of());
+      new ClusterStatus("", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of());
 
   Standing(Member self, Surroundings around, Peers peers, CheckpointShelf shelf) {
     this.self = self;
@@ -66,7 +66,8 @@ final class Standing {
       @Nullable RaftDriver raft,
       int term,
       @Nullable Member leader,
-      long applied) {
+      long applied,
+      int format) {
     List<Member> voters = voters(raft);
     long committed = raft == null ? 0 : raft.committed();
     boolean leading = raft != null && raft.isLeader();
@@ -89,6 +90,7 @@ final class Standing {
     status =
         new ClusterStatus(
             peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),
+            format,
             condition,
             term,
             leader == null ? null : leader.name(),

@@ -11,6 +11,12 @@ enum Trouble {
       "untrusted-folder",
       "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If the folder was only moved, and no such majority is left, stop it and run: interisland vouch CONFIG"),
   CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
+  ENTRY_FAILED(
+      "entry-failed",
+      "it cannot get past log entry %s. If this lasts, and all gateways say so, stop each and run: interisland skip CONFIG POSITION"),
+  ENTRY_SKIPPED(
+      "entry-skipped",
+      "the island gave up log entry %s, which changed nothing. This is a bug: keep the node's log, and report it"),
   NOT_A_MEMBER("not-a-member", "its island has no member of this name at %s; add it, or stop it"),
   PEER_PROTOCOL("peer-protocol", "a peer's message cannot be read: %s");
 

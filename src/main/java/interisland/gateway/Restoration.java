@@ -55,9 +55,15 @@ public record Restoration(
    *
    * @param time the mission time of the last command that its log holds, or else its epoch
    * @param serials of the island's own zones
+   * @param skipped the log entries that could not be applied
    */
   public record Salvaged(
-      Path checkpoint, long epoch, long position, long time, Map<Name, Integer> serials) {}
+      Path checkpoint,
+      long epoch,
+      long position,
+      long time,
+      Map<Name, Integer> serials,
+      List<Long> skipped) {}
 
   /**
    * A leap past any serial that an island is likely to have issued in this long since its backup.
@@ -71,13 +77,15 @@ public record Restoration(
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
     List<IslandState> made = new ArrayList<>();
+    List<Long> skipped = new ArrayList<>();
     Path checkpoint =
         Founding.salvage(
             disk,
             store -> {
               made.add(Offline.island(island, store, curves, 0).state());
               return made.getFirst();
-            });
+            },
+            skipped::add);
     IslandState state = made.getFirst();
     Map<Name, Integer> serials = new TreeMap<>();
     ownZones(state).forEach(zone -> serials.put(zone.apex(), serial(zone)));
@@ -86,7 +94,8 @@ public record Restoration(
         state.epoch(),
         state.position(),
         Math.max(state.time(), state.epoch()),
-        serials);
+        serials,
+        skipped);
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */

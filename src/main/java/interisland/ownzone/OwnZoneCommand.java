@@ -25,6 +25,9 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
       @Nullable Boolean keepSerial)
       implements OwnZoneCommand {}
 
+  /** The leader's, in format 2: drops an upload, unless it has grown since. */
+  record Abandon(Name apex, long upload, int parts) implements OwnZoneCommand {}
+
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
 
   record Remove(Name apex) implements OwnZoneCommand {}

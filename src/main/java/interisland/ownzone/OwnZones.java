@@ -2,6 +2,7 @@ package interisland.ownzone;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
 import interisland.delta.CopyCodec;
@@ -18,6 +19,8 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -34,6 +37,9 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   static final int REMOVED = 2;
   static final int LEAPS = 3;
 
+  /** About five minutes. */
+  private static final int TURNS_A_LOOK = 3000;
+
   private record Upload(long id, int parts) {}
 
   /** The records of an upload so far. It spreads the work over the parts, and can be rebuilt. */
@@ -45,6 +51,8 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
   private @Nullable Building building;
+  private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
+  private long turns;
 
   public OwnZones(
       Replica replica,
@@ -93,6 +101,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   public Object apply(OwnZoneCommand command) {
     return switch (command) {
       case OwnZoneCommand.Add add -> add(add);
+      case OwnZoneCommand.Abandon abandon -> abandon(abandon);
       case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
       case OwnZoneCommand.Remove(Name apex) -> remove(apex);
     };
@@ -101,6 +110,46 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   @Override
   public void reload() {
     building = null;
+  }
+
+  /** Abandons each upload that has not grown between two looks. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // the next look tries again
+  public void lead() {
+    if (++turns % TURNS_A_LOOK != 0 || replica.format() < 2) {
+      return;
+    }
+    Set<OwnZoneCommand.Abandon> before = lastSeen;
+    lastSeen = new LinkedHashSet<>();
+    byte[] table = Keyspace.OWN_ZONES.key(UPLOADS).toBytes();
+    replica
+        .store()
+        .scanPrefix(
+            table,
+            (key, row) -> {
+              ByteReader in = new ByteReader(key);
+              in.raw(table.length);
+              Upload upload = Cbor.decode(row, Upload.class);
+              return lastSeen.add(
+                  new OwnZoneCommand.Abandon(
+                      Name.fromWire(in.sized()), upload.id(), upload.parts()));
+            });
+    lastSeen.stream().filter(before::contains).forEach(replica::propose);
+  }
+
+  private int abandon(OwnZoneCommand.Abandon order) {
+    Upload upload = new Upload(order.upload(), order.parts());
+    if (upload.equals(read(UPLOADS, order.apex(), Upload.class))) {
+      dropUpload(order.apex());
+      building = building != null && building.upload().equals(upload) ? null : building;
+    }
+    return 0;
+  }
+
+  private void dropUpload(Name apex) {
+    for (int table : new int[] {UPLOADS, PARTS}) {
+      replica.store().deletePrefix(key(table, apex).toBytes());
+    }
   }
 
   private int add(OwnZoneCommand.Add add) {
@@ -120,7 +169,9 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     if (add.index() == 0) {
       replica.store().deletePrefix(key(PARTS, apex).toBytes());
     } else if (!before.equals(read(UPLOADS, apex, Upload.class))) {
-      throw new Refusal(Refusal.Reason.CONFLICT, "another upload of " + apex + " has begun");
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "this upload of " + apex + " paused too long, or another has begun");
     }
     ZoneEditor.Builder builder = builderAt(add, before);
     decode(add, add.part(), builder);
@@ -165,9 +216,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     Name apex = built.apex();
     ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
     endings.begin(built, info);
-    for (int table : new int[] {UPLOADS, PARTS}) {
-      replica.store().deletePrefix(key(table, apex).toBytes());
-    }
+    dropUpload(apex);
     return serial(built);
   }
 

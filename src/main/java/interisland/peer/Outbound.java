@@ -31,10 +31,14 @@ final class Outbound {
   /** Unused for between one and two of these, it ends before the peer would give up on it. */
   private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 3;
 
+  /** Time enough for a handshake between two busy machines that have just started. */
+  private static final long YOUNG_NANOS = 2_500_000_000L;
+
   private static final String ALARM = "peer-credentials";
   private static final Logger LOG = LoggerFactory.getLogger(Outbound.class);
 
   private final String address;
+  private final long beganNanos = System.nanoTime();
   private volatile boolean ended;
 
   // Guarded by this.
@@ -73,6 +77,12 @@ final class Outbound {
     }
     sendersMayWrite = false;
     notifyAll();
+  }
+
+  void doubt() {
+    if (System.nanoTime() - beganNanos > YOUNG_NANOS) {
+      close();
+    }
   }
 
   boolean ended() {

@@ -18,6 +18,12 @@ public interface PeerNetwork {
    */
   default void onHangUp(Consumer<byte[]> lastWords) {}
 
+  /**
+   * Says that a peer has fallen silent, so that its connection is made anew. After a cut, TCP would
+   * wait up to as long again before it next tried the old one.
+   */
+  default void doubt(String address) {}
+
   /** Sends a message to {@code host:port} without waiting, or drops it if the peer lags. */
   void send(String address, byte[] message);
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
@@ -103,6 +104,14 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   }
 
   @Override
+  public void doubt(String address) {
+    Outbound known = outbound.get(address);
+    if (known != null) {
+      known.doubt();
+    }
+  }
+
+  @Override
   public void close() {
     discard(listener);
     awaitAcceptor();
@@ -176,7 +185,8 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       }
     } catch (IOException e) {
       LOG.debug("connection from {} ended", socket.getRemoteSocketAddress(), e);
-      if (last != null && !listener.isClosed()) {
+      // A connection that timed out was replaced long ago, or has nothing new to tell.
+      if (last != null && !listener.isClosed() && !(e instanceof SocketTimeoutException)) {
         lastWords.accept(last);
       }
     } finally {

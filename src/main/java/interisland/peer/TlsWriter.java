@@ -19,7 +19,7 @@ import javax.net.ssl.SSLException;
  * for a peer that has stopped reading. One thread at a time may use it.
  */
 final class TlsWriter implements Closeable {
-  private static final int CONNECT_MS = 1000;
+  private static final int CONNECT_MS = 500;
   private static final int STUCK_MS = 5000;
 
   private final SocketChannel channel;
@@ -47,6 +47,8 @@ final class TlsWriter implements Closeable {
     Socket socket = channel.socket();
     socket.connect(peer, CONNECT_MS);
     socket.setTcpNoDelay(true);
+    // What a closed connection still held would arrive late, and its end pass for our death.
+    socket.setSoLinger(true, 0);
     socket.setSoTimeout(TlsNetwork.HANDSHAKE_MS);
     ByteBuffer received = ByteBuffer.allocate(sealed.capacity());
     ByteBuffer opened = ByteBuffer.allocate(engine.getSession().getApplicationBufferSize());

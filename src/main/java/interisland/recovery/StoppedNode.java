@@ -57,6 +57,11 @@ public final class StoppedNode implements AutoCloseable {
     Founding.trust(disk);
   }
 
+  /** Has the node give up one entry of its log. */
+  public void skip(long position) {
+    Founding.skip(disk, position);
+  }
+
   /** Founds this node of a new cluster of its config's members. What it held is set aside. */
   public Renewal restore(Path backup, Choices choices) throws IOException {
     Path unpacked = disk.root().resolve("restoring");

@@ -53,6 +53,7 @@ public final class IslandState implements Machine, Replica {
   private final List<Runnable> reloads = new ArrayList<>();
   private final List<Runnable> upgrades = new ArrayList<>();
   private final Chore upgrading = new Chore(this, this::dueUpgrade);
+  private final Quarantine quarantine;
   private volatile int format = NEWEST_FORMAT;
   private final Timekeeper timekeeper = new Timekeeper(this);
   private volatile long epoch;
@@ -74,6 +75,7 @@ public final class IslandState implements Machine, Replica {
     this.log = log;
     this.node = node;
     this.publisher = publisher;
+    quarantine = new Quarantine(node.loop()::nanos);
     this.view = new View(0, List.of(), zones.snapshot());
     add(timekeeper);
   }
@@ -133,6 +135,14 @@ public final class IslandState implements Machine, Replica {
   @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
   public <R> CompletableFuture<R> propose(Command<R> command) {
     timekeeper.reportIfDue();
+    if (quarantine.holds(command.getClass())) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            throw new Refusal(
+                Refusal.Reason.UNAVAILABLE, "such a command has just failed; try again later");
+          },
+          loop());
+    }
     return (CompletableFuture<R>) log.propose(encode(command));
   }
 
@@ -205,8 +215,10 @@ public final class IslandState implements Machine, Replica {
     time = missionTime;
   }
 
-  private static <C extends Command<?>> Object apply(Subject<C> subject, byte[] command) {
-    return subject.apply(Cbor.decode(command, 1, subject.commands()));
+  private <C extends Command<?>> Object apply(Subject<C> subject, byte[] bytes) {
+    C command = Cbor.decode(bytes, 1, subject.commands());
+    quarantine.applying(position, command.getClass());
+    return subject.apply(command);
   }
 
   @Override
@@ -215,6 +227,7 @@ public final class IslandState implements Machine, Replica {
     if (position == entry) {
       finishEntry();
     }
+    quarantine.passed(entry);
     position = entry;
     Zones now = zones.snapshot();
     @SuppressWarnings("ReferenceEquality") // a snapshot is the same object until something changes
@@ -238,6 +251,7 @@ public final class IslandState implements Machine, Replica {
 
   @Override
   public void restore(Path folder, long entry, List<Member> voters) {
+    quarantine.restoring();
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
     if (marks.format() > NEWEST_FORMAT) {

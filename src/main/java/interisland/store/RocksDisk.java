@@ -62,7 +62,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public Store open(Path folder) {
     RocksSettings.loadLibrary(root.resolve("native"));
-    return new RocksStore(Folders.create(folder), RocksSettings.durable());
+    return RocksStore.durable(Folders.create(folder), RocksSettings.durable());
   }
 
   @Override

@@ -4,10 +4,13 @@ import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -63,14 +66,20 @@ final class RocksSettings {
 
   /** For logs and queues: written once, in order, and soon deleted. */
   static Options durable() {
-    return common(tables())
-        .setWriteBufferSize(4 * MIB)
-        .setCompressionType(CompressionType.NO_COMPRESSION);
+    // Each write-ahead file says where the one before it ended, so that a gap between them shows.
+    Properties linked = new Properties();
+    linked.setProperty("track_and_verify_wals", "true");
+    try (DBOptions database = DBOptions.getDBOptionsFromProps(linked);
+        ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+      return common(new Options(database, family), tables())
+          .setWriteBufferSize(4 * MIB)
+          .setCompressionType(CompressionType.NO_COMPRESSION);
+    }
   }
 
   /** For replicated state: random keys, many of them looked up and not found. */
   static Options scratch() {
-    return common(tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
+    return common(new Options(), tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
         .setWriteBufferSize(8 * MIB)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.03)
@@ -95,8 +104,7 @@ final class RocksSettings {
         .setPinTopLevelIndexAndFilter(true);
   }
 
-  private static Options common(BlockBasedTableConfig tables) {
-    Options options = new Options();
+  private static Options common(Options options, BlockBasedTableConfig tables) {
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
     return options
         .setCreateIfMissing(true)

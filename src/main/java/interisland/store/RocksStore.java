@@ -22,6 +22,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ final class RocksStore implements Store {
   private final PendingWrites pending;
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
   private final List<KeyFilter> filters = new ArrayList<>();
+  private @Nullable SyncMark mark;
   private boolean closed;
 
   RocksStore(Path folder, Options options) {
@@ -53,6 +55,34 @@ final class RocksStore implements Store {
       options.close();
       writes.close();
       throw failure(e);
+    }
+  }
+
+  /**
+   * Opens a store that keeps what was synced. It reads the write-ahead files up to the first fault
+   * or gap in them, and is damaged if that comes before its mark.
+   */
+  static RocksStore durable(Path folder, Options options) {
+    RocksStore store = null;
+    try {
+      long synced = SyncMark.read(folder);
+      store =
+          new RocksStore(
+              folder,
+              synced < 0
+                  ? options
+                  : options.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery));
+      long found = store.database.getLatestSequenceNumber();
+      if (found < synced) {
+        throw new IOException("only %d of %d synced writes can be read".formatted(found, synced));
+      }
+      store.mark = new SyncMark(folder, found);
+      return store;
+    } catch (IOException e) {
+      if (store != null) {
+        store.close();
+      }
+      throw new UncheckedIOException(folder + ": " + e.getMessage(), e);
     }
   }
 
@@ -145,7 +175,13 @@ final class RocksStore implements Store {
 
   @Override
   public void sync() {
-    runFlushed(() -> database.flushWal(true));
+    runFlushed(
+        () -> {
+          database.flushWal(true);
+          if (mark != null) {
+            mark.set(database.getLatestSequenceNumber());
+          }
+        });
   }
 
   @Override
@@ -198,13 +234,13 @@ final class RocksStore implements Store {
     try {
       if (!closed) {
         closed = true;
-        try {
+        try (var _ = mark) {
           pending.flush();
         } finally {
           database.closeE();
         }
       }
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException e) {
       LOG.debug("{} did not close cleanly; only unsynced writes are affected", folder, e);
     } finally {
       options.close();

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ final class ChainMachine implements Machine {
 
   /** What happens on other threads while the next restore has yet to read its folder. */
   Consumer<Path> duringRestore = _ -> {};
+
+  /** Which commands throw, after they have changed the state. */
+  LongPredicate failsOn = _ -> false;
 
   /** The commands that this process has applied itself. */
   long work;
@@ -83,6 +87,9 @@ final class ChainMachine implements Machine {
     count++;
     work++;
     store.put(Keyspace.GATEWAY.key(1).u64(number).toBytes(), new byte[0]);
+    if (failsOn.test(number)) {
+      throw new IllegalStateException("command " + number + " is half applied");
+    }
     witness.command(at, number, count);
     return number;
   }

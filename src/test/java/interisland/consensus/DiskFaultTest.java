@@ -140,7 +140,8 @@ class DiskFaultTest {
     island.write(b, 7);
     island.nodes.forEach(Node::kill);
     Path salvaged =
-        Founding.salvage(b.disk, store -> new ChainMachine(store, new ChainMachine.Witness() {}));
+        Founding.salvage(
+            b.disk, store -> new ChainMachine(store, new ChainMachine.Witness() {}), _ -> {});
     MemoryDisk fresh = new MemoryDisk();
     Founding.refound(
         fresh,

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ final class SimulatedIsland {
     ChainMachine machine;
     Alarms alarms;
     boolean up;
+    LongPredicate failsOn = _ -> false;
 
     Node(String name) {
       member = new Member(name, name + ":1");
@@ -62,6 +64,7 @@ final class SimulatedIsland {
       log =
           new ClusterNode(member, nodes.stream().map(node -> node.member).toList(), around, policy);
       machine = new ChainMachine(log.store(), witness);
+      machine.failsOn = number -> failsOn.test(number);
       ClusterNode own = log;
       log.start(
           machine,
@@ -162,6 +165,9 @@ final class SimulatedIsland {
   /** If set, the voters that readers are stuck at. */
   List<Member> shown;
 
+  /** Whether nodes must have the same state at each position. */
+  boolean compares = true;
+
   /** How long a command seems to take to apply. Set it before any is proposed. */
   long commandNanos;
 
@@ -189,7 +195,7 @@ final class SimulatedIsland {
         @Override
         public void state(long position, long hash, List<Member> voters) {
           State state = new State(hash, voters);
-          if (!history.computeIfAbsent(position, _ -> state).equals(state)) {
+          if (compares && !history.computeIfAbsent(position, _ -> state).equals(state)) {
             throw new AssertionError("nodes disagree at position " + position);
           }
         }
@@ -231,6 +237,10 @@ final class SimulatedIsland {
   /** For a new founding, whose positions mean something else. */
   void forgetHistory() {
     history.clear();
+  }
+
+  long nextCommand() {
+    return commands + 1;
   }
 
   long highestApplied() {

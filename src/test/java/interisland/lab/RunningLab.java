@@ -45,6 +45,16 @@ public final class RunningLab implements AutoCloseable {
         Files.writeString(file, scenario.replace("ZONES", ZONES.toString())), file.getParent());
   }
 
+  /** A lab that another build founds and starts. */
+  public static RunningLab upWith(Path launcher, String name, String scenario) throws IOException {
+    Path folder = folder(name);
+    Path file =
+        Files.writeString(
+            folder.resolve("scenario.toml"), scenario.replace("ZONES", ZONES.toString()));
+    Shell.run(launcher, "lab", "up", file, "--dir", folder).ok();
+    return new RunningLab(Lab.in(folder));
+  }
+
   public static RunningLab up(Path scenario, Path folder) throws IOException {
     Shell.interisland("lab", "up", scenario, "--dir", folder).ok();
     return new RunningLab(Lab.in(folder));

@@ -96,6 +96,24 @@ class TlsNetworkTest {
   }
 
   @Test
+  void connectsAnewToAPeerThatIsDoubted() throws Exception {
+    TlsNetwork receiver = open(OURS);
+    BlockingQueue<byte[]> lastWords = new LinkedBlockingQueue<>();
+    receiver.onHangUp(lastWords::add);
+    TlsNetwork sender = open(OURS);
+    sendUntil(sender, receiver, () -> !received.isEmpty());
+    sendUntil(
+        sender,
+        receiver,
+        () -> {
+          sender.doubt(address(receiver));
+          return !lastWords.isEmpty();
+        });
+    received.clear();
+    sendUntil(sender, receiver, () -> !received.isEmpty());
+  }
+
+  @Test
   void reachesAPeerAgainAfterItRestarts() throws Exception {
     TlsNetwork sender = open(OURS);
     TlsNetwork receiver = open(OURS);
