@@ -372,6 +372,16 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/serve-stale:
+    post:
+      summary: After a restore, serve an origin's zones as held, at the risk of older serials
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: island, in: query, required: true, schema: {type: string}, description: "The origin."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/dismiss:
     post:
       summary: Stop keeping history for a subscriber

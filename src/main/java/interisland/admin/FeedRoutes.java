@@ -5,6 +5,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.feed.FeedCommand;
 import interisland.gateway.Island;
+import interisland.health.Refusal;
 import interisland.http.Call;
 import interisland.http.RouteGroup;
 import interisland.http.Router;
@@ -33,6 +34,7 @@ public final class FeedRoutes implements RouteGroup {
         "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
+    router.post("/v1/admin/serve-stale", call -> aboutIsland(call, this::serveStale), "island");
     router.post("/v1/admin/refill", this::refill, "zone");
     router.get("/v1/admin/trace", this::trace, "zone", "serial");
     router.get("/v1/admin/ticket-limit", this::ticketLimit);
@@ -51,6 +53,13 @@ public final class FeedRoutes implements RouteGroup {
   private void aboutIsland(Call call, Function<String, FeedCommand> command) throws IOException {
     call.grant().require(Right.ADMIN);
     call.json(200, Map.of("changed", orders.give(command.apply(call.required("island")))));
+  }
+
+  private FeedCommand serveStale(String origin) {
+    if (island.state().format() < 2) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
+    }
+    return new FeedCommand.ServeStale(origin);
   }
 
   private void refill(Call call) throws IOException {

@@ -70,6 +70,28 @@ final class FeedCommands {
     }
   }
 
+  @Command(
+      name = "serve-stale",
+      description =
+          "After a restore, serve another island's zones as they are held, before it has confirmed"
+              + " them. Clients may see older serials than they saw before the restore.")
+  static final class ServeStale extends Order {
+    @Parameters(paramLabel = "ORIGIN", description = "The island that the alarm names.")
+    private String origin = "";
+
+    @Override
+    JsonNode send() throws IOException {
+      return post("serve-stale", "island", origin);
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return ("The zones of %s are served as they are held, marked stale. Until it is heard,"
+              + " clients may see older serials and records than they saw before the restore.")
+          .formatted(origin);
+    }
+  }
+
   @Command(name = "refill", description = "Have a fresh full copy of a replica sent.")
   static final class Refill extends Order {
     @Parameters(paramLabel = "ZONE", description = "Another island's zone that is held whole.")

@@ -33,6 +33,7 @@ public final class ScriptReader {
   private final byte[] spelled = new byte[Name.MAX_BYTES];
 
   private int spelledLength;
+  private long editsRead;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ScriptReader(byte[][] fields) {
@@ -60,7 +61,13 @@ public final class ScriptReader {
     for (int i = 0; i < header / 2; i++) {
       newOwner(held, i == 0);
     }
+    editsRead += 1 + edits.count();
     return edits;
+  }
+
+  /** The names and SOAs that the scripts so far have changed. */
+  public long edits() {
+    return editsRead;
   }
 
   /** Writes the fields read since the last call, as {@link ScriptWriter#script} does. */

@@ -36,6 +36,8 @@ final class Gossip {
   private static final long MARGIN_MS = 30_000;
   private static final long MARGIN_REAL_MS = 3000;
   private static final int MAX_DOUBLINGS = 10;
+  private static final int REPEATS_BEFORE_ALARM = 3;
+  private static final String UNANSWERED = "directory-unanswered";
 
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
@@ -119,6 +121,13 @@ final class Gossip {
     }
     peer.repeats = repeat ? peer.repeats + 1 : 0;
     peer.sentAt = now;
+    if (peer.repeats >= REPEATS_BEFORE_ALARM) {
+      book.alarms.raise(
+          UNANSWERED,
+          party,
+          "it does not acknowledge the parties, keys and plans that it is sent again and again."
+              + " Check that it runs, and has our keys");
+    }
     save(peer);
   }
 
@@ -135,6 +144,9 @@ final class Gossip {
       receive(peer, Notice.read(plain));
     } catch (MalformedException e) {
       book.alarms.raise("bad-letter", from, "a notice was discarded: " + e.getMessage());
+    }
+    if (!awaitsKeys(peer) && (peer.confirmed >= book.log.end() || !neighbours().contains(from))) {
+      book.alarms.clear(UNANSWERED, from);
     }
     save(peer);
   }

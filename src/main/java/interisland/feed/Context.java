@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of the feeds borrow from their node. */
 record Context(Replica replica, Ledger ledger, Post post, Directory directory) {
   private static final String PURPOSE = "feed";
+  private static final int ZONE_WORK = 16;
 
   String island() {
     return replica.island();
@@ -42,6 +43,11 @@ record Context(Replica replica, Ledger ledger, Post post, Directory directory) {
   /** Mission time since then. A clock that was set back counts as time gone by. */
   long since(long time) {
     return Math.abs(replica.clock().now() - time);
+  }
+
+  /** Counts a letter's work on so many zones, which compress to almost nothing. */
+  void spendOnZones(long zones) {
+    post.spend(zones * ZONE_WORK);
   }
 
   /** Any thread may call. */

@@ -32,6 +32,9 @@ final class CopyMaker {
   private static final int NAMES_A_BATCH = 8000;
   private static final int ZONES_A_BATCH = 256;
 
+  /** The last parts under one seal stop at this size, as few names may hold much data. */
+  private static final int ENDS_BYTES = 256_000;
+
   private record Ended(Message.CopyEnd end, byte[] leaf) {}
 
   /** One zone's encoding, which one background task at a time advances. */
@@ -165,7 +168,7 @@ final class CopyMaker {
   }
 
   private Message nextMessage(long epoch, Deque<Encoding> left, List<Ended> ended) {
-    while (!left.isEmpty()) {
+    while (!left.isEmpty() && bytes(ended) < ENDS_BYTES) {
       Message.Part part = left.getFirst().next();
       if (!left.getFirst().isDone()) {
         return part;
@@ -175,6 +178,11 @@ final class CopyMaker {
     Message.Sealed<Ended> sealed = Proofs.sign(context, epoch, ended, Ended::leaf);
     SortedMap<Integer, Message.CopyEnd> ends = new TreeMap<>();
     sealed.items().forEach((leaf, each) -> ends.put(leaf, each.end()));
+    ended.clear();
     return new Message.CopyEnds(List.of(new Message.Sealed<>(sealed.seal(), ends)));
+  }
+
+  private static long bytes(List<Ended> ended) {
+    return ended.stream().mapToLong(each -> each.end().last().bytes().length).sum();
   }
 }

@@ -1,6 +1,7 @@
 package interisland.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.codec.ByteReader;
 import interisland.codec.Cbor;
 import interisland.dns.Name;
@@ -74,6 +75,10 @@ final class Feed {
     /** Why the last session was given up, until a message applies again. */
     @Nullable String rejection;
 
+    /** How many sessions have ended at a transaction in a row. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int failures;
+
     /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
     long restoredAt;
 
@@ -91,6 +96,9 @@ final class Feed {
 
   /** Zones to settle before the log entry ends. */
   final SortedSet<Long> touched = new TreeSet<>();
+
+  /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
+  long progress;
 
   private final Context context;
   private Choice wanted;

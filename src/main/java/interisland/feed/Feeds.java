@@ -75,7 +75,7 @@ public final class Feeds implements Subject<FeedCommand> {
     inspector = new Inspector(context, serving);
     post.listen(Post.Channel.CONTROL, sessions);
     for (Lane lane : Lane.values()) {
-      post.listen(lane.channel, (from, letter) -> sessions.read(from, lane, letter));
+      post.listen(lane.channel, sessions.reader(lane));
     }
     ledger.listen(
         new Ledger.Listener() {
@@ -220,6 +220,7 @@ public final class Feeds implements Subject<FeedCommand> {
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt adopt -> orders.adopt(adopt.origin());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
+      case FeedCommand.ServeStale order -> replicas.serveStale(orders.unconfirmed(order.origin()));
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
       case FeedCommand.Report report -> reporter.report(registry().follow(report.origin()));
       case FeedCommand.Resume resume ->

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.health.Refusal;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   static final long MAX_PARKED_BYTES = 1L << 30;
+  private static final int FAILURES_BEFORE_COPY = 3;
 
   private record Place(Feed feed, long session, long letter) {}
 
@@ -156,16 +159,43 @@ final class Inbox {
     return lane == Lane.BULK && body.length > 0 && body[0] == Message.COPIES;
   }
 
-  private void apply(Feed feed, Lane lane, byte[] message) {
+  private void apply(Feed feed, Lane lane, byte[] bytes) {
+    Message message = null;
     try {
-      receiver.apply(feed, lane, Message.decode(message));
-    } catch (MalformedException | Refusal e) {
+      message = Message.decode(bytes);
+      receiver.apply(feed, lane, message);
+    } catch (UncheckedIOException e) {
+      throw e; // our own disk, and not the message
+    } catch (RuntimeException e) {
+      boolean mends = context.replica().format() > 1;
+      if (!mends && !(e instanceof MalformedException || e instanceof Refusal)) {
+        throw e;
+      }
+      if (mends && message != null && feed.origin.equals(feed.state.upstream)) {
+        askForCopies(feed, message);
+      }
       reject(feed, String.valueOf(e.getMessage()));
     }
   }
 
+  /** Transactions that fail each time that the origin itself sends them can only be gone round. */
+  private static void askForCopies(Feed feed, Message message) {
+    Stream<Long> zones =
+        switch (message) {
+          case Message.Segment segment -> Message.items(segment.groups()).map(Message.Run::id);
+          case Message.LastStep last -> Message.items(last.segment().groups()).map(Message.Run::id);
+          case Message.Piece piece -> Stream.of(piece.id());
+          case Message.Bulletin _, Message.Part _, Message.CopyEnds _ -> Stream.empty();
+        };
+    List<Long> held = zones.filter(id -> feed.held(id) != null).toList();
+    if (!held.isEmpty() && ++feed.state.failures >= FAILURES_BEFORE_COPY) {
+      feed.state.failures = 0;
+      feed.state.refills.addAll(held);
+    }
+  }
+
   /** Later letters build on the one that failed, so only a new session can go on. */
-  private static void reject(Feed feed, String reason) {
+  static void reject(Feed feed, String reason) {
     feed.state.rejection =
         "a letter from " + feed.state.upstream + " was rejected, because " + reason;
     feed.abandonSession();

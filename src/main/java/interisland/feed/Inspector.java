@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.health.Alarms;
 import interisland.health.Refusal;
+import interisland.health.Stalls;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,11 +27,13 @@ final class Inspector {
 
   private final Context context;
   private final Serving serving;
+  private final Stalls stalls;
   private Map<Key, String> raised = new LinkedHashMap<>();
 
   Inspector(Context context, Serving serving) {
     this.context = context;
     this.serving = serving;
+    stalls = new Stalls(context.replica().alarms(), "feed-stalled");
   }
 
   FeedStatus status(Registry registry) {
@@ -198,7 +201,18 @@ final class Inspector {
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
       }
+      if (!feed.own && state.unconfirmed && feed.listed() && !feed.holdings.rows().isEmpty()) {
+        now.put(
+            new Key("withheld", feed.origin),
+            "this island was restored, and the zones of "
+                + feed.origin
+                + " miss until it confirms them. To serve what is held meanwhile, marked stale, run"
+                + " `interisland serve-stale "
+                + feed.origin
+                + "`. Clients may then see older serials than they saw before the restore");
+      }
       if (measure) {
+        checkProgress(feed, registry.topology());
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
@@ -208,6 +222,32 @@ final class Inspector {
         .forEach(key -> alarms.clear(key.kind(), key.subject()));
     now.forEach((key, cause) -> alarms.raise(key.kind(), key.subject(), cause));
     raised = now;
+  }
+
+  /** Heartbeats are no progress: they go on while a zone never comes. */
+  private void checkProgress(Feed feed, Topology topology) {
+    boolean waits =
+        !feed.own
+            && topology.isIsland(feed.origin)
+            && feed.state.forked.isEmpty()
+            && feed.state.offeredEpoch <= Math.max(feed.epoch(), feed.state.adoptedEpoch)
+            && (!feed.listed()
+                || !feed.state.refills.isEmpty()
+                || origin(feed, topology).zonesBehind() > 0);
+    if (waits) {
+      stalls.waiting(
+          feed.origin,
+          feed.progress,
+          context.replica().clock().now(),
+          context.replica().loop().nanos(),
+          at -> context.post().roundTrip(feed.origin, at),
+          "zones of it are missing or behind here, and nothing has come for them in three round"
+              + " trips. Check the alarms there and at "
+              + topology.upstream(feed.origin)
+              + ", and the link");
+    } else {
+      stalls.done(feed.origin);
+    }
   }
 
   private void checkBacklog(Feed feed, Subscriber subscriber, Map<Key, String> alarms) {

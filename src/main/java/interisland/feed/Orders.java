@@ -88,6 +88,15 @@ final class Orders {
     restart(feed, feed.state.refills.add(held.listing().id()));
   }
 
+  Feed unconfirmed(String origin) {
+    Feed feed = registry.get().feeds.get(origin);
+    if (feed == null || feed.own || !feed.state.unconfirmed || !feed.listed()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
+    }
+    return feed;
+  }
+
   Held held(Name apex) {
     Zone zone = context.zone(apex);
     Feed feed = zone == null ? null : registry.get().feeds.get(zone.info().origin());

@@ -8,6 +8,7 @@ import interisland.delta.ScriptReader;
 import interisland.dns.Name;
 import interisland.ledger.Draft;
 import interisland.ledger.Ledger;
+import interisland.post.Post;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
  * has been checked against the origin's word. It runs only while a command is applied.
  */
 final class Receiver {
+  private static final int EDIT_WORK = 4;
+
   private final Context context;
   private final Lookahead lookahead;
   private final Replicas replicas;
@@ -62,8 +65,19 @@ final class Receiver {
       case Message.Segment segment -> segment(feed, segment, context.ledger()::draft);
       case Message.Piece piece -> piece(feed, piece);
       case Message.LastStep last -> segment(feed, last.segment(), context.ledger()::resume);
-      case Message.Part part -> copies.apply(feed, part);
-      case Message.CopyEnds ends -> copies.apply(feed, ends);
+      case Message.Part part -> {
+        context.post().spend(Post.WORK_A_COMMAND);
+        copies.apply(feed, part);
+      }
+      case Message.CopyEnds ends -> {
+        context.post().spend(Post.WORK_A_COMMAND);
+        copies.apply(feed, ends);
+      }
+    }
+    if (message instanceof Message.Bulletin bulletin) {
+      context.spendOnZones(bulletin.entries().size() + bulletin.delisted().size());
+    } else {
+      feed.progress++;
     }
   }
 
@@ -106,6 +120,7 @@ final class Receiver {
     if (draft.pieces() != piece.index()) {
       throw new MalformedException("a piece of a transaction does not follow the last");
     }
+    context.post().spend(Post.WORK_A_COMMAND);
     draft.applyEncodedPiece(DeltaCodec.open(piece.encoded()));
     ledger.stage(draft);
   }
@@ -122,6 +137,8 @@ final class Receiver {
       draft.applyEncoded(encoded, run.transactions());
       drafts.put(run.id(), draft);
     }
+    context.spendOnZones(drafts.size());
+    context.post().spend(encoded.edits() * EDIT_WORK);
     byte[] check = feed.origin.equals(feed.state.upstream) ? segment.check() : new byte[0];
     List<Seal.Opened> seals = new ArrayList<>();
     for (Message.Sealed<Message.Run> group : segment.groups()) {
@@ -149,6 +166,7 @@ final class Receiver {
                 feed.touched.add(run.id());
                 feed.state.forked.remove(run.id());
                 feed.state.rejection = null;
+                feed.state.failures = 0;
                 replicas.refresh(feed, feed.catalog.require(run.id()));
               });
     }

@@ -127,6 +127,23 @@ final class Replicas {
     }
   }
 
+  /** Stops waiting for the origin's word after a restore. Its zones are stale until it comes. */
+  void serveStale(Feed feed) {
+    List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
+    long bound = held.stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
+    long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
+    context.editor().setConfirmedAt(feed.origin, stale);
+    feed.state.unconfirmed = false;
+    feed.state.restoredAt = 0;
+    for (Listing listing : held) {
+      Zone zone = context.zone(listing.apex());
+      if (zone != null && zone.info().confirmedAt() > stale) {
+        context.editor().setInfo(zone.apex(), zone.info().withConfirmedAt(stale));
+      }
+      refresh(feed, listing);
+    }
+  }
+
   /** Places every zone again, after the patterns or the suffixes changed. */
   void placeAll(Feed feed) {
     feed.catalog.all().forEach(listing -> place(feed, listing));

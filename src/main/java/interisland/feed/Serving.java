@@ -45,8 +45,7 @@ final class Serving {
     List<Long> forked = new ArrayList<>();
     for (Control.Position position : open.positions()) {
       long sequence = position.sequence();
-      Cursor.Spot spot =
-          position.refill() ? Cursor.Spot.awaitingCopy(sequence) : Cursor.Spot.at(sequence);
+      Cursor.Spot spot = position.refill() ? refill(feed, position) : Cursor.Spot.at(sequence);
       subscriber.cursors.put(
           position.id(),
           new Cursor(spot, 0, sequence, new TreeMap<>(Map.of(island, sequence)), false));
@@ -61,6 +60,13 @@ final class Serving {
       choose(feed, subscriber, open.patterns());
       feed.touched.addAll(subscriber.cursors.keys());
     }
+  }
+
+  /** A kept copy would be followed by the very transactions that a refill may be meant to pass. */
+  private Cursor.Spot refill(Feed feed, Control.Position position) {
+    Zone zone = feed.own && context.replica().format() > 1 ? feed.held(position.id()) : null;
+    long head = zone == null ? 0 : zone.head().sequence();
+    return Cursor.Spot.awaitingCopy(Math.max(position.sequence(), head));
   }
 
   private Subscriber admit(Feed feed, String island, long session, Control.Open open) {
@@ -128,6 +134,7 @@ final class Serving {
     subscriber.choose(patterns);
     subscriber.state.generation = feed.nextNumber();
     if (subscriber.state.epoch == feed.epoch()) {
+      context.spendOnZones(feed.catalog.size());
       feed.catalog.all().forEach(listing -> offer(feed, subscriber, listing));
     }
   }
@@ -147,6 +154,7 @@ final class Serving {
   }
 
   void acknowledge(Feed feed, Subscriber subscriber, Control.Acknowledge acknowledge) {
+    context.spendOnZones(acknowledge.zones().size());
     for (Control.Progress progress : acknowledge.zones()) {
       Cursor cursor = subscriber.cursors.get(progress.id());
       if (cursor != null && !cursor.forked()) {

@@ -29,7 +29,42 @@ final class Sessions implements Post.Reader {
     this.inbox = inbox;
   }
 
-  void read(String from, Lane lane, byte[] letter) {
+  Post.Reader reader(Lane lane) {
+    return new Post.Reader() {
+      @Override
+      public void read(String from, byte[] letter) {
+        Sessions.this.read(from, lane, letter);
+      }
+
+      @Override
+      public void discarded(String from) {
+        rejectAll(from);
+      }
+    };
+  }
+
+  /** The letter may have been of any session, in either role. */
+  @Override
+  public void discarded(String from) {
+    rejectAll(from);
+    for (Feed feed : registry.get().feeds.values()) {
+      Subscriber subscriber = feed.subscribers.get(from);
+      if (subscriber != null && !subscriber.state.suspended) {
+        subscriber.state.suspended = true;
+        sendUnknown(from, feed.origin, subscriber.state.session);
+      }
+    }
+  }
+
+  private void rejectAll(String from) {
+    for (Feed feed : registry.get().feeds.values()) {
+      if (feed.state.open && from.equals(feed.state.upstream)) {
+        Inbox.reject(feed, "it could not be read");
+      }
+    }
+  }
+
+  private void read(String from, Lane lane, byte[] letter) {
     Envelope envelope = Envelope.decode(letter);
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed != null) {
@@ -47,6 +82,7 @@ final class Sessions implements Post.Reader {
     }
     switch (control.body()) {
       case Control.Open open -> {
+        context.spendOnZones(open.positions().size());
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
           registry.get().changed(origin);

@@ -320,7 +320,11 @@ public final class Link {
     byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
     pacer.sent(window, datagram.length);
     neighbour.sent(datagram.length);
-    node.wire().send(window.to(), datagram);
+    if (frame instanceof Frame.Source || frame instanceof Frame.Repair) {
+      node.wire().send(window.to(), datagram);
+    } else {
+      node.wire().answer(window.to(), datagram);
+    }
     return 0;
   }
 

@@ -16,12 +16,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A node's link socket. A neighbour with several addresses is sent to at one: the one that its last
- * bundle came from, or the next after a silence. The link loop sends; a thread of its own receives.
+ * bundle came from, or the next after a silence. An authentic bundle from an address that is not
+ * listed adds that one, since a neighbour may replace its gateways. It gets a copy of each answer,
+ * and data only in its turn, as it may be a replay or a socket that only sends. The link loop
+ * sends; a thread of its own receives.
  */
 public final class UdpWire implements Wire, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UdpWire.class);
@@ -37,6 +41,7 @@ public final class UdpWire implements Wire, AutoCloseable {
   private Map<String, List<InetSocketAddress>> neighbours;
   private final Alarms alarms;
   private final Map<String, Integer> chosen = new HashMap<>();
+  private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
 
@@ -68,7 +73,8 @@ public final class UdpWire implements Wire, AutoCloseable {
 
   /** Takes on other addresses. Call it on the link's loop. */
   public void use(Map<String, List<InetSocketAddress>> addresses) {
-    chosen.keySet().removeIf(party -> !addresses(party).equals(addresses.get(party)));
+    chosen.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
+    unlisted.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
     neighbours = addresses;
   }
 
@@ -79,7 +85,19 @@ public final class UdpWire implements Wire, AutoCloseable {
       fail(party, "this node's config has no address for it under [neighbours]");
       return;
     }
-    InetSocketAddress address = addresses.get(chosen.getOrDefault(party, 0));
+    send(party, addresses.get(chosen.getOrDefault(party, 0)), datagram);
+  }
+
+  @Override
+  public void answer(String party, byte[] datagram) {
+    send(party, datagram);
+    InetSocketAddress other = unlisted.get(party);
+    if (other != null && chosen.getOrDefault(party, 0) < listed(party).size()) {
+      send(party, other, datagram);
+    }
+  }
+
+  private void send(String party, InetSocketAddress address, byte[] datagram) {
     try {
       channel.send(ByteBuffer.wrap(datagram), address);
       if (failing.remove(party)) {
@@ -101,6 +119,13 @@ public final class UdpWire implements Wire, AutoCloseable {
   }
 
   private List<InetSocketAddress> addresses(String party) {
+    InetSocketAddress other = unlisted.get(party);
+    return other == null
+        ? listed(party)
+        : Stream.concat(listed(party).stream(), Stream.of(other)).toList();
+  }
+
+  private List<InetSocketAddress> listed(String party) {
     return neighbours.getOrDefault(party, List.of());
   }
 
@@ -131,8 +156,13 @@ public final class UdpWire implements Wire, AutoCloseable {
   }
 
   private void heard(String party, SocketAddress from) {
-    if (from instanceof InetSocketAddress address && addresses(party).contains(address)) {
-      chosen.put(party, addresses(party).indexOf(address));
+    if (from instanceof InetSocketAddress address) {
+      if (listed(party).contains(address)) {
+        chosen.put(party, listed(party).indexOf(address));
+        unlisted.remove(party);
+      } else {
+        unlisted.put(party, address);
+      }
     }
   }
 }

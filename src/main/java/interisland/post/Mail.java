@@ -6,16 +6,19 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
+import interisland.health.FadingAlarms;
 import interisland.link.Custody;
 import interisland.link.Lane;
 import interisland.link.Parcel;
 import interisland.link.Ranges;
 import interisland.link.Topology;
+import interisland.link.Transit;
 import interisland.state.Replica;
 import interisland.trust.Keyring;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +50,10 @@ final class Mail {
       1 + Math.ceilDiv(Post.MAX_LETTER_BYTES, Circulars.PIECE_BYTES);
   private static final int RECEIPT_BYTES_PER_CHANNEL = 200;
 
-  /** One command delivers letters until they pass this size, counting each as at least 256. */
-  private static final int DELIVERY_BYTES = 32 << 10;
+  private static final int LEAST_WORK = 256;
+
+  private static final List<Post.Channel> BY_PRIORITY =
+      CHANNELS.stream().sorted(Comparator.comparingInt(Mail::priority)).toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
 
@@ -59,6 +64,8 @@ final class Mail {
   private final Supplier<Topology> topology;
   private final BiConsumer<Lane, Parcel> dispatch;
   private final Map<Post.Channel, Post.Reader> readers = new EnumMap<>(Post.Channel.class);
+  private final FadingAlarms badLetters;
+  private long budget;
 
   Mail(
       Replica replica,
@@ -71,14 +78,16 @@ final class Mail {
     this.dispatch = dispatch;
     enclosures = new Enclosures(replica.store(), this::keep);
     keyAlarms = new KeyAlarms(replica.alarms());
+    badLetters = new FadingAlarms(replica.alarms(), "bad-letter", Transit.QUIET_MS);
   }
 
   void clearOldAlarms() {
     keyAlarms.clearOld(replica.clock().now());
+    badLetters.clearOld(replica.clock().now());
   }
 
   static int priority(Post.Channel channel) {
-    return 1 + channel.code();
+    return 1 + (channel == Post.Channel.BULK ? Post.Channel.DELTA : channel).code();
   }
 
   void listen(Post.Channel channel, Post.Reader reader) {
@@ -171,7 +180,7 @@ final class Mail {
     try {
       receive(correspondents.change(from), Sheet.read(plain));
     } catch (MalformedException e) {
-      replica.alarms().raise("bad-letter", from, String.valueOf(e.getMessage()));
+      badLetters.raise(from, String.valueOf(e.getMessage()), replica.clock().now());
     }
   }
 
@@ -181,23 +190,28 @@ final class Mail {
     try {
       enclosures.receive(from == null ? null : correspondents.change(from), enclosure);
     } catch (MalformedException e) {
-      replica.alarms().raise("bad-letter", requireNonNull(from), String.valueOf(e.getMessage()));
+      badLetters.raise(requireNonNull(from), String.valueOf(e.getMessage()), replica.clock().now());
     }
   }
 
   /** Delivers a bounded number of letters, down to this channel. */
   void deliver(Post.Channel lowest) {
-    int budget = DELIVERY_BYTES;
+    budget = Post.WORK_A_COMMAND;
     List<Correspondent> ready =
         correspondents.busy().stream().filter(Correspondent::hasLetter).toList();
-    for (Post.Channel channel : CHANNELS.subList(0, lowest.code() + 1)) {
+    for (Post.Channel channel : BY_PRIORITY.subList(0, BY_PRIORITY.indexOf(lowest) + 1)) {
       for (Correspondent each : ready) {
         Correspondent them = correspondents.change(each.island);
         while (budget > 0 && them.on(channel).hasWholeLetter()) {
-          budget -= Math.max(256, deliverOne(them, channel));
+          int bytes = deliverOne(them, channel);
+          budget -= Math.max(LEAST_WORK, bytes);
         }
       }
     }
+  }
+
+  void spend(long work) {
+    budget -= replica.format() > 1 ? work : 0;
   }
 
   private void receive(Correspondent them, Sheet sheet) {
@@ -331,12 +345,13 @@ final class Mail {
       throw e; // our own disk: other nodes will not have skipped the letter
     } catch (RuntimeException e) {
       LOG.warn("discarded a {} letter from {}", channel, them.island, e);
-      replica
-          .alarms()
-          .raise(
-              "bad-letter",
-              them.island,
-              "a " + channel + " letter was discarded: " + e.getMessage());
+      badLetters.raise(
+          them.island,
+          "a " + channel + " letter was discarded, and is asked for again: " + e.getMessage(),
+          replica.clock().now());
+      if (reader != null && replica.format() > 1) {
+        reader.discarded(them.island);
+      }
     }
     return letter.size();
   }

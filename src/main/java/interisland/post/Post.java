@@ -13,19 +13,22 @@ public interface Post {
   int MAX_LETTER_BYTES = 1 << 20;
   int MAX_HEAD_BYTES = 512;
 
-  /** In order of priority. Each has one owner. */
+  /** A command delivers letters until they come to this. A byte counts as 1. */
+  int WORK_A_COMMAND = 32 << 10;
+
+  /** Each has one owner. They go in this order, but {@link #BULK} takes turns with deltas. */
   enum Channel {
     /** Subscriptions and acknowledgements of feeds. */
     CONTROL,
-    /** Keys, parties and plans. */
-    DIRECTORY,
+    /** Requests and replies that others may overtake. Only for an island that reads format 2. */
+    BULK,
     REQUEST,
     REPLY,
     DELTA,
     COPY;
 
     /** Its number on the link and on disk. */
-    @SuppressWarnings("EnumOrdinal") // the order is the format, and the priority
+    @SuppressWarnings("EnumOrdinal") // the order is the format
     int code() {
       return ordinal();
     }
@@ -38,6 +41,12 @@ public interface Post {
      * alarm.
      */
     void read(String from, byte[] letter);
+
+    /**
+     * In format 2, {@link #read} has just thrown. Later letters may build on the one that is lost,
+     * so start afresh with that island.
+     */
+    default void discarded(String from) {}
 
     /**
      * That island was restored or rebuilt, and has forgotten us. Letters in flight either way are
@@ -53,6 +62,12 @@ public interface Post {
   default int format(String island) {
     return 1;
   }
+
+  /**
+   * For a reader whose letter took more work than its size suggests, so that fewer share a command.
+   * {@link #WORK_A_COMMAND} is about 10 ms.
+   */
+  default void spend(long work) {}
 
   void listen(Channel channel, Reader reader);
 

@@ -42,6 +42,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private static final long MAX_UNACKNOWLEDGED = Mail.MAX_AHEAD / 2;
 
   private static final long ROLE_POLL_MS = 100;
+  private static final long ALARM_POLL_MS = 10_000;
   private static final byte[] SENDER = Keyspace.POST.key(6).toBytes();
 
   private record Running(Link link, Intake intake, Loop loop) {}
@@ -87,6 +88,8 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   public void start(Wire wire, Loop linkLoop, RandomGenerator random) {
     surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);
     replica.loop().repeat(ROLE_POLL_MS, this::poll);
+    StreamAlarms alarms = new StreamAlarms(replica, this);
+    replica.loop().repeat(ALARM_POLL_MS, () -> correspondents.all().forEach(alarms::check));
   }
 
   /** See {@link Link#receive}. Call it on the link's loop. */
@@ -98,6 +101,11 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   @Override
   public int format(String island) {
     return correspondents.format(island);
+  }
+
+  @Override
+  public void spend(long work) {
+    mail.spend(work);
   }
 
   @Override
@@ -172,7 +180,8 @@ public final class PostOffice implements Post, Subject<PostCommand> {
 
       @Override
       public boolean canReach(String party) {
-        return room(party, Channel.DIRECTORY) > 0;
+        Link link = linkTo(party, Channel.CONTROL);
+        return link != null && link.room(party, Parcel.NOTICE_PRIORITY) > 0;
       }
     };
   }
@@ -377,7 +386,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     long delivered = 0;
     for (Channel channel : Mail.CHANNELS) {
       Lane lane = new Lane(Mail.priority(channel), them.island, replica.island());
-      queued += running == null ? 0 : running.link.queued(lane);
+      queued += running == null || channel == Channel.BULK ? 0 : running.link.queued(lane);
       sent += them.on(channel).next;
       received += them.on(channel).received.size();
       delivered += them.on(channel).delivered;

@@ -49,6 +49,34 @@ class UdpWireTest {
   }
 
   @Test
+  void answersAnAuthenticAddressThatIsNotListedAndTriesItAfterASilence() throws Exception {
+    try (var listed = new DatagramSocket(ANY_PORT);
+        var moved = new DatagramSocket(ANY_PORT);
+        var loop = new ThreadLoop("link");
+        var wire = UdpWire.open(ANY_PORT, Map.of("mars", List.of(address(listed))), new Alarms())) {
+      wire.send("mars", new byte[] {1});
+      DatagramPacket packet = receive(listed);
+      wire.start(
+          loop,
+          _ -> {
+            loop.execute(
+                () -> {
+                  wire.send("mars", new byte[] {2});
+                  wire.answer("mars", new byte[] {3});
+                  wire.silent("mars");
+                  wire.send("mars", new byte[] {4});
+                });
+            return Optional.of("mars");
+          });
+      moved.send(packet);
+      assertThat(receive(listed).getData()[0]).isEqualTo((byte) 2);
+      assertThat(receive(listed).getData()[0]).isEqualTo((byte) 3);
+      assertThat(receive(moved).getData()[0]).isEqualTo((byte) 3);
+      assertThat(receive(moved).getData()[0]).isEqualTo((byte) 4);
+    }
+  }
+
+  @Test
   void aNeighbourWithoutAnAddressRaisesAnAlarm() throws IOException {
     Alarms alarms = new Alarms();
     try (var wire = UdpWire.open(ANY_PORT, Map.of(), alarms)) {

@@ -2,6 +2,7 @@ package interisland.post;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.codec.MalformedException;
 import interisland.state.LocalReplica;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 
 /** A post for tests of its users: letters cross after a delay, and wait while a link is closed. */
 public final class MemoryPost implements Post {
@@ -21,6 +23,12 @@ public final class MemoryPost implements Post {
   public static final class Network {
     public final List<Letter> sent = new ArrayList<>();
     public long delayMs = 50;
+
+    /** Whether an unreadable letter is discarded, as the real post does, or fails the test. */
+    public boolean discards;
+
+    /** What becomes of each letter that is sent. */
+    public UnaryOperator<Letter> damage = letter -> letter;
 
     /** What islands have said that they read, where it is not 2. */
     public final Map<String, Integer> formats = new HashMap<>();
@@ -78,7 +86,18 @@ public final class MemoryPost implements Post {
 
   /** Hands this island a letter at once, as a test of bad input does. */
   public void receive(Letter letter) {
-    replica.entry(() -> readers.get(letter.channel()).read(letter.from(), letter.bytes()));
+    Reader reader = readers.get(letter.channel());
+    replica.entry(
+        () -> {
+          try {
+            reader.read(letter.from(), letter.bytes());
+          } catch (MalformedException e) {
+            if (!network.discards) {
+              throw e;
+            }
+            reader.discarded(letter.from());
+          }
+        });
   }
 
   @Override
@@ -94,7 +113,7 @@ public final class MemoryPost implements Post {
   @Override
   public void send(String to, Channel channel, byte[] bytes) {
     assertThat(bytes.length).isLessThanOrEqualTo(MAX_LETTER_BYTES);
-    Letter letter = new Letter(replica.state.island(), to, channel, bytes);
+    Letter letter = network.damage.apply(new Letter(replica.state.island(), to, channel, bytes));
     network.sent.add(letter);
     long dueNanos = replica.state.loop().nanos() + network.delayMs * 1_000_000;
     queued.add(new Waiting(Math.max(dueNanos, network.notBeforeNanos), letter));

@@ -75,6 +75,22 @@ class PostTest {
     assertThat(space.runUntil(() -> a.post().format("b") == 2, HOUR)).isTrue();
   }
 
+  @Test
+  void lettersThatGoUnacknowledgedRaiseAnAlarmUntilTheyAre() {
+    Space space = pair(1, RATE, MINUTE);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    space.direction("b", "a").down = true;
+    a.write("b", Channel.BULK, 1, 100);
+    space.run(6 * MINUTE);
+    assertThat(b.read("a", Channel.BULK)).isOne();
+    assertThat(a.alarms.active()).isEmpty();
+    space.run(3 * MINUTE);
+    assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("unacknowledged");
+    space.direction("b", "a").down = false;
+    assertThat(space.runUntil(() -> a.alarms.active().isEmpty(), HOUR)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1000, 2", "5000, 1000, 20", "1000, 2000000, 4000", "1, 1000000000, 8000"})
   void keepsToTheRateAndFillsIt(double speed, long rate, int kilobytes) {
@@ -300,8 +316,12 @@ class PostTest {
     Orbiter r = new Orbiter(space, "r");
     a.write("b", Channel.DELTA, 1, 100);
 
-    BooleanSupplier alarmed = () -> !a.alarms.active().isEmpty() || !r.alarms.active().isEmpty();
+    BooleanSupplier alarmed =
+        () ->
+            a.alarms.active().stream().anyMatch(alarm -> !alarm.kind().equals("unacknowledged"))
+                || !r.alarms.active().isEmpty();
     assertThat(space.runUntil(alarmed, 10 * MINUTE)).isFalse();
+    assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("unacknowledged");
     assertThat(a.status().heldParcels() + r.relay.parcels()).isBetween(1L, 4L);
 
     var _ = new Orbiter(space, "t");

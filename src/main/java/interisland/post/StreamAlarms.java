@@ -1,0 +1,57 @@
+package interisland.post;
+
+import interisland.health.Stalls;
+import interisland.state.Replica;
+
+/** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
+final class StreamAlarms {
+  private final Replica replica;
+  private final Post post;
+  private final Stalls outgoing;
+  private final Stalls incoming;
+
+  StreamAlarms(Replica replica, Post post) {
+    this.replica = replica;
+    this.post = post;
+    outgoing = new Stalls(replica.alarms(), "unacknowledged");
+    incoming = new Stalls(replica.alarms(), "stream-gap");
+  }
+
+  void check(Correspondent them) {
+    long settled = 0;
+    long delivered = 0;
+    boolean gap = false;
+    for (Correspondent.Streams streams : them.channels) {
+      // Only streams that wait count, so that a lively one does not hide one that is stuck.
+      settled += streams.unacknowledged.isEmpty() ? 0 : streams.settled() + 1;
+      if (streams.received.size() > streams.delivered) {
+        gap = true;
+        delivered += streams.received.firstAbsent(0) + 1;
+      }
+    }
+    check(
+        outgoing,
+        them.island,
+        settled > 0,
+        settled,
+        "our letters to it go unacknowledged, though the plan has had time for three round trips."
+            + " They are sent again. Check that island, the relays between, and their addresses");
+    check(
+        incoming,
+        them.island,
+        gap,
+        delivered,
+        "its letters wait behind a piece that has not come in three round trips. Check that"
+            + " island's alarms, and the relays between");
+  }
+
+  private void check(Stalls stalls, String island, boolean waits, long progress, String cause) {
+    if (waits) {
+      long now = replica.clock().now();
+      stalls.waiting(
+          island, progress, now, replica.loop().nanos(), at -> post.roundTrip(island, at), cause);
+    } else {
+      stalls.done(island);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package interisland.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.feed.Archipelago.Island;
+import interisland.ledger.Draft;
+import interisland.post.MemoryPost.Letter;
+import interisland.post.Post;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A feed that cannot go on says so and mends itself. */
+class RepairTest {
+  private final Archipelago sea = new Archipelago("earth-mars");
+  private final Island earth = sea.found("earth");
+  private final Island mars = sea.found("mars", "earth.");
+
+  @BeforeEach
+  void fill() {
+    sea.awaitEqual("earth", earth, mars);
+    sea.run(60_000);
+    sea.network.discards = true;
+  }
+
+  private void cutShort(Predicate<Letter> which, int keep) {
+    sea.network.damage =
+        letter ->
+            which.test(letter)
+                ? new Letter(
+                    letter.from(),
+                    letter.to(),
+                    letter.channel(),
+                    Arrays.copyOf(letter.bytes(), keep))
+                : letter;
+  }
+
+  private static boolean is(Letter letter, Class<? extends Message> kind) {
+    return letter.channel() != Post.Channel.CONTROL
+        && kind.isInstance(Message.decode(Envelope.decode(letter.bytes()).body()));
+  }
+
+  @Test
+  void anUnreadableLastLetterIsSentAgain() {
+    cutShort(letter -> is(letter, Message.Segment.class), 2);
+    earth.edit("earth");
+    sea.run(1000);
+    assertThat(mars.zone("earth").head()).isNotEqualTo(earth.zone("earth").head());
+    sea.network.damage = letter -> letter;
+    sea.awaitEqual("earth", earth, mars);
+  }
+
+  @Test
+  void anUnreadableSubscriptionIsMadeAgain() {
+    earth.add("more.earth", 5);
+    cutShort(
+        letter ->
+            letter.channel() == Post.Channel.CONTROL
+                && Control.decode(letter.bytes()).body() instanceof Control.Widen,
+        2);
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    sea.awaitEqual("more.earth", earth, mars);
+  }
+
+  @Test
+  void aTransactionThatNeverAppliesIsGoneRoundByACopy() {
+    sea.network.damage =
+        letter -> {
+          if (!is(letter, Message.Segment.class)) {
+            return letter;
+          }
+          Envelope old = Envelope.decode(letter.bytes());
+          Message.Segment segment = (Message.Segment) Message.decode(old.body());
+          byte[] body = new Message.Segment(segment.groups(), new byte[1], new byte[0]).encode();
+          byte[] bytes = new Envelope("earth", old.session(), old.after(), false, body).encode();
+          return new Letter(letter.from(), letter.to(), letter.channel(), bytes);
+        };
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, mars);
+    sea.run(60_000);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void aZoneThatNeverComesRaisesAnAlarmWhereItIsMissed() {
+    earth.add("more.earth", 5);
+    cutShort(letter -> is(letter, Message.CopyEnds.class), 12);
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    sea.run(300_000);
+    assertThat(mars.alarms()).anyMatch(alarm -> alarm.startsWith("feed-stalled earth"));
+    sea.network.damage = letter -> letter;
+    sea.awaitEqual("more.earth", earth, mars);
+    sea.run(60_000);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void manyZonesOfFewNamesAndMuchDataAllFill() {
+    Random random = new Random(1);
+    List<String> apexes = IntStream.range(0, 110).mapToObj(i -> "z" + i + ".earth").toList();
+    for (String apex : apexes) {
+      earth.add(apex, 0);
+      earth.replica.entry(
+          () -> {
+            Draft draft = earth.ledger.draft(Name.of(apex));
+            for (int i = 0; i < 12; i++) {
+              byte[] data = new byte[60_000];
+              random.nextBytes(data);
+              Rr record = new Rr(Name.of("k" + i + "." + apex), 999, 60, data);
+              Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
+              draft.apply(new Delta(soa, List.of(), List.of(record)));
+            }
+            earth.ledger.commit(draft);
+          });
+    }
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    apexes.forEach(apex -> sea.awaitEqual(apex, earth, mars));
+  }
+
+  @Test
+  void aRestoredIslandInABlackoutSaysSoAndServesStaleOnOrder() {
+    assertThatThrownBy(() -> mars.order(new FeedCommand.ServeStale("earth")))
+        .hasMessageContaining("no zones of earth are withheld");
+    sea.network.open = (from, to) -> false;
+    earth.edit("earth");
+    mars.restore();
+    sea.run(2000);
+    assertThat(mars.zone("earth").info().withheld()).isTrue();
+    assertThat(mars.alarms()).singleElement().asString().startsWith("withheld earth");
+    mars.order(new FeedCommand.ServeStale("earth"));
+    mars.restart();
+    sea.run(2000);
+    assertThat(mars.zone("earth").info().withheld()).isFalse();
+    assertThat(mars.ageMs("earth")).isGreaterThan(Archipelago.BOUND_MS);
+    assertThat(mars.alarms()).isEmpty();
+    sea.network.open = (from, to) -> true;
+    sea.awaitEqual("earth", earth, mars);
+    sea.run(120_000);
+    assertThat(mars.ageMs("earth")).isLessThan(120_000);
+  }
+}
