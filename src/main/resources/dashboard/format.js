@@ -11,8 +11,14 @@ export const text = (className, ...children) => element("span", className, ...ch
 
 export const note = (words) => element("p", "faint", words);
 
+/** Leaves what has not changed, so that text which is selected stays selected. */
 export function show(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  const old = document.getElementById(id);
+  const next = old.cloneNode();
+  next.append(...children);
+  if (!next.isEqualNode(old)) {
+    old.replaceChildren(...next.childNodes);
+  }
 }
 
 export function table(headings, rows) {
@@ -55,7 +61,7 @@ export async function call(path) {
   const reply = await fetch(path, { signal: AbortSignal.timeout(15000) });
   const body = await reply.json();
   if (body.error) {
-    throw new Error(body.error);
+    throw Object.assign(new Error(body.error), { final: reply.status === 404 });
   }
   return body;
 }

@@ -3,25 +3,44 @@ import { call, duration, element, instant, note, pause, show, text } from "./for
 
 let latest = 0;
 
-export async function lookUp(form) {
+export function lookUp(form) {
+  const fields = [...new FormData(form)].map(([key, value]) => [key, value.trim()]);
+  return follow(new URLSearchParams(fields), null);
+}
+
+/** The page's address keeps the ticket, so a reload or a bookmark goes on following it. */
+export function resumeTicket() {
+  const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket");
+  return ticket && follow(null, ticket);
+}
+
+async function follow(query, first) {
   const mine = ++latest;
-  const query = new URLSearchParams(
-    [...new FormData(form)].map(([key, value]) => [key, value.trim()]),
-  );
-  let ticket = null;
+  let ticket = first;
+  const remember = () =>
+    history.replaceState(null, "", ticket ? `#${new URLSearchParams({ ticket })}` : "#");
+  remember();
+  show("ticket");
+  show("answer", note("Asking…"));
   do {
-    let shown;
-    try {
-      const answer = await call(
-        ticket ? `v1/tickets/${encodeURIComponent(ticket)}` : `v1/lookup?${query}`,
-      );
-      ticket = answer.status === "pending" ? answer.ticket : null;
-      shown = ticket ? pending(answer) : answered(answer);
-    } catch (error) {
-      shown = [element("p", "bad", error.message)];
+    const answer = await call(
+      ticket ? `v1/tickets/${encodeURIComponent(ticket)}` : `v1/lookup?${query}`,
+    ).catch((error) => error);
+    if (mine !== latest) {
+      return;
     }
-    if (mine === latest) {
-      show("answer", ...shown);
+    if (answer instanceof Error) {
+      show("answer", element("p", "bad", answer.message));
+      ticket = answer.final ? null : ticket;
+    } else if (answer.status === "pending") {
+      ticket = answer.ticket;
+      remember();
+      show("ticket", "Ticket ", element("code", "", ticket));
+      show("answer", ...pending(answer));
+    } else {
+      ticket = null;
+      const name = answer.name ?? query.get("name");
+      show("answer", ...answered(answer), note(`For ${name}, as of ${instant(Date.now())}.`));
     }
     await pause(1000);
   } while (ticket && mine === latest);
@@ -29,7 +48,7 @@ export async function lookUp(form) {
 
 function pending(answer) {
   return [
-    element("p", "", text("warn", "Pending."), ` Ticket ${answer.ticket}`),
+    element("p", "warn", "Pending."),
     note(
       answer.expected_at
         ? `The reply is expected at ${instant(answer.expected_at)}, and will appear here.`

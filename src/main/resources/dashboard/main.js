@@ -1,46 +1,78 @@
-import { call, instant, pause, show, text } from "./format.js";
-import { lookUp } from "./lookup.js";
+import { call, instant, note, pause, show, text } from "./format.js";
+import { lookUp, resumeTicket } from "./lookup.js";
 import { showAlarms, showBacklog, showNodes, showTiles, showZones } from "./panels.js";
 import { refreshTimeline } from "./timeline.js";
 
 const MIN_PAUSE_MS = 1000;
+const MAX_PAUSE_MS = 10000;
 
 /** A node with many zones takes longer to describe, and is asked that much less often. */
 const PAUSE_FACTOR = 20;
 
+/** How late a refresh may be before what is shown counts as out of date. */
+const GRACE_MS = 2500;
+
+/** The quickest of these is what a refresh costs. One slow reply says nothing of the next. */
+let recentMs = [0, 0];
+let freshUntil = Date.now() + 2 * GRACE_MS;
+let shown = null;
+
 async function refresh() {
+  const started = Date.now();
   const status = await call("v1/status");
-  // A node that is catching up may not have the plan yet.
-  const plan = await refreshTimeline().catch(() => null);
+  const plan = await drawPlan(status);
+  shown = status;
   document.title = `${status.node} · Interisland`;
-  document.getElementById("filter").oninput = () => showZones(status);
   show("island", status.island);
-  show("clock", text("faint", `Mission time ${instant(status.time)}`));
+  show("health", text(status.health === "ok" ? "good" : "bad", status.summary));
+  show("clock", text("faint", `Mission time ${instant(status.time)} · version ${status.version}`));
   for (const panel of [showAlarms, showTiles, showZones, showBacklog, showNodes]) {
     panel(status, plan);
   }
+  document.querySelector("main").classList.remove("outdated");
+  recentMs = [...recentMs.slice(-2), Date.now() - started];
+  const usual = Math.min(...recentMs);
+  const wait = Math.min(MAX_PAUSE_MS, Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usual));
+  freshUntil = Date.now() + wait + 2 * usual + GRACE_MS;
+  return wait;
 }
 
-document.getElementById("span").onchange = refreshTimeline;
+/** A node that is catching up may not have the plan yet. */
+function drawPlan(status) {
+  return refreshTimeline(status).catch(() => {
+    show("timeline", note("Unknown: this node cannot give the plan now."));
+    return null;
+  });
+}
+
+function outdate(why) {
+  show("health", text("bad", `Health unknown: ${why}. What is shown is out of date.`));
+  document.querySelector("main").classList.add("outdated");
+}
+
+/** A paused node fails no call, and a hidden or sleeping page makes none. */
+function checkAge() {
+  if (Date.now() > freshUntil && !document.querySelector("main.outdated")) {
+    outdate("this node has not answered lately");
+  }
+}
+
+document.getElementById("span").onchange = () => shown && drawPlan(shown);
+document.getElementById("filter").oninput = () => shown && showZones(shown);
 document.getElementById("lookup").onsubmit = (event) => {
   event.preventDefault();
   lookUp(event.target);
 };
+document.onvisibilitychange = checkAge;
+setInterval(checkAge, 250);
+resumeTicket();
 
 for (;;) {
-  const started = performance.now();
-  let outdated = false;
-  if (!document.hidden) {
-    await refresh().catch((error) => {
-      outdated = true;
-      show(
-        "clock",
-        text("bad", `This node does not answer (${error.message}). What is shown is out of date.`),
-      );
-    });
-    document.querySelector("main").classList.toggle("outdated", outdated);
+  let wait = MIN_PAUSE_MS;
+  try {
+    wait = document.hidden ? wait : await refresh();
+  } catch (error) {
+    outdate(`this node does not answer (${error.message})`);
   }
-  await pause(
-    outdated ? MIN_PAUSE_MS : Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * (performance.now() - started)),
-  );
+  await pause(wait);
 }

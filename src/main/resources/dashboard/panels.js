@@ -1,10 +1,20 @@
 // The panels that show a node's status.
 import { bar, count, duration, element, metric, note, show, table, text } from "./format.js";
+import { isSilent } from "./timeline.js";
 
 const MAX_ROWS = 25;
 
+/** An origin whose link is open sends a heartbeat at least this often. */
+const HEARTBEAT_MS = 300000;
+
+/** Data counts as arriving for this long after the last of it. */
+const ARRIVING_MS = 5000;
+
 /** For each origin whose backlog is draining: the time and the size when it was first seen. */
 const drains = new Map();
+
+/** For each origin: its last heartbeat, the pieces received, and when more last came without one. */
+const arrivals = new Map();
 
 export function showAlarms(status) {
   show(
@@ -14,6 +24,7 @@ export function showAlarms(status) {
         "div",
         "alarm",
         element("strong", "bad", `${alarm.kind}: ${alarm.subject}`),
+        text("faint", ` says ${alarm.node}`),
         element("p", "", alarm.cause),
       ),
     ),
@@ -34,9 +45,7 @@ export function showTiles(status, plan) {
     zone: "",
   });
   const stale = status.zones.filter((zone) => zone.stale).length;
-  const planned = (plan?.links ?? []).filter((link) => link.next);
-  const last = planned.reduce((a, b) => (b.next.start_ms > a.next.start_ms ? b : a), planned[0]);
-  const wait = last ? (last.next.start_ms - plan.now_ms) / 1000 : 0;
+  const unknown = (title) => tile(title, "faint", "Unknown", "this node is not current");
   show(
     "tiles",
     tile(
@@ -45,25 +54,49 @@ export function showTiles(status, plan) {
       status.answering ? "Answering" : "Refusing",
       `${status.node}, ${status.role}`,
     ),
-    tile(
-      "Oldest replica",
-      stale ? "warn" : "",
-      oldest.zone ? duration(oldest.age_s) : "None",
-      `${count(stale)} of ${count(status.zones.length)} zones stale`,
-    ),
-    wait > 0
-      ? tile("Next contact", "warn", `in ${duration(wait)}`, `${last.from} → ${last.to}`)
-      : tile("Contacts", last ? "good" : "faint", last ? "Open" : "None", "by the plan"),
-    tile(
-      "Open tickets",
-      "",
-      count(status.tickets_open),
-      `names requested so far: ${count(status.requests_sent)}`,
-    ),
+    status.answering
+      ? tile(
+          "Oldest replica",
+          stale ? "warn" : "",
+          oldest.zone ? duration(oldest.age_s) : "None",
+          `${count(stale)} of ${count(status.zones.length)} zones stale`,
+        )
+      : unknown("Oldest replica"),
+    status.answering && plan ? tile(...contact(status, plan)) : unknown("Contacts"),
+    status.answering
+      ? tile(
+          "Open tickets",
+          "",
+          count(status.tickets_open),
+          `names requested so far: ${count(status.requests_sent)}`,
+        )
+      : unknown("Open tickets"),
   );
 }
 
+/** The state of this island's own links. */
+function contact(status, plan) {
+  const own = plan.links.filter((link) => [link.from, link.to].includes(status.island));
+  const names = (link) => `${link.from} → ${link.to}`;
+  const [first] = own.filter((link) => link.next).sort((a, b) => a.next.start_ms - b.next.start_ms);
+  if (!first) {
+    return ["Contacts", own.length ? "bad" : "faint", "None", "the plan has no more"];
+  }
+  const silent = own.find((link) => isSilent(link, status));
+  if (silent) {
+    return ["Contacts", "bad", "Silent", names(silent)];
+  }
+  const wait = (first.next.start_ms - plan.now_ms) / 1000;
+  return wait > 0
+    ? ["Next contact", "warn", `in ${duration(wait)}`, names(first)]
+    : ["Contacts", "", "Open", `${names(first)}, by the plan`];
+}
+
 export function showZones(status) {
+  if (!status.answering) {
+    show("zones", note("Unknown: this node is not current."));
+    return;
+  }
   const wanted = document.getElementById("filter").value.trim().toLowerCase();
   const used = (zone) => (zone.age_s ?? 0) / Math.max(1, zone.stale_after_s);
   const zones = status.zones
@@ -93,8 +126,8 @@ export function showZones(status) {
 }
 
 export function showBacklog(status) {
-  if (!status.feeds) {
-    show("backlog", note("The node is too busy to say, or is catching up."));
+  if (!status.feeds || !status.answering) {
+    show("backlog", note("Unknown: this node is not current, or too busy to say."));
     return;
   }
   const now = Date.parse(status.time);
@@ -106,7 +139,7 @@ export function showBacklog(status) {
     ...limited(
       ["From", "Last heartbeat", "Still to come"],
       origins.toSorted((a, b) => work(b) - work(a)),
-      (origin) => [origin.origin, heard(origin.last_heartbeat), progress(origin, now)],
+      (origin) => [origin.origin, heard(origin.last_heartbeat), progress(origin, status, now)],
     ),
     ...limited(
       ["To", "Last heard", "Not yet acknowledged"],
@@ -123,13 +156,20 @@ export function showBacklog(status) {
 }
 
 /** The estimate is from the rate seen since this page first saw the drain. */
-function progress(origin, now) {
+function progress(origin, status, now) {
+  const arriving = isArriving(origin, status);
   const left = origin.transactions_behind;
   if (!left) {
     drains.delete(origin.origin);
-    return origin.zones_behind
-      ? `zones to copy: ${count(origin.zones_behind)}, ${metric(origin.staged_bytes, "B")} received`
-      : text("faint", "nothing announced");
+    if (origin.zones_behind) {
+      return `zones to copy: ${count(origin.zones_behind)}, ${metric(origin.staged_bytes, "B")} received`;
+    }
+    if (arriving) {
+      return text("warn", "arriving; how much is not announced yet");
+    }
+    return now - origin.last_heartbeat > HEARTBEAT_MS
+      ? text("warn", "unknown until the next heartbeat")
+      : text("faint", "nothing as of that heartbeat");
   }
   if (left > (drains.get(origin.origin)?.size ?? 0)) {
     drains.set(origin.origin, { time: now, size: left });
@@ -140,7 +180,20 @@ function progress(origin, now) {
   return text("", `${count(left)} serials${estimate}`, bar("good", done / first.size));
 }
 
-export function showNodes({ node, role, cluster }) {
+/** After a cut, the heartbeat that announces a backlog can be behind that backlog. */
+function isArriving(origin, status) {
+  const from = status.post.destinations.find((each) => each.island === origin.upstream);
+  const pieces = (from?.received_pieces ?? 0) + (from?.undelivered_pieces ?? 0);
+  const last = arrivals.get(origin.origin);
+  let at = 0;
+  if (last?.heartbeat === origin.last_heartbeat) {
+    at = pieces === last.pieces ? last.at : Date.now();
+  }
+  arrivals.set(origin.origin, { heartbeat: origin.last_heartbeat, pieces, at });
+  return Date.now() - at < ARRIVING_MS;
+}
+
+export function showNodes({ node, role, answering, cluster }) {
   const peers = cluster.peers.map((peer) => {
     const name = peer.member.name;
     const running = peer.condition === "RUNNING";
@@ -153,11 +206,13 @@ export function showNodes({ node, role, cluster }) {
           "bad",
           peer.silent_ms < 0 ? "never heard" : `silent for ${duration(peer.silent_ms / 1000)}`,
         );
-    return [name, state, count(peer.committed), disk(peer)];
+    return peer.reachable
+      ? [name, state, count(peer.committed), disk(peer)]
+      : [name, state, text("faint", "unknown"), text("faint", "unknown")];
   });
   const own = [
     `${node} (this)`,
-    text(role === "catching-up" ? "warn" : "good", role),
+    answering ? text("good", role) : text("bad", `${role}, refusing`),
     count(cluster.committed),
     disk(cluster),
   ];

@@ -7,7 +7,7 @@ const SPANS_S = [3600, 21600, 86400, 345600, 1728000, 5184000, 31536000];
 let automaticSpan = 86400;
 
 /** Draws the timeline, and returns what the plan holds. */
-export async function refreshTimeline() {
+export async function refreshTimeline(status) {
   const chosen = document.getElementById("span").value;
   const after = chosen === "auto" ? automaticSpan : Number(chosen);
   const before = Math.round((after * PAST_SHARE) / (1 - PAST_SHARE));
@@ -17,7 +17,7 @@ export async function refreshTimeline() {
   const rows = plan.links.flatMap((link) => [
     text("", `${link.from} → ${link.to}`),
     track(link, percent, plan.now_ms),
-    outlook(link.next, plan.now_ms),
+    outlook(link.next, plan.now_ms, isSilent(link, status)),
   ]);
   show(
     "timeline",
@@ -29,6 +29,12 @@ export async function refreshTimeline() {
   const furthest = (Math.max(plan.now_ms, ...changes) - plan.now_ms) / 1000;
   automaticSpan = SPANS_S.find((span) => span > 1.25 * furthest) ?? SPANS_S.at(-1);
   return plan;
+}
+
+/** Whether this is one of the island's own links, and its other end does not answer. */
+export function isSilent(link, status) {
+  const other = { [link.from]: link.to, [link.to]: link.from }[status.island];
+  return status.alarms.some((alarm) => alarm.kind.endsWith("-silent") && alarm.subject === other);
 }
 
 const nextChange = (window, now) => (window.start_ms > now ? window.start_ms : window.end_ms);
@@ -48,14 +54,14 @@ function track(link, percent, now) {
   return element("div", "track", ...windows, placed(element("div", "now"), percent(now)));
 }
 
-function outlook(window, now) {
+function outlook(window, now, silent) {
   if (!window) {
     return text("bad", "no more contacts");
   }
   const left = duration((nextChange(window, now) - now) / 1000);
   const delay = window.delay_ms < 1000 ? `${window.delay_ms} ms` : duration(window.delay_ms / 1000);
-  const state =
-    window.start_ms > now ? text("warn", `opens in ${left}`) : text("good", `open for ${left}`);
+  const open = silent ? text("bad", "planned, but silent") : text("", `planned for ${left} more`);
+  const state = window.start_ms > now ? text("warn", `opens in ${left}`) : open;
   return text("", state, text("faint", ` · ${metric(window.bits_per_s, "bit/s")} · ${delay} away`));
 }
 

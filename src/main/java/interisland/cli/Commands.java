@@ -1,5 +1,6 @@
 package interisland.cli;
 
+import interisland.health.Health;
 import interisland.client.ApiClient;
 import interisland.dns.Name;
 import java.util.List;
@@ -50,6 +51,7 @@ final class Commands {
           RestoreCommand.class,
           SalvageCommand.class,
           VouchCommand.class,
+          SkipCommand.class,
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
@@ -98,7 +100,7 @@ final class Commands {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"interisland " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"interisland " + Health.VERSION};
     }
   }
 }

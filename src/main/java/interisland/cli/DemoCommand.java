@@ -1,5 +1,7 @@
 package interisland.cli;
 
+import java.time.Duration;
+import java.util.Optional;
 import interisland.config.Scenario;
 import interisland.demo.Walk;
 import interisland.lab.Lab;
@@ -47,7 +49,10 @@ final class DemoCommand implements Callable<Integer> {
         new Walk(lab, scenario, Main.launcher(), System.out).run();
         if (!exits) {
           System.out.println("Press Ctrl-C to stop everything.");
-          Thread.sleep(Long.MAX_VALUE);
+          // `lab down` ends the demo too.
+          while (lab.pids().values().stream().anyMatch(Optional::isPresent)) {
+ Thread.sleep(Duration.ofMillis(500));
+ }
         }
       } finally {
         // An interrupt that is still pending would cut the clean-up short.

@@ -19,6 +19,7 @@ public final class Main {
   static final int USAGE = 2;
   static final int PENDING = 3;
   static final int UNREACHABLE = 4;
+  static final int TROUBLE = 5;
 
   private Main() {}
 

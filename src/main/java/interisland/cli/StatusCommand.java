@@ -1,5 +1,9 @@
 package interisland.cli;
 
+import java.time.Instant;
+import java.util.TreeMap;
+import java.util.Map;
+import interisland.health.Health;
 import interisland.client.ApiClient;
 import interisland.client.Wording;
 import interisland.codec.Json;
@@ -17,7 +21,7 @@ import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
 /** {@code interisland status}. */
-@Command(name = "status", description = "Show an island's nodes, zones, tickets and alarms.")
+@Command(name = "status", description = "Show an island's or a relay's health. Exits with 5 unless all is well.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private final Target target = new Target();
   @Mixin private final Output output = new Output();
@@ -51,7 +55,7 @@ final class StatusCommand implements Callable<Integer> {
     output.result(
         nodes.size() == 1 ? nodes.getFirst() : nodes,
         () -> islands.stream().map(StatusCommand::describe).collect(Collectors.joining("\n\n")));
-    return 0;
+    return nodes.stream().allMatch(StatusCommand::isWell) ? 0 : Main.TROUBLE;
   }
 
   private static JsonNode ask(ApiClient node) {
@@ -66,35 +70,95 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static boolean answered(JsonNode node) {
-    return node.has("role");
+    return node.has("alarms");
+  }
+
+  /** A node of version 0.1 has only its own alarms to go by. */
+  private static boolean isWell(JsonNode node) {
+    return answered(node)
+        && node.path("alarms").isEmpty()
+        && node.path("answering").asBoolean(true)
+        && node.path("health").asString(Health.OK).equals(Health.OK);
   }
 
   private static String describe(List<JsonNode> nodes) {
-    List<List<String>> roles = new ArrayList<>(List.of(List.of("NODE", "ROLE")));
-    List<String> alarms = new ArrayList<>();
+    List<List<String>> roles = new ArrayList<>(List.of(List.of("NODE", "ROLE", "VERSION")));
+    Map<String, String> alarms = new TreeMap<>();
     for (JsonNode node : nodes) {
-      String name = node.path(answered(node) ? "node" : "server").asString();
-      roles.add(List.of(name, node.path("role").asString("unreachable")));
+      String name = node.path(answered(node) ? "node" : "server").asString("");
+      roles.add(
+          List.of(name, node.path("role").asString("unreachable"), Output.cell(node, "version")));
       for (JsonNode alarm : node.path("alarms")) {
-        alarms.add(
-            "\nALARM on %s: %s %s: %s"
-                .formatted(
-                    name,
-                    alarm.path("kind").asString(),
-                    alarm.path("subject").asString(),
-                    alarm.path("cause").asString()));
+        String key = alarm.path("kind").asString() + " " + alarm.path("subject").asString();
+        alarms.putIfAbsent(
+            key,
+            "ALARM on %s: %s: %s\n"
+                .formatted(alarm.path("node").asString(name), key, alarm.path("cause").asString()));
       }
     }
-    Optional<JsonNode> best =
-        nodes.stream()
-            .filter(StatusCommand::answered)
-            .max(Comparator.comparing(node -> node.path("role").asString().equals("leader")));
     if (nodes.size() == 1) {
       roles.addAll(peers(nodes.getFirst().path("cluster")));
     }
-    return best.map(node -> summary(node) + "\n" + Output.table(roles) + "\n" + zones(node))
-            .orElse(Output.table(roles))
-        + String.join("", alarms);
+    JsonNode best =
+        nodes.stream()
+            .filter(StatusCommand::answered)
+            .max(
+                Comparator.comparing((JsonNode node) -> !isWell(node))
+                    .thenComparing(node -> node.path("answering").asBoolean(true))
+                    .thenComparing(node -> node.path("role").asString("").equals("leader")))
+            .orElse(null);
+    if (best == null) {
+      return "No gateway answers. Start them, and see their logs.\n" + Output.table(roles);
+    }
+    String head =
+        (best.has("summary") ? best.path("summary").asString() + "\n" : "")
+            + String.join("", alarms.values());
+    if (best.has("relay")) {
+      return head + relay(best);
+    }
+    return best.path("answering").asBoolean(true)
+        ? head + summary(best) + "\n" + Output.table(roles) + "\n" + zones(best) + busiest(best)
+        : head + Output.table(roles);
+  }
+
+  private static String relay(JsonNode relay) {
+    return "Relay %s, version %s: %s held\n"
+            .formatted(
+                relay.path("relay").asString(),
+                Output.cell(relay, "version"),
+                Wording.count(relay.path("held_parcels").asLong(0), "parcel"))
+        + Output.table(
+            relay.path("neighbours"),
+            link ->
+                List.of(
+                    link.path("neighbour").asString(),
+                    Output.cell(link, "queued_parcels"),
+                    link.path("heard_at").asLong(0) == 0
+                        ? "never"
+                        : Instant.ofEpochSecond(link.path("heard_at").asLong() / 1000).toString()),
+            "NEIGHBOUR",
+            "QUEUED",
+            "LAST HEARD");
+  }
+
+  private static String busiest(JsonNode node) {
+    StringBuilder text = new StringBuilder();
+    for (var list : node.path("busiest").properties()) {
+      if (!list.getValue().isEmpty()) {
+        text.append(
+            list.getValue()
+                .valueStream()
+                .limit(3)
+                .map(each -> each.path("name").asString() + " (" + each.path("count").asLong() + ")")
+                .collect(
+                    Collectors.joining(
+                        ", ",
+                        "\nBusiest %s on %s: "
+                            .formatted(list.getKey().replace('_', ' '), node.path("node").asString()),
+                        "")));
+      }
+    }
+    return text.toString();
   }
 
   /** The other members, as a node that was asked alone sees them. */
@@ -108,7 +172,7 @@ final class StatusCommand implements Callable<Integer> {
             peer ->
                 List.of(
                     peer.path("member").path("name").asString(),
-                    MemberCommand.state(peer, cluster).replace("running", led)))
+                    MemberCommand.state(peer, cluster).replace("running", led), "-"))
         .toList();
   }
 

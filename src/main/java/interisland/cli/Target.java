@@ -1,5 +1,7 @@
 package interisland.cli;
 
+import java.net.NetworkInterface;
+import interisland.config.OwnNode;
 import static interisland.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -53,8 +55,24 @@ final class Target {
       description = "The PEM certificates to trust for https.")
   private @Nullable Path authorities;
 
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      defaultValue = "${env:INTERISLAND_CONFIG:-/etc/interisland/node.toml}",
+      description =
+          "With no --server or --dir: the config of this machine's node, with operator.token beside"
+              + " it. Default: $INTERISLAND_CONFIG, or /etc/interisland/node.toml.")
+  private Path config = Path.of("");
+
+  private boolean isOwnNode() {
+    return lab == null && (servers == null || servers.isEmpty());
+  }
+
   /** A client that sends no token. */
   ApiClient anonymous() throws IOException {
+    if (isOwnNode()) {
+      return ownNode();
+    }
     List<URI> urls = addresses().stream().map(Target::url).toList();
     ApiClient client =
         lab == null ? new ApiClient(urls) : Lab.in(lab).endpoints().clientOf(addresses());
@@ -63,23 +81,47 @@ final class Target {
         : client.trusting(Files.readString(authorities, StandardCharsets.ISO_8859_1));
   }
 
+  private ApiClient ownNode() throws IOException {
+    if (!Files.isReadable(config)) {
+      throw invalid(
+          "say which island to ask: --server URL, $INTERISLAND_SERVER, or --dir LAB --island NAME."
+              + " On a gateway, run as a user who can read "
+              + config);
+    }
+    OwnNode node = OwnNode.read(config);
+    ApiClient client = new ApiClient(List.of(node.url()));
+    return node.certificate().isEmpty()
+        ? client
+        : client.pinning(Files.readString(node.certificate().get(), StandardCharsets.ISO_8859_1));
+  }
+
+  private @Nullable String token() throws IOException {
+    if (tokenFile == null && lab != null) {
+      return Lab.in(lab).endpoints().token();
+    }
+    String given = System.getenv("INTERISLAND_TOKEN");
+    Path own = config.resolveSibling(Site.TOKEN);
+    Path file = tokenFile == null && given == null && isOwnNode() && Files.exists(own) ? own : tokenFile;
+    return file == null ? given : Files.readString(file).replace("\uFEFF", "");
+  }
+
   ApiClient authorized() throws IOException {
     ApiClient client = anonymous();
-    String token =
-        tokenFile != null
-            ? Files.readString(tokenFile).replace("\uFEFF", "")
-            : lab != null ? Lab.in(lab).endpoints().token() : System.getenv("INTERISLAND_TOKEN");
+    String token = token();
     if (token == null || !token.strip().matches("\\p{Graph}+")) {
       throw invalid("this needs a token, on one line: give --token-file, or set INTERISLAND_TOKEN");
     }
     for (URI server : client.servers()) {
-      if (server.getScheme().equals("http")
-          && !InetAddress.getByName(server.getHost()).isLoopbackAddress()) {
+      if (server.getScheme().equals("http") && !isLocal(InetAddress.getByName(server.getHost()))) {
         throw invalid(
             "a token is not sent in clear to " + server + "; use https, or a loopback address");
       }
     }
     return client.withToken(token.strip());
+  }
+
+  private static boolean isLocal(InetAddress address) throws IOException {
+    return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
   }
 
   /** Whether the options name a lab but no island of it. */
@@ -95,11 +137,7 @@ final class Target {
 
   private List<String> addresses() throws IOException {
     if (lab == null) {
-      if (servers == null || servers.isEmpty()) {
-        throw invalid(
-            "say which island to ask: --server URL, $INTERISLAND_SERVER, or --dir LAB --island NAME");
-      }
-      return servers;
+      return requireNonNull(servers);
     }
     Endpoints endpoints = Lab.in(lab).endpoints();
     List<String> islands = islandNames(endpoints);

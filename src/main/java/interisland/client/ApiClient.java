@@ -1,5 +1,9 @@
 package interisland.client;
 
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.Collection;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.codec.Json;
@@ -54,14 +58,14 @@ public final class ApiClient {
 
   private final List<URI> servers;
   private final Map<String, String> headers;
-  private final @Nullable SSLSocketFactory tls;
+  private final @Nullable Consumer<HttpsURLConnection> tls;
 
   public ApiClient(List<URI> servers) {
     this(servers, Map.of(), null);
   }
 
   private ApiClient(
-      List<URI> servers, Map<String, String> headers, @Nullable SSLSocketFactory tls) {
+      List<URI> servers, Map<String, String> headers, @Nullable Consumer<HttpsURLConnection> tls) {
     this.servers = List.copyOf(servers);
     this.headers = headers;
     this.tls = tls;
@@ -89,6 +93,15 @@ public final class ApiClient {
 
   /** Trusts only these PEM certificates for https. */
   public ApiClient trusting(String certificates) {
+    return trusting(certificates, false);
+  }
+
+  /** As above, and takes a server that shows the first of them, whatever name it is reached by. */
+  public ApiClient pinning(String certificates) {
+    return trusting(certificates, true);
+  }
+
+  private ApiClient trusting(String certificates, boolean pinned) {
     try {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
@@ -100,10 +113,28 @@ public final class ApiClient {
       trust.init(store);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
-      return new ApiClient(servers, headers, context.getSocketFactory());
+      SSLSocketFactory sockets = context.getSocketFactory();
+      Certificate first = store.getCertificate("trusted0");
+      return new ApiClient(
+          servers,
+          headers,
+          connection -> {
+            connection.setSSLSocketFactory(sockets);
+            if (pinned) {
+              connection.setHostnameVerifier((_, session) -> shows(session, first));
+            }
+          });
     } catch (GeneralSecurityException | IOException e) {
       throw new Refusal(
           Refusal.Reason.INVALID, "the certificates to trust are not PEM text: " + e.getMessage());
+    }
+  }
+
+  private static boolean shows(SSLSession session, Certificate certificate) {
+    try {
+      return session.getPeerCertificates()[0].equals(certificate);
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
     }
   }
 
@@ -220,7 +251,7 @@ public final class ApiClient {
   private HttpURLConnection open(URI url, Duration patience) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && connection instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(tls);
+      tls.accept(secure);
     }
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_MS);

@@ -1,5 +1,10 @@
 package interisland.config;
 
+import java.nio.ByteBuffer;
+import interisland.codec.Cbor;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.ArrayList;
 import interisland.health.Alarms;
 import interisland.health.Refusal;
 import java.io.IOException;
@@ -50,14 +55,49 @@ public final class ConfigWatch {
           || next.gateway().isPresent() != config.gateway().isPresent()) {
         throw new Refusal(Refusal.Reason.CONFLICT, "a running node cannot change its party");
       }
+      List<String> ignored = ignored(config, next);
       config = next;
       taker.accept(next);
       alarms.clear(ALARM, config.node());
-      if (!first) {
+      ignored.forEach(edit -> LOG.warn("{}: an edit is ignored: {}", config.file(), edit));
+      if (!first && ignored.isEmpty()) {
         LOG.info("took on the changed files of {}", config.file());
       }
     } catch (Refusal | UncheckedIOException e) {
       alarms.raise(ALARM, config.node(), "the last good config stays in force: " + e.getMessage());
+    }
+  }
+
+  /** The edits that a running node cannot take from its files, each with the way to make it. */
+  static List<String> ignored(NodeConfig old, NodeConfig next) {
+    List<String> edits = new ArrayList<>();
+    String restart = " takes a restart";
+    note(edits, old, next, NodeConfig::node, "node" + restart);
+    note(edits, old, next, NodeConfig::data, "data" + restart);
+    note(edits, old, next, NodeConfig::link, "link" + restart);
+    note(edits, old, next, NodeConfig::http, "http" + restart);
+    if (old.gateway().isEmpty()) {
+      return edits;
+    }
+    GatewayConfig was = old.gateway().get();
+    GatewayConfig now = next.gateway().orElseThrow();
+    note(edits, was, now, GatewayConfig::dns, "dns" + restart);
+    note(edits, was, now, GatewayConfig::peer, "peer" + restart);
+    note(edits, was, now, GatewayConfig::httpTls, "http_tls" + restart);
+    note(edits, was, now, GatewayConfig::workers, "workers" + restart);
+    String use = " counts only when the island is formed; use `interisland %s`";
+    note(edits, was, now, GatewayConfig::replicate, "replicate" + use.formatted("subscribe` or `unsubscribe"));
+    note(edits, was, now, GatewayConfig::zones, "zones" + use.formatted("zone"));
+    note(edits, was, now, GatewayConfig::members, "members" + use.formatted("member"));
+    note(edits, was, now, GatewayConfig::ticketsPerAddress, "tickets_per_address" + use.formatted("ticket-limit"));
+    note(edits, was, now, each -> each.orders().stream().map(Cbor::encode).map(ByteBuffer::wrap).toList(), "a primary, secondary or resolver" + use.formatted("primary`, `secondary` or `resolver"));
+    note(edits, old, next, NodeConfig::federation, "the federation file" + use.formatted("party` or `plan replace"));
+    return edits;
+  }
+
+  private static <T> void note(List<String> edits, T old, T next, Function<T, ?> key, String text) {
+    if (!Objects.equals(key.apply(old), key.apply(next))) {
+      edits.add(text);
     }
   }
 

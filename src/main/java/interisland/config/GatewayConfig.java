@@ -82,7 +82,7 @@ public record GatewayConfig(
     return section.list("replicate", item -> item.parsed(ZonePattern::of).toString());
   }
 
-  private static Tls tls(Section section) {
+  static Tls tls(Section section) {
     return new Tls(section.key("certificate").path(), section.key("key").path());
   }
 

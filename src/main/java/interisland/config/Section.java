@@ -51,6 +51,11 @@ public final class Section {
     return new Section(file, parse(file, false), 1).readWith(reader);
   }
 
+  /** As {@link #read}, for a reader that wants only some of the keys. */
+  static <T> T readPart(Path file, Function<Section, T> reader) {
+    return reader.apply(new Section(file, parse(file, false), 1));
+  }
+
   /** As {@link #read}, but a fault of syntax quotes nothing, as it may reach a log or an alarm. */
   static <T> T readSecret(Path file, Function<Section, T> reader) {
     return new Section(file, parse(file, true), 1).readWith(reader);

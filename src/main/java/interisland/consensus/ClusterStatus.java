@@ -1,5 +1,8 @@
 package interisland.consensus;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Map;
+import interisland.health.Alarms.Alarm;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader's name, if known
  * @param committed the last position known to be committed
  * @param checkpoint the position of the newest durable checkpoint
+ * @param peerAlarms the alarms of each peer that is heard, by its name
  */
 public record ClusterStatus(
     String cluster,
@@ -23,7 +27,8 @@ public record ClusterStatus(
     long checkpoint,
     boolean diskNearlyFull,
     List<Member> voters,
-    List<Peer> peers) {
+    List<Peer> peers,
+    @JsonIgnore Map<String, List<Alarm>> peerAlarms) {
   /** Whether a node counts in quorums. */
   public enum Condition {
     /** It has not read its folder yet, or its disk has failed. */

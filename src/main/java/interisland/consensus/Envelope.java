@@ -1,5 +1,7 @@
 package interisland.consensus;
 
+import java.util.ArrayList;
+import interisland.health.Alarms.Alarm;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
@@ -24,7 +26,7 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
           case Message.Raft raft -> out.u8('R').sized(raft.bytes());
           case Message.Forward forward -> out.u8('W').sized(forward.operation());
           case Message.Hello hello ->
-              hello
+              write(hello
                   .yours()
                   .write(
                       Members.writeAll(
@@ -34,7 +36,7 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
                               .u8(bit(hello.diskNearlyFull()))
                               .varint(hello.committed()),
                           hello.voters()))
-                  .u8(hello.reads());
+                  .u8(hello.reads()), hello.alarms());
           case Message.Behind behind -> out.u8('B').varint(behind.base());
           case Message.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case Message.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
@@ -79,7 +81,7 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
               in.varint(),
               Members.readAll(in),
               Incarnation.read(in),
-              in.remaining() > 0 ? in.u8() : 1);
+              in.remaining() > 0 ? in.u8() : 1, alarms(in));
       case 'B' -> new Message.Behind(in.varint());
       case 'Y' -> new Message.Replaying(in.varint());
       case 'S' -> new Message.Shortcut(in.varint());
@@ -94,6 +96,20 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
       case 'P' -> new Message.Present(in.u64());
       default -> throw new MalformedException("an unknown kind of peer message");
     };
+  }
+
+  private static ByteWriter write(ByteWriter out, List<Alarm> alarms) {
+    out.varint(alarms.size());
+    alarms.forEach(alarm -> out.text(alarm.kind()).text(alarm.subject()).text(alarm.cause()));
+    return out;
+  }
+
+  private static List<Alarm> alarms(ByteReader in) {
+    List<Alarm> alarms = new ArrayList<>();
+    for (int left = in.remaining() > 0 ? in.count(in.remaining()) : 0; left > 0; left--) {
+      alarms.add(new Alarm(in.text(), in.text(), in.text()));
+    }
+    return alarms;
   }
 
   private static ByteWriter write(ByteWriter out, Message.Read read) {

@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import interisland.health.Alarms.Alarm;
 import interisland.consensus.ClusterStatus.Condition;
 import java.util.List;
 
@@ -15,8 +16,8 @@ sealed interface Message {
    * Sent to every peer twice a second.
    *
    * @param yours the latest incarnation of the receiver that the sender knows
-   * @param reads the highest format that the sender reads. It comes last, where a version that
-   *     reads only format 1 neither writes nor looks for it
+   * @param reads the highest format that the sender reads. It and the sender's alarms come last,
+   *     where a version that reads only format 1 neither writes nor looks for them
    */
   record Hello(
       Condition condition,
@@ -25,7 +26,8 @@ sealed interface Message {
       long committed,
       List<Member> voters,
       Incarnation yours,
-      int reads)
+      int reads,
+      List<Alarm> alarms)
       implements Message {}
 
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */

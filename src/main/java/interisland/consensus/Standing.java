@@ -1,5 +1,8 @@
 package interisland.consensus;
 
+import java.util.HashMap;
+import java.util.Map;
+import interisland.health.Alarms.Alarm;
 import interisland.consensus.ClusterStatus.Condition;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,7 +24,7 @@ final class Standing {
   private boolean ownDiskNearlyFull;
   private volatile boolean diskNearlyFull;
   private volatile ClusterStatus status =
-      new ClusterStatus("", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of());
+      new ClusterStatus("", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
 
   Standing(Member self, Surroundings around, Peers peers, CheckpointShelf shelf) {
     this.self = self;
@@ -72,6 +75,7 @@ final class Standing {
     long committed = raft == null ? 0 : raft.committed();
     boolean leading = raft != null && raft.isLeader();
     List<Member> ownVoters = raft == null ? List.of() : raft.voters();
+    List<Alarm> alarms = around.alarms().digest();
     peers.greet(
         voters,
         yours ->
@@ -82,11 +86,20 @@ final class Standing {
                 committed,
                 ownVoters,
                 yours,
-                Machine.NEWEST_FORMAT));
+                Machine.NEWEST_FORMAT,
+ alarms));
     Message.Hello leaders = leader == null ? null : peers.current(leader);
     diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
     Trouble.NOT_A_MEMBER.set(
         !voters.isEmpty() && !voters.contains(self), around.alarms(), self, self.address());
+    List<ClusterStatus.Peer> others = peers.status(voters);
+    Map<String, List<Alarm>> peerAlarms = new HashMap<>();
+    for (ClusterStatus.Peer peer : others) {
+      Message.Hello hello = peers.current(peer.member());
+      if (hello != null) {
+        peerAlarms.put(peer.member().name(), hello.alarms());
+      }
+    }
     status =
         new ClusterStatus(
             peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),
@@ -99,6 +112,6 @@ final class Standing {
             shelf.position(),
             ownDiskNearlyFull,
             voters,
-            peers.status(voters));
+            others, peerAlarms);
   }
 }

@@ -1,5 +1,6 @@
 package interisland.health;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,6 +20,9 @@ public final class Alarms {
 
   private static final Logger LOG = LoggerFactory.getLogger(Alarms.class);
 
+  private static final int DIGEST_OF_A_KIND = 8;
+  private static final int DIGEST_CHARACTERS = 1000;
+
   private final Map<String, Alarm> active = new ConcurrentSkipListMap<>();
 
   public void raise(String kind, String subject, String cause) {
@@ -31,6 +35,20 @@ public final class Alarms {
     if (active.remove(kind + " " + subject) != null) {
       LOG.info("{} {}: cleared", kind, subject);
     }
+  }
+
+  /** The first few of each kind, which is what other nodes are told. */
+  public List<Alarm> digest() {
+    Map<String, Integer> seen = new HashMap<>();
+    return active.values().stream()
+        .filter(alarm -> seen.merge(alarm.kind, 1, Integer::sum) <= DIGEST_OF_A_KIND)
+        .map(
+            alarm ->
+                alarm.cause.length() <= DIGEST_CHARACTERS
+                    ? alarm
+                    : new Alarm(
+                        alarm.kind, alarm.subject, alarm.cause.substring(0, DIGEST_CHARACTERS)))
+        .toList();
   }
 
   public List<Alarm> active() {

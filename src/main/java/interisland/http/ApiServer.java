@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
   private final BoundedConnector connector;
   private final Access access;
   private final Router router;
+  private final Traffic traffic = new Traffic();
   private final Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
 
   /** Starts to serve. */
@@ -118,7 +119,7 @@ public final class ApiServer implements AutoCloseable {
     request.addIdleTimeoutListener(_ -> false);
     EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
     connector.count(connection, 1);
-    try (Call call = new Call(request, response, access, budget)) {
+    try (Call call = new Call(request, response, access, budget, traffic)) {
       dispatch(call);
       call.finish();
     } catch (IOException | RuntimeException e) {

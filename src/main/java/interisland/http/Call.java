@@ -63,6 +63,7 @@ public final class Call implements AutoCloseable {
   private final Request request;
   private final Response response;
   private final Access access;
+  private final Traffic traffic;
   private final Optional<Grant> grant;
   private final Budget.Share share;
   private @Nullable InputStream body;
@@ -71,7 +72,8 @@ public final class Call implements AutoCloseable {
   private boolean challenged;
   private boolean replied;
 
-  Call(Request request, Response response, Access access, Budget budget) {
+  Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
+ this.traffic = traffic;
     this.request = request;
     this.response = response;
     this.access = access;
@@ -115,6 +117,11 @@ public final class Call implements AutoCloseable {
   private static InetAddress address(SocketAddress socket) {
     return ((InetSocketAddress) socket).getAddress();
   }
+
+  /** Whether the caller has a token, or is on this machine. */
+  boolean isOperator() {
+ return grant.isPresent() || isLocal();
+ }
 
   private boolean isLocal() {
     return client().isLoopbackAddress()
@@ -374,6 +381,7 @@ public final class Call implements AutoCloseable {
 
   private void begin(int status, String contentType) {
     replied = true;
+    traffic.add(path(), status, System.nanoTime() - request.getHeadersNanoTime());
     response.setStatus(status);
     setHeader("Content-Type", contentType);
     setHeader("X-Content-Type-Options", "nosniff");
@@ -397,6 +405,10 @@ public final class Call implements AutoCloseable {
   public void close() {
     share.close();
   }
+
+  Traffic traffic() {
+ return traffic;
+ }
 
   boolean replied() {
     return replied;

@@ -1,5 +1,9 @@
 package interisland.http;
 
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import interisland.health.Latencies;
+import interisland.health.Health;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -20,7 +24,32 @@ public final class Metrics {
   private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
 
-  Metrics() {}
+  private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+
+  /** Begins with what every node and relay reports. */
+  public Metrics(Health health) {
+    gauge("build_info", "Names the version.", 1, "version", Health.VERSION);
+    gauge("healthy", "Whether all is well.", health.state().equals(Health.OK) ? 1 : 0);
+    gauge("alarms", "Conditions that need an operator.", health.alarms().size());
+    for (Health.Finding alarm : health.alarms()) {
+      gauge("alarm", "An active alarm.", 1, "kind", alarm.kind(), "subject", alarm.subject());
+    }
+  }
+
+  /** The name gets the suffix {@code _seconds}. */
+  public void histogram(String name, String help, Latencies latencies) {
+    all.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name(PREFIX + name + "_seconds")
+            .help(help)
+            .dataPoint(
+                HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(Latencies.bounds(), latencies.counts()))
+                    .sum(latencies.seconds())
+                    .build())
+            .build());
+  }
 
   public void gauge(String name, String help, Number value, String... labels) {
     gauges
@@ -43,8 +72,8 @@ public final class Metrics {
                 .build());
   }
 
-  void replyTo(Call call) throws IOException {
-    MetricSnapshots.Builder all = MetricSnapshots.builder();
+  public void replyTo(Call call) throws IOException {
+    call.traffic().addTo(this);
     gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> all.metricSnapshot(counter.build()));
     ByteArrayOutputStream text = new ByteArrayOutputStream();

@@ -1,5 +1,6 @@
 package interisland.http;
 
+import interisland.health.Health;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Rr;
@@ -33,10 +34,12 @@ public final class StatusRoutes implements RouteGroup {
 
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  /** What the rest of the node adds. Both run on the call's thread, and may block briefly. */
+  /** What the rest of the node adds. All run on the call's thread, and may block briefly. */
   public interface Extras {
-    /** Further fields of the status, as values that JSON can hold. */
-    default Map<String, ?> status() {
+    Health health();
+
+    /** Further fields of the status. What hosts look up is only for an operator. */
+    default Map<String, ?> status(boolean operator) {
       return Map.of();
     }
 
@@ -100,33 +103,35 @@ public final class StatusRoutes implements RouteGroup {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("island", replica.island());
     body.put("node", node);
+    putHealth(body, extras.health());
     body.put("role", role());
     body.put("answering", view.isPresent());
     body.put("time", Instant.ofEpochMilli(replica.clock().now()).toString());
     body.put("zones", view.map(this::zones).orElse(List.of()));
     body.put("tickets_open", tickets.open());
     body.put("requests_sent", partials.requestsSent());
-    body.put("alarms", replica.alarms().active());
-    extras.status().forEach(body::putIfAbsent);
+    extras.status(call.isOperator()).forEach(body::putIfAbsent);
     call.json(200, body);
+  }
+
+  /** The fields that a gateway's status and a relay's have in common. */
+  public static void putHealth(Map<String, Object> status, Health health) {
+    status.put("version", Health.VERSION);
+    status.put("health", health.state());
+    status.put("summary", health.summary());
+    status.put("alarms", health.alarms());
   }
 
   private void metrics(Call call) throws IOException {
     call.requireNetworkOrToken();
     Optional<View> view = view();
-    Metrics metrics = new Metrics();
+    Metrics metrics = new Metrics(extras.health());
     metrics.gauge("node", "Names this node.", 1, "island", replica.island(), "node", node);
     metrics.gauge("leader", "Whether this node leads.", role().equals("leader") ? 1 : 0);
     metrics.gauge("answering", "Whether this node may answer.", view.isPresent() ? 1 : 0);
     metrics.gauge("tickets_open", "The island's pending tickets.", tickets.open());
     metrics.counter("tickets_issued", "Tickets issued by the island.", tickets.issued());
     metrics.counter("requests_sent", "Names requested by the island.", partials.requestsSent());
-    List<Alarms.Alarm> alarms = replica.alarms().active();
-    metrics.gauge("alarms", "Conditions that need an operator.", alarms.size());
-    for (Alarms.Alarm alarm : alarms) {
-      metrics.gauge(
-          "alarm", "An active alarm.", 1, "kind", alarm.kind(), "subject", alarm.subject());
-    }
     view.ifPresent(shown -> addZones(metrics, zones(shown)));
     extras.metrics(metrics);
     metrics.replyTo(call);

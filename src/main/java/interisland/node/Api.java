@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.admin.HealthWatch;
 import interisland.access.Access;
 import interisland.admin.DirectoryRoutes;
 import interisland.admin.FeedRoutes;
@@ -27,16 +28,16 @@ import java.util.Optional;
 final class Api {
   private Api() {}
 
-  static ApiServer serve(Gateway gateway, GatewayConfig config) throws IOException {
+  static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health) throws IOException {
     GatewayConfig.Tls tls = config.httpTls().orElse(null);
     return new ApiServer(
         config.http(),
         tls == null ? Optional.empty() : Optional.of(ServerTls.load(tls.certificate(), tls.key())),
         config.access(),
-        groups(gateway, config.access()));
+        groups(gateway, config.access(), health));
   }
 
-  static List<RouteGroup> groups(Gateway gateway, Access access) {
+  static List<RouteGroup> groups(Gateway gateway, Access access, HealthWatch health) {
     Island island = gateway.island();
     return List.of(
         new LookupRoutes(
@@ -61,6 +62,6 @@ final class Api {
             gateway.fence(),
             island.tickets(),
             island.partials(),
-            new NodeReport(gateway)));
+            new NodeReport(gateway, health)));
   }
 }

@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.admin.HealthWatch;
 import interisland.config.Addresses;
 import interisland.config.ConfigWatch;
 import interisland.config.GatewayConfig;
@@ -84,8 +85,9 @@ public final class GatewayProcess {
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().post()::receive);
+    HealthWatch health = new HealthWatch(gateway);
     try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
-        var _ = Api.serve(gateway, own)) {
+        var _ = Api.serve(gateway, own, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",
           config.node(),
@@ -107,6 +109,7 @@ public final class GatewayProcess {
       while (true) {
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
+        health.poll();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -1,5 +1,8 @@
 package interisland.node;
 
+import interisland.health.Health;
+import interisland.admin.LinkHealth;
+import interisland.admin.HealthWatch;
 import interisland.consensus.ClusterStatus;
 import interisland.consensus.ReplicatedLog;
 import interisland.feed.FeedStatus;
@@ -27,13 +30,20 @@ final class NodeReport implements StatusRoutes.Extras {
   private record Traffic(FeedStatus feeds, PostStatus post) {}
 
   private final Gateway gateway;
+  private final HealthWatch watch;
 
-  NodeReport(Gateway gateway) {
+  NodeReport(Gateway gateway, HealthWatch watch) {
     this.gateway = gateway;
+    this.watch = watch;
   }
 
   @Override
-  public Map<String, ?> status() {
+  public Health health() {
+    return watch.health();
+  }
+
+  @Override
+  public Map<String, ?> status(boolean operator) {
     Map<String, Object> parts = new LinkedHashMap<>();
     parts.put("cluster", gateway.cluster().status());
     traffic()
@@ -80,7 +90,7 @@ final class NodeReport implements StatusRoutes.Extras {
         .ifPresent(
             traffic -> {
               addFeeds(metrics, traffic.feeds());
-              traffic.post().neighbours().forEach(neighbour -> addLink(metrics, neighbour));
+              traffic.post().neighbours().forEach(neighbour -> LinkHealth.addTo(metrics, neighbour));
             });
   }
 
@@ -103,16 +113,6 @@ final class NodeReport implements StatusRoutes.Extras {
           "subscriber",
           each.island());
     }
-  }
-
-  private static void addLink(Metrics metrics, NeighbourStatus link) {
-    String[] label = {"neighbour", link.neighbour()};
-    metrics.counter("link_sent_bytes", "Bundle bytes sent by this node.", link.sentBytes(), label);
-    metrics.counter(
-        "link_received_bytes", "Bundle bytes received by this node.", link.receivedBytes(), label);
-    metrics.gauge("link_loss_ratio", "The loss that repair is sized for.", link.loss(), label);
-    metrics.gauge(
-        "link_silent", "Whether a neighbour is taken for dead.", link.silent() ? 1 : 0, label);
   }
 
   /** Empty while the node catches up, or its state loop is too busy to say. */

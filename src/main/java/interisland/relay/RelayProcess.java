@@ -37,14 +37,6 @@ public final class RelayProcess {
   private static final Logger LOG = LoggerFactory.getLogger(RelayProcess.class);
   private static final long MIN_FREE_BYTES = 256 << 20;
 
-  /** What {@code GET /v1/status} shows. */
-  record Status(
-      String relay,
-      long heldParcels,
-      List<NeighbourStatus> neighbours,
-      DirectoryStatus directory,
-      List<Alarms.Alarm> alarms) {}
-
   private final NodeConfig config;
   private final Alarms alarms = new Alarms();
   private volatile boolean diskNearlyFull;
@@ -86,6 +78,7 @@ public final class RelayProcess {
                 () -> Relay.informed(directory, store, () -> diskNearlyFull, node), loop)
             .join();
     wire.start(loop, relay.link()::receive);
+    RelayReport report = new RelayReport(config.party().name(), relay, directory, node);
     if (config.http().isPresent()) {
       // It serves until the process ends.
       var _ =
@@ -93,7 +86,7 @@ public final class RelayProcess {
               config.http().get(),
               Optional.empty(),
               new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS),
-              List.of(routes(relay, directory, loop)));
+              List.of(report));
     }
     LOG.info("relay {} listens on {}", config.party().name(), Addresses.format(config.link()));
     ConfigWatch watch =
@@ -110,6 +103,7 @@ public final class RelayProcess {
     while (!failure.isDone()) {
       checkDisk(disk);
       watch.poll();
+      loop.execute(report::judge);
       Thread.sleep(ConfigWatch.PAUSE);
     }
     throw new IOException("the relay stopped: " + failure.join(), failure.join());
@@ -131,31 +125,5 @@ public final class RelayProcess {
     } catch (CompletionException e) {
       throw e.getCause() instanceof Refusal refusal ? refusal : e;
     }
-  }
-
-  private RouteGroup routes(Relay relay, RelayDirectory directory, Loop loop) {
-    Supplier<Status> reading =
-        () ->
-            new Status(
-                config.party().name(),
-                relay.parcels(),
-                relay.link().status(),
-                directory.status(),
-                alarms.active());
-    return router ->
-        router
-            .get(
-                "/healthz",
-                call ->
-                    call.json(
-                        200,
-                        Call.await(
-                            CompletableFuture.supplyAsync(() -> Map.of("status", "ok"), loop))))
-            .get(
-                "/v1/status",
-                call -> {
-                  call.requireNetwork();
-                  call.json(200, Call.await(CompletableFuture.supplyAsync(reading, loop)));
-                });
   }
 }

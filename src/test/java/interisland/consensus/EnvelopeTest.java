@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import interisland.health.Alarms.Alarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -41,7 +42,7 @@ class EnvelopeTest {
                       3,
                       List.of(new Operation.Item(Operation.Item.Kind.PART, new byte[5])))
                   .encode()),
-          new Message.Hello(Condition.RUNNING, true, false, 7, List.of(MEMBER), INCARNATION, 2),
+          new Message.Hello(Condition.RUNNING, true, false, 7, List.of(MEMBER), INCARNATION, 2, List.of(new Alarm("disk-failed", "a", "why"))),
           new Message.Behind(5),
           new Message.Fetch(-1, true),
           new Message.Offer(4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),

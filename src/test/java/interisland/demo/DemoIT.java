@@ -48,6 +48,8 @@ class DemoIT {
       lines.forEach(line -> Shell.run("sh", "-c", line).ok());
       eventually(
           () -> assertThat(Shell.run("sh", "-c", lines.getLast()).ok()).contains("10.9.9.9"));
+      Shell.interisland("lab", "down", "--dir", folder).ok();
+      eventually(() -> assertThat(demo.isAlive()).isFalse());
     } finally {
       demo.destroy();
       demo.waitFor();

@@ -1,5 +1,11 @@
 package interisland.http;
 
+import java.util.HexFormat;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.Map;
 import static interisland.lab.RunningLab.contact;
 import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,7 +89,7 @@ class DashboardIT {
   }
 
   @Test
-  void anOperatorFollowsABlackoutATicketAndADeadNode() throws IOException {
+  void anOperatorFollowsABlackoutATicketAndADeadNode() throws Exception {
     shows("nodes", "tharsis-1 (this)", "leader");
     lab.command("lab", "skip", "--to", 864_000).ok();
     shows("zones", "stale: 10 d of 2 d", "nothing held yet", "ours");
@@ -92,10 +98,33 @@ class DashboardIT {
     lookUp("films.library.earth");
     shows("answer", "Pending.", "The reply is expected at");
     shows("tiles", "Answering", "1 of 3 zones stale", "Open tickets\n1");
+    shows("tiles", "Open\n", "orbiter");
+    assertThat(text("tiles")).doesNotContain("earth →");
     screenshot("blackout");
 
+    String ticket = browser.findElement(By.tagName("code")).getText();
+    browser.findElement(By.tagName("code")).click();
+    Thread.sleep(2500);
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo(ticket);
+    browser.navigate().refresh();
+    shows("ticket", ticket);
+    shows("answer", "Pending.");
+
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 1800, "deviceScaleFactor", 1, "mobile", false));
+    shows("timeline", "earth → orbiter");
+    screenshot("phone");
+    assertThat(
+            browser.executeScript(
+                "return [...document.querySelectorAll('html, section')]"
+                    + ".filter(box => box.scrollWidth > box.clientWidth).length"))
+        .isEqualTo(0L);
+    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+
     lab.command("lab", "kill", "tharsis-3").ok();
-    shows("nodes", "silent for");
+    shows("nodes", "silent for", "unknown unknown");
+    shows("health", "needs attention", "gateway-down");
     lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
     shows("answer", "from library.earth. at serial 1", "10.0.1.12");
     shows("tiles", "0 of 3 zones stale", "Open tickets\n0");
@@ -123,9 +152,66 @@ class DashboardIT {
     shows("answer", markup);
 
     lab.command("lab", "kill", "tharsis-2").ok();
-    shows("tiles", "Refusing");
+    shows("tiles", "Refusing", "Unknown");
+    assertThat(text("tiles")).doesNotContain("0 of 0");
+    shows("health", "refuses lookups", "no-majority");
     lab.command("lab", "kill", "tharsis-1").ok();
-    shows("clock", "out of date");
+    shows("health", "out of date");
+  }
+
+  @Test
+  void aPausedNodeLeavesNothingOldLookingCurrent() throws Exception {
+    lookUp("tharsis");
+    shows("answer", "from tharsis.");
+    shows("health", "tharsis is healthy");
+    long pid = lab.endpoints().node("tharsis-1").pid();
+    Shell.run("kill", "-STOP", pid).ok();
+    try {
+      lookUp("www.earth");
+      assertThat(text("answer")).isEqualTo("Asking…");
+      Thread.sleep(6000);
+      assertThat(text("health")).contains("out of date");
+    } finally {
+      Shell.run("kill", "-CONT", pid).ok();
+    }
+    shows("health", "tharsis is healthy");
+    lab.command("lab", "kill", "tharsis-1").ok();
+    Thread.sleep(6000);
+    assertThat(text("health")).contains("out of date");
+  }
+
+  @Test
+  void aDrainAfterAnUnplannedCutIsNeverShownAsNothing() throws Exception {
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
+    shows("backlog", "nothing as of that heartbeat");
+    lab.command("lab", "link", "down", "orbiter", "tharsis").ok();
+    Random random = new Random(1);
+    String edits =
+        IntStream.range(0, 3000)
+            .mapToObj(
+                i -> {
+                  byte[] data = new byte[1000];
+                  random.nextBytes(data);
+                  return "{\"zone\":\"earth.\",\"add\":[\"h%d.earth. 60 IN TYPE999 \\\\# 1000 %s\"]}\n"
+                      .formatted(i, HexFormat.of().formatHex(data));
+                })
+            .collect(Collectors.joining());
+    Path file = Files.writeString(lab.lab().folder().resolve("edits.jsonl"), edits);
+    lab.command("update", file, "--island=earth").ok();
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3600).ok();
+    shows("backlog", "unknown until the next heartbeat");
+    shows("tiles", "Silent");
+    shows("timeline", "planned, but silent");
+    screenshot("cut");
+
+    lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
+    eventually(() -> assertThat(text("backlog")).containsAnyOf("arriving", "serials"));
+    shows("backlog", "nothing as of that heartbeat");
+    assertThat(lab.dig("tharsis-1", "h2999.earth.", "TYPE999")).contains("ANSWER: 1");
+  }
+
+  private String text(String id) {
+    return browser.findElement(By.id(id)).getText();
   }
 
   private void lookUp(String name) {
@@ -134,7 +220,7 @@ class DashboardIT {
   }
 
   private void shows(String id, String... words) {
-    eventually(() -> assertThat(browser.findElement(By.id(id)).getText()).contains(words));
+    eventually(() -> assertThat(text(id)).contains(words));
   }
 
   private void screenshot(String name) throws IOException {

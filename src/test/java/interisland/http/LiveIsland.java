@@ -1,5 +1,7 @@
 package interisland.http;
 
+import java.util.Map;
+import interisland.health.Health;
 import interisland.access.Access;
 import interisland.access.Grant;
 import interisland.access.Network;
@@ -92,7 +94,7 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
                 new LookupRoutes(state, this, desk, new Counter(tickets, this), partials.usage()),
                 new UpdateRoutes(new Updater(updates, this)),
                 new StatusRoutes(
-                    "mars-1", state, this, tickets, partials, new StatusRoutes.Extras() {})));
+                    "mars-1", state, this, tickets, partials, () -> Health.of("mars", "mars-1", current, Map.of()))));
   }
 
   void install(String origin, Zone zone) {

@@ -1,5 +1,6 @@
 package interisland.node;
 
+import static interisland.lab.RunningLab.eventually;
 import static interisland.node.SealedSite.NODE;
 import static interisland.node.SealedSite.PRIVATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,17 @@ class HttpPortIT {
             .contains("NOERROR", "ANSWER: 1");
       }
     }
+    // A command on the gateway finds its node, its certificate and its token.
+    assertThat(site.run(Shell.LAUNCHER, "party", "list", "--config", site.config()).ok())
+        .contains("earth");
+    Files.writeString(
+        site.config(), Files.readString(site.config()).replace("replicate = []", "replicate = ['mars.']"));
+    eventually(
+        () ->
+            assertThat(Files.readString(site.folder.resolve("log")))
+                .contains("an edit is ignored: replicate")
+                .doesNotContain("took on"));
+
     // With no route out of the namespace, a query to any name server shows in these counts.
     String counts = "awk '/^(Ip|Udp): [0-9]/ {print /^Ip/ ? $13 : $5}' /proc/net/snmp";
     String before = site.run("sh", "-c", counts).ok();

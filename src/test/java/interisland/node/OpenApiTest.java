@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.admin.HealthWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.access.Access;
@@ -18,7 +19,7 @@ class OpenApiTest {
         new Blueprint.Island("earth", 1, List.of(Name.of("earth.")), List.of(), List.of(), true);
     World world = new World(new Blueprint().island(island), 1).start();
     var gateway = world.machines().findFirst().orElseThrow().gateway();
-    Router router = new Router(Api.groups(gateway, new Access(List.of(), List.of(), List.of())));
+    Router router = new Router(Api.groups(gateway, new Access(List.of(), List.of(), List.of()), new HealthWatch(gateway)));
 
     List<String> served =
         router.routes().stream()

@@ -1,0 +1,105 @@
+package interisland.relay;
+
+import interisland.admin.LinkHealth;
+import interisland.directory.DirectoryStatus;
+import interisland.directory.RelayDirectory;
+import interisland.health.Alarms;
+import interisland.health.Conditions;
+import interisland.health.Health;
+import interisland.http.Call;
+import interisland.http.Metrics;
+import interisland.http.RouteGroup;
+import interisland.http.Router;
+import interisland.http.StatusRoutes;
+import interisland.link.Link;
+import interisland.link.NeighbourStatus;
+import interisland.plan.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A relay's health, status and metrics. It reads the relay on the link's loop. */
+final class RelayReport implements RouteGroup {
+  private record Reading(
+      Health health, long parcels, List<NeighbourStatus> neighbours, DirectoryStatus directory) {}
+
+  private final String name;
+  private final Relay relay;
+  private final RelayDirectory directory;
+  private final Link.Surroundings node;
+  private final Conditions links;
+
+  RelayReport(String name, Relay relay, RelayDirectory directory, Link.Surroundings node) {
+    this.name = name;
+    this.relay = relay;
+    this.directory = directory;
+    this.node = node;
+    links = new Conditions(node.alarms());
+  }
+
+  /** Raises and clears the links' alarms. The link loop calls it. */
+  void judge() {
+    long now = node.clock().now();
+    Plan plan = directory.topology().routes().plan();
+    List<Alarms.Alarm> found =
+        new ArrayList<>(LinkHealth.silent(name, relay.link().status(), plan, now));
+    List<String> ended =
+        plan.neighbours(name).stream()
+            .filter(
+                other ->
+                    plan.currentOrNext(name, other, now).isEmpty()
+                        && plan.currentOrNext(other, name, now).isEmpty())
+            .toList();
+    if (!ended.isEmpty()) {
+      found.add(LinkHealth.planEnded(name, ended));
+    }
+    links.set(found);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/healthz", this::alive).get("/v1/status", this::status);
+    router.get("/metrics", this::metrics);
+  }
+
+  private void alive(Call call) throws IOException {
+    call.json(
+        200, Call.await(CompletableFuture.supplyAsync(() -> Map.of("status", "ok"), node.loop())));
+  }
+
+  private void status(Call call) throws IOException {
+    Reading reading = read(call);
+    Map<String, Object> body = new LinkedHashMap<>(Map.of("relay", name));
+    StatusRoutes.putHealth(body, reading.health);
+    body.put("held_parcels", reading.parcels);
+    body.put("neighbours", reading.neighbours);
+    body.put("directory", reading.directory);
+    call.json(200, body);
+  }
+
+  private void metrics(Call call) throws IOException {
+    Reading reading = read(call);
+    Metrics metrics = new Metrics(reading.health);
+    metrics.gauge("relay_held_parcels", "Parcels in this relay's custody.", reading.parcels);
+    reading.neighbours.forEach(link -> LinkHealth.addTo(metrics, link));
+    metrics.replyTo(call);
+  }
+
+  private Reading read(Call call) {
+    call.requireNetwork();
+    return Call.await(
+        CompletableFuture.supplyAsync(
+            () -> {
+              judge();
+              return new Reading(
+                  Health.of(name, name, true, Map.of(name, node.alarms().active())),
+                  relay.parcels(),
+                  relay.link().status(),
+                  directory.status());
+            },
+            node.loop()));
+  }
+}
