@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.kind }} ({{ $labels.subject }}). The dashboard gives the cause."
+          summary: "{{ $labels.kind }} ({{ $labels.subject }}). `interisland status` gives the cause and the remedy."
       - alert: InterislandDiskNearlyFull
         expr: interisland_disk_nearly_full == 1
         labels: { severity: critical }
@@ -31,12 +31,6 @@ groups:
         labels: { severity: info }
         annotations:
           summary: "{{ $value }} zones are past their bounds. That is normal in a long blackout."
-      - alert: InterislandNeighbourSilent
-        expr: interisland_link_silent == 1
-        for: 10m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.neighbour }} has not answered when the plan says that it could."
       - alert: InterislandMissesWithoutTickets
         expr: rate(interisland_dns_events_total{event="no_ticket"}[5m]) > 0
         for: 10m

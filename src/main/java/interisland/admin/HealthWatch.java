@@ -11,6 +11,7 @@ import interisland.health.Conditions;
 import interisland.health.Health;
 import interisland.health.Refusal;
 import interisland.http.Call;
+import interisland.post.PostOffice;
 import interisland.post.PostStatus;
 import interisland.time.MissionClock;
 import java.time.Duration;
@@ -149,8 +150,8 @@ public final class HealthWatch {
     try {
       PostStatus post =
           Call.await(
-              CompletableFuture.supplyAsync(parts.post()::status, parts.state().loop())
-                  .thenCompose(status -> status),
+              CompletableFuture.completedFuture(parts.post())
+                  .thenComposeAsync(PostOffice::status, parts.state().loop()),
               PATIENCE);
       long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
       links.set(reach.alarms(post, clock.now(), watchedSince, margin));

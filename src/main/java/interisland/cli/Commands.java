@@ -1,8 +1,8 @@
 package interisland.cli;
 
-import interisland.health.Health;
 import interisland.client.ApiClient;
 import interisland.dns.Name;
+import interisland.health.Health;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

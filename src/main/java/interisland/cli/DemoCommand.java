@@ -1,7 +1,5 @@
 package interisland.cli;
 
-import java.time.Duration;
-import java.util.Optional;
 import interisland.config.Scenario;
 import interisland.demo.Walk;
 import interisland.lab.Lab;
@@ -11,6 +9,8 @@ import interisland.store.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +51,8 @@ final class DemoCommand implements Callable<Integer> {
           System.out.println("Press Ctrl-C to stop everything.");
           // `lab down` ends the demo too.
           while (lab.pids().values().stream().anyMatch(Optional::isPresent)) {
- Thread.sleep(Duration.ofMillis(500));
- }
+            Thread.sleep(Duration.ofMillis(500));
+          }
         }
       } finally {
         // An interrupt that is still pending would cut the clean-up short.

@@ -1,18 +1,17 @@
 package interisland.cli;
 
-import java.time.Instant;
-import java.util.TreeMap;
-import java.util.Map;
-import interisland.health.Health;
 import interisland.client.ApiClient;
 import interisland.client.Wording;
 import interisland.codec.Json;
+import interisland.health.Health;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -21,7 +20,9 @@ import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
 /** {@code interisland status}. */
-@Command(name = "status", description = "Show an island's or a relay's health. Exits with 5 unless all is well.")
+@Command(
+    name = "status",
+    description = "Show an island's or a relay's health. Exits with 5 unless all is well.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private final Target target = new Target();
   @Mixin private final Output output = new Output();
@@ -149,12 +150,14 @@ final class StatusCommand implements Callable<Integer> {
             list.getValue()
                 .valueStream()
                 .limit(3)
-                .map(each -> each.path("name").asString() + " (" + each.path("count").asLong() + ")")
+                .map(
+                    each -> each.path("name").asString() + " (" + each.path("count").asLong() + ")")
                 .collect(
                     Collectors.joining(
                         ", ",
                         "\nBusiest %s on %s: "
-                            .formatted(list.getKey().replace('_', ' '), node.path("node").asString()),
+                            .formatted(
+                                list.getKey().replace('_', ' '), node.path("node").asString()),
                         "")));
       }
     }
@@ -172,7 +175,8 @@ final class StatusCommand implements Callable<Integer> {
             peer ->
                 List.of(
                     peer.path("member").path("name").asString(),
-                    MemberCommand.state(peer, cluster).replace("running", led), "-"))
+                    MemberCommand.state(peer, cluster).replace("running", led),
+                    "-"))
         .toList();
   }
 

@@ -1,16 +1,16 @@
 package interisland.cli;
 
-import java.net.NetworkInterface;
-import interisland.config.OwnNode;
 import static interisland.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
 import interisland.client.ApiClient;
+import interisland.config.OwnNode;
 import interisland.lab.Endpoints;
 import interisland.lab.Lab;
 import interisland.site.Site;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
@@ -101,7 +101,8 @@ final class Target {
     }
     String given = System.getenv("INTERISLAND_TOKEN");
     Path own = config.resolveSibling(Site.TOKEN);
-    Path file = tokenFile == null && given == null && isOwnNode() && Files.exists(own) ? own : tokenFile;
+    Path file =
+        tokenFile == null && given == null && isOwnNode() && Files.exists(own) ? own : tokenFile;
     return file == null ? given : Files.readString(file).replace("\uFEFF", "");
   }
 

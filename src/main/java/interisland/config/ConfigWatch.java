@@ -1,19 +1,19 @@
 package interisland.config;
 
-import java.nio.ByteBuffer;
 import interisland.codec.Cbor;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.ArrayList;
 import interisland.health.Alarms;
 import interisland.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,12 +86,32 @@ public final class ConfigWatch {
     note(edits, was, now, GatewayConfig::httpTls, "http_tls" + restart);
     note(edits, was, now, GatewayConfig::workers, "workers" + restart);
     String use = " counts only when the island is formed; use `interisland %s`";
-    note(edits, was, now, GatewayConfig::replicate, "replicate" + use.formatted("subscribe` or `unsubscribe"));
+    note(
+        edits,
+        was,
+        now,
+        GatewayConfig::replicate,
+        "replicate" + use.formatted("subscribe` or `unsubscribe"));
     note(edits, was, now, GatewayConfig::zones, "zones" + use.formatted("zone"));
     note(edits, was, now, GatewayConfig::members, "members" + use.formatted("member"));
-    note(edits, was, now, GatewayConfig::ticketsPerAddress, "tickets_per_address" + use.formatted("ticket-limit"));
-    note(edits, was, now, each -> each.orders().stream().map(Cbor::encode).map(ByteBuffer::wrap).toList(), "a primary, secondary or resolver" + use.formatted("primary`, `secondary` or `resolver"));
-    note(edits, old, next, NodeConfig::federation, "the federation file" + use.formatted("party` or `plan replace"));
+    note(
+        edits,
+        was,
+        now,
+        GatewayConfig::ticketsPerAddress,
+        "tickets_per_address" + use.formatted("ticket-limit"));
+    note(
+        edits,
+        was,
+        now,
+        each -> each.orders().stream().map(Cbor::encode).map(ByteBuffer::wrap).toList(),
+        "a primary, secondary or resolver" + use.formatted("primary`, `secondary` or `resolver"));
+    note(
+        edits,
+        old,
+        next,
+        NodeConfig::federation,
+        "the federation file" + use.formatted("party` or `plan replace"));
     return edits;
   }
 

@@ -18,10 +18,10 @@ public record OwnNode(URI url, Optional<Path> certificate) {
             http = new InetSocketAddress(InetAddress.getLoopbackAddress(), http.getPort());
           }
           Optional<Path> certificate =
-              top.optional("http_tls")
-                  .map(value -> value.table(GatewayConfig::tls).certificate());
+              top.optional("http_tls").map(value -> value.table(GatewayConfig::tls).certificate());
           return new OwnNode(
-              URI.create((certificate.isPresent() ? "https://" : "http://") + Addresses.format(http)),
+              URI.create(
+                  (certificate.isPresent() ? "https://" : "http://") + Addresses.format(http)),
               certificate);
         });
   }

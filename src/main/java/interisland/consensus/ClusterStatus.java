@@ -1,9 +1,9 @@
 package interisland.consensus;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import java.util.Map;
 import interisland.health.Alarms.Alarm;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package interisland.consensus;
 
-import java.util.ArrayList;
-import interisland.health.Alarms.Alarm;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.consensus.ClusterStatus.Condition;
+import interisland.health.Alarms.Alarm;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -26,17 +26,19 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
           case Message.Raft raft -> out.u8('R').sized(raft.bytes());
           case Message.Forward forward -> out.u8('W').sized(forward.operation());
           case Message.Hello hello ->
-              write(hello
-                  .yours()
-                  .write(
-                      Members.writeAll(
-                          out.u8('H')
-                              .u8(CONDITIONS.indexOf(hello.condition()))
-                              .u8(bit(hello.leading()))
-                              .u8(bit(hello.diskNearlyFull()))
-                              .varint(hello.committed()),
-                          hello.voters()))
-                  .u8(hello.reads()), hello.alarms());
+              write(
+                  hello
+                      .yours()
+                      .write(
+                          Members.writeAll(
+                              out.u8('H')
+                                  .u8(CONDITIONS.indexOf(hello.condition()))
+                                  .u8(bit(hello.leading()))
+                                  .u8(bit(hello.diskNearlyFull()))
+                                  .varint(hello.committed()),
+                              hello.voters()))
+                      .u8(hello.reads()),
+                  hello.alarms());
           case Message.Behind behind -> out.u8('B').varint(behind.base());
           case Message.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case Message.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
@@ -81,7 +83,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
               in.varint(),
               Members.readAll(in),
               Incarnation.read(in),
-              in.remaining() > 0 ? in.u8() : 1, alarms(in));
+              in.remaining() > 0 ? in.u8() : 1,
+              alarms(in));
       case 'B' -> new Message.Behind(in.varint());
       case 'Y' -> new Message.Replaying(in.varint());
       case 'S' -> new Message.Shortcut(in.varint());

@@ -1,7 +1,7 @@
 package interisland.consensus;
 
-import interisland.health.Alarms.Alarm;
 import interisland.consensus.ClusterStatus.Condition;
+import interisland.health.Alarms.Alarm;
 import java.util.List;
 
 /** What the nodes of an island say to each other. Any message may be lost, repeated or late. */

@@ -1,11 +1,11 @@
 package interisland.consensus;
 
-import java.util.HashMap;
-import java.util.Map;
-import interisland.health.Alarms.Alarm;
 import interisland.consensus.ClusterStatus.Condition;
+import interisland.health.Alarms.Alarm;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Tells peers, the operator and the other loops how this node stands. The raft loop owns it. */
@@ -24,7 +24,8 @@ final class Standing {
   private boolean ownDiskNearlyFull;
   private volatile boolean diskNearlyFull;
   private volatile ClusterStatus status =
-      new ClusterStatus("", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
+      new ClusterStatus(
+          "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
 
   Standing(Member self, Surroundings around, Peers peers, CheckpointShelf shelf) {
     this.self = self;
@@ -87,7 +88,7 @@ final class Standing {
                 ownVoters,
                 yours,
                 Machine.NEWEST_FORMAT,
- alarms));
+                alarms));
     Message.Hello leaders = leader == null ? null : peers.current(leader);
     diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
     Trouble.NOT_A_MEMBER.set(
@@ -112,6 +113,7 @@ final class Standing {
             shelf.position(),
             ownDiskNearlyFull,
             voters,
-            others, peerAlarms);
+            others,
+            peerAlarms);
   }
 }

@@ -1,9 +1,9 @@
 package interisland.health;
 
-import java.util.Objects;
 import interisland.health.Alarms.Alarm;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -43,7 +43,8 @@ public record Health(String state, String summary, List<Finding> alarms) {
     String kinds = alarms.stream().map(Finding::kind).distinct().collect(Collectors.joining(", "));
     if (!answering) {
       String why = alarms.isEmpty() ? "it is starting or catching up" : kinds;
-      return new Health("refusing", "%s of %s refuses lookups: %s".formatted(node, party, why), alarms);
+      return new Health(
+          "refusing", "%s of %s refuses lookups: %s".formatted(node, party, why), alarms);
     }
     return alarms.isEmpty()
         ? new Health(OK, party + " is healthy", alarms)

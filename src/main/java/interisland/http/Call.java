@@ -73,7 +73,7 @@ public final class Call implements AutoCloseable {
   private boolean replied;
 
   Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
- this.traffic = traffic;
+    this.traffic = traffic;
     this.request = request;
     this.response = response;
     this.access = access;
@@ -120,8 +120,8 @@ public final class Call implements AutoCloseable {
 
   /** Whether the caller has a token, or is on this machine. */
   boolean isOperator() {
- return grant.isPresent() || isLocal();
- }
+    return grant.isPresent() || isLocal();
+  }
 
   private boolean isLocal() {
     return client().isLoopbackAddress()
@@ -407,8 +407,8 @@ public final class Call implements AutoCloseable {
   }
 
   Traffic traffic() {
- return traffic;
- }
+    return traffic;
+  }
 
   boolean replied() {
     return replied;

@@ -1,11 +1,10 @@
 package interisland.http;
 
-import interisland.health.Health;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.health.Alarms;
+import interisland.health.Health;
 import interisland.health.Refusal;
 import interisland.partial.Partials;
 import interisland.state.Replica;

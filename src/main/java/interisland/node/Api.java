@@ -1,9 +1,9 @@
 package interisland.node;
 
-import interisland.admin.HealthWatch;
 import interisland.access.Access;
 import interisland.admin.DirectoryRoutes;
 import interisland.admin.FeedRoutes;
+import interisland.admin.HealthWatch;
 import interisland.admin.OutsideRoutes;
 import interisland.admin.UpstreamRoutes;
 import interisland.admin.ZoneRoutes;
@@ -28,7 +28,8 @@ import java.util.Optional;
 final class Api {
   private Api() {}
 
-  static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health) throws IOException {
+  static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health)
+      throws IOException {
     GatewayConfig.Tls tls = config.httpTls().orElse(null);
     return new ApiServer(
         config.http(),

@@ -1,18 +1,17 @@
 package interisland.node;
 
-import interisland.health.Health;
-import interisland.admin.LinkHealth;
 import interisland.admin.HealthWatch;
+import interisland.admin.LinkHealth;
 import interisland.consensus.ClusterStatus;
 import interisland.consensus.ReplicatedLog;
 import interisland.feed.FeedStatus;
 import interisland.gateway.Gateway;
 import interisland.gateway.Island;
+import interisland.health.Health;
 import interisland.health.Refusal;
 import interisland.http.Call;
 import interisland.http.Metrics;
 import interisland.http.StatusRoutes;
-import interisland.link.NeighbourStatus;
 import interisland.post.PostStatus;
 import interisland.server.Counters;
 import interisland.zone.ZoneTables;
@@ -90,7 +89,10 @@ final class NodeReport implements StatusRoutes.Extras {
         .ifPresent(
             traffic -> {
               addFeeds(metrics, traffic.feeds());
-              traffic.post().neighbours().forEach(neighbour -> LinkHealth.addTo(metrics, neighbour));
+              traffic
+                  .post()
+                  .neighbours()
+                  .forEach(neighbour -> LinkHealth.addTo(metrics, neighbour));
             });
   }
 

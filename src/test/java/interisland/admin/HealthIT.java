@@ -4,18 +4,20 @@ import static interisland.lab.RunningLab.contact;
 import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.config.OwnNode;
 import interisland.lab.RunningLab;
 import interisland.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import interisland.config.OwnNode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each trouble shows alike on every gateway, in the status, the metrics and the log, and clears. */
+/**
+ * Each trouble shows alike on every gateway, in the status, the metrics and the log, and clears.
+ */
 class HealthIT {
   private static final long DAY_S = 86_400;
   private static final List<String> THARSIS = List.of("tharsis-1", "tharsis-2", "tharsis-3");
@@ -108,7 +110,8 @@ class HealthIT {
             assertThat(status.status()).isEqualTo(5);
             assertThat(lab.curl(node, "/metrics").out())
                 .contains(
-                    "interisland_healthy 0", "{kind=\"%s\",subject=\"%s\"}".formatted(kind, subject));
+                    "interisland_healthy 0",
+                    "{kind=\"%s\",subject=\"%s\"}".formatted(kind, subject));
             assertThat(Files.readString(lab.lab().log(node))).contains(kind + " " + subject);
           });
     }

@@ -1,12 +1,12 @@
 package interisland.consensus;
 
-import interisland.health.Alarms.Alarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.codec.MalformedException;
 import interisland.consensus.ClusterStatus.Condition;
+import interisland.health.Alarms.Alarm;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -42,7 +42,15 @@ class EnvelopeTest {
                       3,
                       List.of(new Operation.Item(Operation.Item.Kind.PART, new byte[5])))
                   .encode()),
-          new Message.Hello(Condition.RUNNING, true, false, 7, List.of(MEMBER), INCARNATION, 2, List.of(new Alarm("disk-failed", "a", "why"))),
+          new Message.Hello(
+              Condition.RUNNING,
+              true,
+              false,
+              7,
+              List.of(MEMBER),
+              INCARNATION,
+              2,
+              List.of(new Alarm("disk-failed", "a", "why"))),
           new Message.Behind(5),
           new Message.Fetch(-1, true),
           new Message.Offer(4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),

@@ -1,7 +1,5 @@
 package interisland.http;
 
-import java.util.Map;
-import interisland.health.Health;
 import interisland.access.Access;
 import interisland.access.Grant;
 import interisland.access.Network;
@@ -11,6 +9,7 @@ import interisland.consensus.ReplicatedLog;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.health.Alarms;
+import interisland.health.Health;
 import interisland.health.Refusal;
 import interisland.ledger.StoredLedger;
 import interisland.partial.Partials;
@@ -41,6 +40,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -94,7 +94,12 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
                 new LookupRoutes(state, this, desk, new Counter(tickets, this), partials.usage()),
                 new UpdateRoutes(new Updater(updates, this)),
                 new StatusRoutes(
-                    "mars-1", state, this, tickets, partials, () -> Health.of("mars", "mars-1", current, Map.of()))));
+                    "mars-1",
+                    state,
+                    this,
+                    tickets,
+                    partials,
+                    () -> Health.of("mars", "mars-1", current, Map.of()))));
   }
 
   void install(String origin, Zone zone) {

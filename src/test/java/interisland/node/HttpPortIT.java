@@ -46,7 +46,8 @@ class HttpPortIT {
     assertThat(site.run(Shell.LAUNCHER, "party", "list", "--config", site.config()).ok())
         .contains("earth");
     Files.writeString(
-        site.config(), Files.readString(site.config()).replace("replicate = []", "replicate = ['mars.']"));
+        site.config(),
+        Files.readString(site.config()).replace("replicate = []", "replicate = ['mars.']"));
     eventually(
         () ->
             assertThat(Files.readString(site.folder.resolve("log")))

@@ -1,9 +1,9 @@
 package interisland.node;
 
-import interisland.admin.HealthWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.access.Access;
+import interisland.admin.HealthWatch;
 import interisland.dns.Name;
 import interisland.http.Router;
 import interisland.simulation.Blueprint;
@@ -19,7 +19,10 @@ class OpenApiTest {
         new Blueprint.Island("earth", 1, List.of(Name.of("earth.")), List.of(), List.of(), true);
     World world = new World(new Blueprint().island(island), 1).start();
     var gateway = world.machines().findFirst().orElseThrow().gateway();
-    Router router = new Router(Api.groups(gateway, new Access(List.of(), List.of(), List.of()), new HealthWatch(gateway)));
+    Router router =
+        new Router(
+            Api.groups(
+                gateway, new Access(List.of(), List.of(), List.of()), new HealthWatch(gateway)));
 
     List<String> served =
         router.routes().stream()
