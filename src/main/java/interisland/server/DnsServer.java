@@ -2,6 +2,7 @@ package interisland.server;
 
 import interisland.fence.FencePort;
 import interisland.udp.SharedPort;
+import interisland.udp.XdpSocket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,8 +41,10 @@ public final class DnsServer implements AutoCloseable {
         new DnsServer(
             new TcpListener(address, workers, answerer, port, limits), address.getAddress());
     try {
+      List<XdpSocket> xdp =
+          XdpSocket.open(System.getProperty("trial.interface", "none"), workers, server.address.getPort());
       for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {
-        server.workers.add(new UdpWorker(server.workers.size(), workers, share, answerer, port));
+        server.workers.add(new UdpWorker(server.workers.size(), workers, share, answerer, port, xdp.isEmpty() ? null : xdp.get(server.workers.size())));
       }
     } catch (IOException e) {
       server.close();
