@@ -86,12 +86,7 @@ public final class GatewayProcess {
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().post()::receive);
     HealthWatch health = new HealthWatch(gateway);
-    String veth = System.getProperty("trial.veth", "");
-    if (veth.equals("xdp")) {
-      System.setProperty("trial.interface", config.node());
-    }
-    var dns = veth.isEmpty() ? own.dns() : new java.net.InetSocketAddress("0.0.0.0", own.dns().getPort());
-    try (var _ = DnsServer.start(dns, own.workers(), gateway.answerer(), fencePort);
+    try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
         var _ = Api.serve(gateway, own, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",

@@ -2,7 +2,6 @@ package interisland.server;
 
 import interisland.fence.FencePort;
 import interisland.udp.SharedPort;
-import interisland.udp.XdpSocket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,10 +40,8 @@ public final class DnsServer implements AutoCloseable {
         new DnsServer(
             new TcpListener(address, workers, answerer, port, limits), address.getAddress());
     try {
-      List<XdpSocket> xdp =
-          XdpSocket.open(System.getProperty("trial.interface", "none"), workers, server.address.getPort());
       for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {
-        server.workers.add(new UdpWorker(server.workers.size(), workers, share, answerer, port, xdp.isEmpty() ? null : xdp.get(server.workers.size())));
+        server.workers.add(new UdpWorker(server.workers.size(), workers, share, answerer, port));
       }
     } catch (IOException e) {
       server.close();

@@ -15,7 +15,6 @@ import interisland.udp.Seats;
 import interisland.udp.SharedPort;
 import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
-import interisland.udp.XdpSocket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -61,7 +60,6 @@ final class UdpWorker implements AutoCloseable {
   private final UdpSocket socket;
   private final SharedPort.Share share;
   private final UdpSocket probeSocket;
-  private final @Nullable XdpSocket xdp;
   private final Poller poller;
   private final Lobby<Batch> lobby;
   private final Rounds rounds;
@@ -86,7 +84,7 @@ final class UdpWorker implements AutoCloseable {
   private final int[] slots = new int[BATCH_SLOTS];
 
   /** The worker at this place, counted from 0, among so many. */
-  UdpWorker(int place, int workers, SharedPort.Share share, Answerer answerer, FencePort port, @Nullable XdpSocket xdp)
+  UdpWorker(int place, int workers, SharedPort.Share share, Answerer answerer, FencePort port)
       throws IOException {
     this.answerer = answerer;
     this.socket = share.socket();
@@ -98,10 +96,6 @@ final class UdpWorker implements AutoCloseable {
     this.share = share;
     this.probeSocket = port.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
-    this.xdp = xdp;
- if (xdp != null) {
-poller.replace(QUERIES, xdp);
-}
     this.respondent = answerer.newRespondent();
     this.lobby = new Lobby<>(answerer.fence, port.from(probeSocket), this::finish);
     this.rounds = lobby.rounds;
@@ -153,17 +147,13 @@ poller.replace(QUERIES, xdp);
   }
 
   private void receive(long now) {
-    if (xdp != null) {
-xdp.receive(open);
-} else {
-socket.receive(open);
-}
+    socket.receive(open);
     if (crew != null) {
       crew.took(open.size(), open.isFull(), now);
     }
-    long quiet = open.size() > 1 && xdp == null ? clocks.sinceLastArrival(socket) : 0;
+    long quiet = open.size() > 1 ? clocks.sinceLastArrival(socket) : 0;
     pace.took(open.size(), open.isFull(), quiet, now);
-    if (xdp == null && shedding.drops(open, now)) {
+    if (shedding.drops(open, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {
@@ -180,11 +170,7 @@ socket.receive(open);
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
-    if (xdp != null) {
-xdp.sendReplies(batch);
-} else {
-share.sendReplies(batch);
-}
+    share.sendReplies(batch);
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);

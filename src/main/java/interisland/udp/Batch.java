@@ -154,28 +154,6 @@ public final class Batch {
     }
   }
 
-  void addReceived(byte[] name, MemorySegment from, long start, int length) {
-    if (size == built) {
-      grow();
-    }
-    int slot = size++;
-    MemorySegment.copy(name, 0, slots, JAVA_BYTE, slot * stride + ENVELOPE, name.length);
-    MemorySegment.copy(from, start, slots, slot * stride + DATA, length);
-    headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, 0);
-    headers.set(JAVA_INT, slot * HEADER_BYTES + RECEIVED, length);
-  }
-
-  int nextReply(int from) {
-    return replies.nextSetBit(from);
-  }
-
-  int copyReply(int slot, byte[] name, MemorySegment to, long start) {
-    long length = slots.get(JAVA_LONG, slot * stride + VECTOR_LENGTH);
-    MemorySegment.copy(slots, JAVA_BYTE, slot * stride + ENVELOPE, name, 0, name.length);
-    MemorySegment.copy(slots, slot * stride + DATA, to, start, length);
-    return (int) length;
-  }
-
   int longestReply() {
     return longestReply;
   }

@@ -59,13 +59,7 @@ final class Linux {
   private static final MemorySegment IOCTL = find("ioctl");
   private static final MemorySegment CLOCK_GETTIME = find("clock_gettime");
 
-  private static final MemorySegment SEND = find("send");
-
   private Linux() {}
-
-  static int kick(int socket) {
-    return invoke(SEND, socket, 0, 0, MSG_DONTWAIT);
-  }
 
   static int recvmmsg(int socket, long headers, int count, int flags) {
     return invoke(RECVMMSG, socket, headers, count, flags);

@@ -31,10 +31,6 @@ public final class Poller {
     }
   }
 
-  public void replace(int place, XdpSocket socket) {
-    entries.set(JAVA_INT, place * ENTRY_BYTES, socket.descriptor);
-  }
-
   public void watch(int place, boolean wanted) {
     entries.set(JAVA_SHORT, place * ENTRY_BYTES + WANTED, wanted ? Linux.POLLIN : 0);
   }
