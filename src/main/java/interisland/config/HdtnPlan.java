@@ -11,7 +11,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 
-/** Reads HDTN's JSON contact plan. Rates there are bits a second. */
+/** Reads HDTN's JSON contact plan. Rates there are bits a second, and 0 is no limit. */
 final class HdtnPlan {
   /**
    * The file does not say whether its times are relative. From 31 years up, they are Unix times.
@@ -42,8 +42,8 @@ final class HdtnPlan {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           line = parser.currentTokenLocation().getLineNr();
           Contact contact = contact(parser.readValueAsTree(), context);
-          if (contact.bitsPerSecond() == 0) {
-            warnings.add(file + ":" + line + ": a contact with a rate of 0 is left out");
+          if (contact.endMs() <= contact.startMs()) {
+            warnings.add(file + ":" + line + ": a contact that ends before it starts is left out");
           } else if (!contact.from().equals(contact.to())) {
             contacts.add(PlanFile.checked(contact, file, line));
           }
@@ -63,9 +63,6 @@ final class HdtnPlan {
   private static Contact contact(JsonNode entry, PlanFile.Context context) {
     double start = number(entry, "startTime");
     double end = number(entry, "endTime");
-    if (millis(end) <= millis(start)) {
-      throw new IllegalArgumentException("endTime must be after startTime");
-    }
     long zero = start >= FIRST_UNIX_SECOND ? 0 : context.start();
     double rate =
         entry.has("rateBitsPerSec") || !entry.has("rate")
@@ -78,7 +75,7 @@ final class HdtnPlan {
         zero + millis(start),
         zero + millis(end),
         0,
-        Math.round(rate),
+        rate == 0 ? Contact.MAX_BITS_PER_SECOND : Math.round(rate),
         delay,
         delay);
   }

@@ -97,7 +97,8 @@ final class IonPlan {
     }
     Span span = new Span(line, time(words.get(2)), time(words.get(3)), number(words.get(6)));
     if (span.end() <= span.start()) {
-      throw new IllegalArgumentException("the stop must be after the start");
+      warn(line, "a " + words.get(1) + " that ends before it starts is left out");
+      return;
     }
     if (isContact) {
       var _ = List.of(context.name(pair.from()), context.name(pair.to()));

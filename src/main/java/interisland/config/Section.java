@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,11 +22,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tomlj.Toml;
 import org.tomlj.TomlArray;
-import org.tomlj.TomlParseError;
-import org.tomlj.TomlParseOptions;
-import org.tomlj.TomlParseResult;
 import org.tomlj.TomlPosition;
 import org.tomlj.TomlTable;
 
@@ -35,20 +33,28 @@ import org.tomlj.TomlTable;
 public final class Section {
   public static final long MAX_FILE_BYTES = 64 << 20;
 
+  private final TomlText source;
   private final Path file;
+  private final boolean top;
   private final TomlTable table;
   private final int line;
   private final Set<String> known = new TreeSet<>();
 
-  private Section(Path file, TomlTable table, int line) {
-    this.file = file;
+  private Section(TomlText source, TomlTable table, int line, boolean top) {
+    this.source = source;
     this.table = table;
     this.line = line;
+    this.top = top;
+    file = source.file();
+  }
+
+  private static Section top(TomlText source) {
+    return new Section(source, source.parse(), 1, true);
   }
 
   /** Reads a whole file with the reader of its top table. */
   public static <T> T read(Path file, Function<Section, T> reader) {
-    return new Section(file, parse(file, false), 1).readWith(reader);
+    return top(TomlText.of(file, false)).readWith(reader);
   }
 
   /** As {@link #read}, for a reader that wants only some of the keys. */
@@ -58,12 +64,12 @@ public final class Section {
 
   /** As {@link #read}, but a fault of syntax quotes nothing, as it may reach a log or an alarm. */
   static <T> T readSecret(Path file, Function<Section, T> reader) {
-    return new Section(file, parse(file, true), 1).readWith(reader);
+    return top(TomlText.of(file, true)).readWith(reader);
   }
 
   /** The keys of a file's top table, which tell what kind of file it is. */
   public static Set<String> topKeys(Path file) {
-    return parse(file, false).keySet();
+    return TomlText.of(file, false).parse().keySet();
   }
 
   /** A file's text, without any byte order mark. */
@@ -82,24 +88,6 @@ public final class Section {
       throw invalid(file + ": cannot be read: " + e);
     }
     return text.startsWith("\uFEFF") ? text.substring(1) : text;
-  }
-
-  private static TomlTable parse(Path file, boolean secret) {
-    TomlParseResult result = Toml.parse(text(file), TomlParseOptions.sourceless());
-    if (result.hasErrors()) {
-      TomlParseError first = result.errors().getFirst();
-      throw invalid(
-          file
-              + ":"
-              + first.position().line()
-              + ": "
-              + (secret
-                  ? "not valid TOML at column "
-                      + first.position().column()
-                      + "; is a quotation mark missing?"
-                  : first.getMessage()));
-    }
-    return result;
   }
 
   private <T> T readWith(Function<Section, T> reader) {
@@ -130,7 +118,12 @@ public final class Section {
 
   /** The items of an array, or none if the key is absent. */
   public <T> List<T> list(String key, Function<Value, T> reader) {
-    return optional(key).map(value -> value.list(reader)).orElse(List.of());
+    List<T> items = new ArrayList<>();
+    optional(key).ifPresent(value -> items.addAll(value.list(reader)));
+    for (TomlText later : top ? source.laterItems(key) : List.<TomlText>of()) {
+      items.addAll(top(later).list(key, reader));
+    }
+    return Collections.unmodifiableList(items);
   }
 
   /** The entries, in the file's order, of a table whose keys are names; none if it is absent. */
@@ -160,7 +153,7 @@ public final class Section {
   }
 
   private int lineOf(@Nullable TomlPosition position) {
-    return position == null ? line : position.line();
+    return position == null ? line : source.lineInFile(position.line());
   }
 
   /** The value of one key, or one item of its array. */
@@ -253,7 +246,7 @@ public final class Section {
     }
 
     public <T> T table(Function<Section, T> reader) {
-      return new Section(file, unread(), line).readWith(reader);
+      return new Section(source, unread(), line, false).readWith(reader);
     }
 
     /** A table that another reader will check. */

@@ -21,7 +21,8 @@ final class Tree {
     long arrival(Direction direction, long time);
   }
 
-  private record Reach(String party, long time, int hops, @Nullable Direction by) {}
+  private record Reach(
+      String party, long time, int hops, @Nullable Direction by, @Nullable Reach before) {}
 
   private static final Comparator<Reach> ORDER =
       Comparator.comparingLong(Reach::time)
@@ -31,12 +32,16 @@ final class Tree {
   private final Plan plan;
   private final Crossing crossing;
   private final Map<String, Reach> best = new HashMap<>();
+
+  /** The last way by which each party was left, which has the fewest hops so far. */
+  private final Map<String, Reach> shortest = new HashMap<>();
+
   private final PriorityQueue<Reach> queue = new PriorityQueue<>(ORDER);
 
   Tree(Plan plan, String root, long start, Crossing crossing) {
     this.plan = plan;
     this.crossing = crossing;
-    queue.add(new Reach(root, start, 0, null));
+    queue.add(new Reach(root, start, 0, null, null));
     best.put(root, queue.element());
   }
 
@@ -48,23 +53,33 @@ final class Tree {
         return found;
       }
       Reach here = queue.remove();
-      if (here.equals(best.get(here.party))) {
+      if (isShorter(here.party, here.hops)) {
+        shortest.put(here.party, here);
         leave(here);
       }
     }
     return best.get(party);
   }
 
+  /** A later way still counts if it has fewer hops: it may catch the same contact onward. */
+  private boolean isShorter(String party, int hops) {
+    Reach known = shortest.get(party);
+    return known == null || hops < known.hops;
+  }
+
   private void leave(Reach here) {
     for (Direction direction : plan.leaving(here.party)) {
-      Reach known = best.get(direction.to);
-      if (known != null && known.time < here.time) {
+      if (!isShorter(direction.to, here.hops + 1)) {
         continue;
       }
-      var there =
-          new Reach(direction.to, crossing.arrival(direction, here.time), here.hops + 1, direction);
-      if (there.time != NEVER && (known == null || ORDER.compare(there, known) < 0)) {
+      long time = crossing.arrival(direction, here.time);
+      var there = new Reach(direction.to, time, here.hops + 1, direction, here);
+      Reach known = best.get(direction.to);
+      boolean better = known == null || ORDER.compare(there, known) < 0;
+      if (time != NEVER && better) {
         best.put(there.party, there);
+      }
+      if (time != NEVER && (known == null || better || there.hops < known.hops)) {
         queue.add(there);
       }
     }
@@ -78,9 +93,7 @@ final class Tree {
   /** From the root to the party; empty for the root itself and for a party that is not reached. */
   synchronized List<Direction> path(String party) {
     List<Direction> backwards = new ArrayList<>();
-    for (Reach reach = reach(party);
-        reach != null && reach.by != null;
-        reach = best.get(reach.by.from)) {
+    for (Reach reach = reach(party); reach != null && reach.by != null; reach = reach.before) {
       backwards.add(reach.by);
     }
     return backwards.reversed();

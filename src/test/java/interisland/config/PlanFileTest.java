@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,48 @@ class PlanFileTest {
     assertThat(read("plan.JSON", HDTN, NUMBERS).contacts())
         .containsExactly(
             contact("1", "2", 0, 3600, 2_000_000, 1320), contact("2", "1", 0, 3600, 500_000, 0));
+  }
+
+  @Test
+  void anHdtnRateOfZeroIsNoLimitAndABackwardContactIsLeftOut() throws IOException {
+    PlanFile plan =
+        read("a.json", HDTN.replace("0.5", "0").replace("Time\": 0", "Time\": 9999"), NUMBERS);
+    assertThat(plan.contacts())
+        .containsExactly(contact("2", "1", 0, 3600, Contact.MAX_BITS_PER_SECOND, 0));
+    assertThat(plan.warnings())
+        .singleElement()
+        .asString()
+        .contains("a.json:2: a contact that ends");
+  }
+
+  @Test
+  void aLongPlanReadsAlikeInEveryLayoutAndItsFaultsKeepTheirLines() throws IOException {
+    String keys =
+        "from = \"a\",to = 'b',start = 2031-05-04T09:00:00Z,end = 2031-05-04T10:00:00Z,bits_per_s = 8,delay_s = 1";
+    String comments = "# it's [[contacts]] {\r\n\n".repeat(20_000);
+    String tables = ("[[contacts]] # x\n  " + keys.replace(',', '\n') + "\n").repeat(2000);
+    String items = ("  {" + keys + "}, # x\n").repeat(2000);
+    List<Contact> all = Collections.nCopies(2000, contact("a", "b", 0, 3600, 8, 1));
+    assertThat(read("a.toml", comments + tables + comments, NUMBERS).contacts()).isEqualTo(all);
+    assertThat(read("a.toml", "contacts = [" + comments + items + "]", NUMBERS).contacts())
+        .isEqualTo(all);
+    Map.of(
+            comments + tables + "odd = 1",
+            "a.toml:54001: odd: unknown key",
+            comments + tables + "to = 'c'",
+            "a.toml:54001: to previously defined at line 53996",
+            tables + "x = \"\"\"\n\n#\"\"\"\ny =",
+            "a.toml:14004: ",
+            "contacts = [" + comments + items + "{from = 1}]",
+            "a.toml:42001: from: must be text",
+            "contacts = [" + items + ",{}]",
+            "a.toml:2001: ",
+            "[[contacts]]\n".repeat(100_001),
+            "a.toml:100001: over the limit of 100,000 contacts")
+        .forEach(
+            (text, fault) ->
+                assertThatThrownBy(() -> read("a.toml", text, NUMBERS))
+                    .hasMessageContaining(fault));
   }
 
   @Test

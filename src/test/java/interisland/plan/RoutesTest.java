@@ -45,6 +45,22 @@ class RoutesTest {
   }
 
   @Test
+  void ofRoutesThatArriveTogetherTheFewestHopsWin() {
+    var routes =
+        new Routes(
+            List.of(
+                daily("a", "b", 0, 1, 1),
+                daily("b", "c", 0, 1, 1),
+                daily("c", "relay", 0, 1, 1),
+                daily("a", "relay", 2, 3, 1),
+                daily("relay", "z", 5, 6, 1)));
+    assertThat(routes.route("a", "relay", 0).orElseThrow().hops()).hasSize(3);
+    assertThat(routes.route("a", "z", 0).orElseThrow().hops())
+        .extracting(Hop::to)
+        .containsExactly("relay", "z");
+  }
+
+  @Test
   void largeLoadsSpanWindowsOrTakeTheWiderWay() {
     var routes =
         new Routes(
