@@ -1,5 +1,6 @@
 package interisland.admin;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import interisland.config.ZoneSource;
@@ -16,6 +17,7 @@ import interisland.http.RouteGroup;
 import interisland.http.Router;
 import interisland.ledger.Ledger;
 import interisland.ledger.Step;
+import interisland.ownzone.Endings;
 import interisland.ownzone.OwnZoneCommand;
 import interisland.ownzone.OwnZones;
 import interisland.ownzone.ZoneDifference;
@@ -25,8 +27,12 @@ import interisland.state.Views;
 import interisland.update.Transaction;
 import interisland.update.Updater;
 import interisland.upstream.UpstreamCommand;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -68,6 +74,7 @@ public final class ZoneRoutes implements RouteGroup {
     router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
     router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
     router.post("/v1/admin/zones/remove", this::remove, "zone");
+    router.get("/v1/admin/zones/export", this::export, "zone");
     router.post("/v1/admin/rewind", this::rewind, "patterns");
     router.get("/v1/admin/history", this::history, "zone", "after", "limit");
   }
@@ -78,6 +85,18 @@ public final class ZoneRoutes implements RouteGroup {
     boolean keepSerial = call.flag("keep_serial");
     requireRoom();
     Zone zone = ZoneUpload.read(call, apex);
+    int own = Serials.of(requireNonNull(zone.soa()));
+    int first =
+        keepSerial
+            ? own
+            : orders.read(
+                () -> new Endings(island.state(), island.ledger()).firstSerial(apex, own));
+    if (first != own) {
+      Admission.checkUnsigned(
+          zone,
+          "clients may have seen it before, so sign it with serial %s or later, and use --keep-serial"
+              .formatted(Integer.toUnsignedString(first)));
+    }
     long upload = random.nextLong();
     int serial = 0;
     Iterator<byte[]> parts = CopyCodec.encode(zone);
@@ -96,7 +115,7 @@ public final class ZoneRoutes implements RouteGroup {
             "serial",
             Integer.toUnsignedLong(serial),
             "raised",
-            serial != Serials.of(requireNonNull(zone.soa())),
+            serial != own,
             "names",
             zone.size()));
   }
@@ -148,6 +167,26 @@ public final class ZoneRoutes implements RouteGroup {
     call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
   }
 
+  private void export(Call call) throws IOException {
+    Zone zone = shownWhole(Orders.zone(call));
+    Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
+    out.write(zone.soa() + "\n");
+    for (Name owner : zone.names()) {
+      for (Rr record : zone.at(owner)) {
+        out.write(record + "\n");
+      }
+    }
+    out.flush();
+  }
+
+  private Zone shownWhole(Name apex) {
+    Zone zone = Call.await(views.read()).zones().get(apex);
+    if (zone == null || !zone.whole() || zone.info().withheld()) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
+    }
+    return zone;
+  }
+
   private void rewind(Call call) throws IOException {
     List<ZonePattern> patterns = Orders.patterns(call);
     SortedSet<Name> zones = new TreeSet<>(orders.give(new Rewind(patterns)));
@@ -169,10 +208,7 @@ public final class ZoneRoutes implements RouteGroup {
           Refusal.Reason.TOO_LARGE, "one call shows at most " + MAX_HISTORY + " transactions");
     }
     Optional<Integer> after = call.parameter("after").map(Orders::serial);
-    Zone zone = Call.await(views.read()).zones().get(apex);
-    if (zone == null || !zone.whole() || zone.info().withheld()) {
-      throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
-    }
+    Zone zone = shownWhole(apex);
     Ledger ledger = island.ledger();
     long head = zone.head().sequence();
     long oldest = orders.read(() -> ledger.oldestSequence(apex));

@@ -17,7 +17,6 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import org.xbill.DNS.Type;
 
 /**
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
@@ -71,22 +70,8 @@ public final class ZoneUpload {
     return zone;
   }
 
-  /** The zone's rules check only a few types' data, and expect its names in lower case. */
-  private static Rr canonical(Rr record) {
-    if (record.type() == Type.A || record.type() == Type.AAAA || record.data().length == 0) {
-      return record;
-    }
-    try {
-      return Rr.of(record.toDnsjava());
-    } catch (RuntimeException e) {
-      throw new Refusal(
-          Refusal.Reason.INVALID,
-          record.owner() + " has bad data in a record of type " + record.type());
-    }
-  }
-
   private static Zone readRecords(DataInputStream in, Name apex) throws IOException {
-    ZoneBuilder builder = new ZoneBuilder(apex);
+    ZoneBuilder builder = ZoneBuilder.admitting(apex);
     try {
       for (int length = in.readInt(), count = 0; length != 0; length = in.readInt()) {
         if (length < 0 || length > MAX_PART_BYTES || ++count > MAX_PARTS) {
@@ -95,7 +80,7 @@ public final class ZoneUpload {
         byte[] part = new byte[length];
         in.readFully(part);
         for (ByteReader records = new ByteReader(part); records.remaining() > 0; ) {
-          builder.add(canonical(Rr.read(records)));
+          builder.add(Rr.read(records).canonical());
         }
       }
     } catch (MalformedException | EOFException e) {

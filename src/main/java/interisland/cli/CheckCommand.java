@@ -82,7 +82,7 @@ final class CheckCommand implements Callable<Integer> {
           true,
           isToml
               ? toml(file, warnings)
-              : PlanFile.isForeign(file) ? plan(file, warnings) : zones(file),
+              : PlanFile.isForeign(file) ? plan(file, warnings) : zones(file, warnings),
           warnings);
     } catch (Refusal fault) {
       return new Report(
@@ -195,11 +195,11 @@ final class CheckCommand implements Callable<Integer> {
     return zones.size();
   }
 
-  private String zones(Path fileOrFolder) {
+  private String zones(Path fileOrFolder, List<String> warnings) {
     List<Zone> zones =
         origin == null
-            ? ZoneFiles.readAll(List.of(fileOrFolder))
-            : List.of(ZoneFiles.read(fileOrFolder, origin));
+            ? ZoneFiles.readAll(List.of(fileOrFolder), warnings::add)
+            : List.of(ZoneFiles.read(fileOrFolder, origin, warnings::add));
     if (zones.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,

@@ -3,16 +3,22 @@ package interisland.cli;
 import interisland.admin.ZoneUpload;
 import interisland.client.Wording;
 import interisland.dns.Name;
+import interisland.http.Call;
 import interisland.zone.Zone;
 import interisland.zonefile.ZoneFiles;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -20,10 +26,11 @@ import tools.jackson.databind.JsonNode;
 /** {@code interisland zone}, {@code rewind} and {@code history}. */
 @Command(
     name = "zone",
-    description = "Add, load, set or remove an island's own zones.",
+    description = "Add, load, export, set or remove an island's own zones.",
     subcommands = {
       ZoneCommands.Add.class,
       ZoneCommands.Load.class,
+      ZoneCommands.Export.class,
       ZoneCommands.SetBound.class,
       ZoneCommands.Remove.class
     })
@@ -48,7 +55,7 @@ final class ZoneCommands {
       var _ = target.authorized();
       boolean large = Files.size(file) > LARGE_FILE_BYTES;
       step(large, "[1/3] reading " + file);
-      Zone zone = ZoneFiles.read(file, origin);
+      Zone zone = ZoneFiles.read(file, origin, text -> output.note("warning: " + text));
       step(large, "[2/3] sending %,d names".formatted(zone.size()));
       return upload(
           out -> {
@@ -119,6 +126,24 @@ final class ZoneCommands {
               + " already equals the file, at serial "
               + result.path("change").path("serial")
               + ".";
+    }
+  }
+
+  @Command(name = "export", description = "Print a zone, at one serial, as a zone file.")
+  static final class Export implements Callable<Integer> {
+    @Mixin private final Target target = new Target();
+
+    @Parameters(paramLabel = "ZONE", description = "Any zone that the island holds whole.")
+    private String zone = "";
+
+    @Override
+    public Integer call() throws IOException {
+      String path = Order.path("/v1/admin/zones/export", "zone", zone);
+      try (InputStream in = target.authorized().download(path, Call.PATIENCE)) {
+        // Unlike System.out, this reports a full disk.
+        in.transferTo(new FileOutputStream(FileDescriptor.out));
+      }
+      return 0;
     }
   }
 

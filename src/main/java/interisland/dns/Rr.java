@@ -14,7 +14,8 @@ import org.xbill.DNS.Type;
 
 /**
  * One record of class IN. The data is in DNSSEC canonical form (RFC 4034, 6.2), so equal records
- * have equal bytes. Records sort by owner, type, data and TTL.
+ * have equal bytes, with the one exception that {@link #folded} removes. Records sort by owner,
+ * type, data and TTL.
  */
 public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparable<Rr> {
   /** The type, class, TTL and data length in a message. */
@@ -70,6 +71,22 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
     return type == other.type && Arrays.equals(data, other.data) && owner.equals(other.owner);
   }
 
+  /** For data from a client, whose names may be in any case. */
+  public Rr canonical() {
+    return new Rr(owner, type, ttl, Rdata.canonical(type, data));
+  }
+
+  /** The record as DNS compares it: without the case that a PTR keeps for a DNS-SD instance. */
+  public Rr folded() {
+    if (type != Type.PTR) {
+      return this;
+    }
+    byte[] lower = data.clone();
+    Name.foldCase(lower, lower.length);
+    return Arrays.equals(lower, data) ? this : new Rr(owner, type, ttl, lower);
+  }
+
+  /** For an SOA. dnsjava refuses or alters some sound records of other types. */
   public org.xbill.DNS.Record toDnsjava() {
     org.xbill.DNS.Record record =
         org.xbill.DNS.Record.newRecord(owner.toDnsjava(), type, DClass.IN, ttl, data);
@@ -104,6 +121,6 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
   /** Presentation form: {@code name ttl IN TYPE data}. */
   @Override
   public String toString() {
-    return owner + " " + ttl + " IN " + Type.string(type) + " " + DataText.of(this);
+    return owner + " " + ttl + " IN " + Rdata.typeName(type) + " " + Rdata.text(type, data);
   }
 }

@@ -18,6 +18,7 @@ import interisland.state.Command;
 import interisland.store.Disk;
 import interisland.trust.Curves;
 import interisland.trust.PartyKey;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
@@ -94,6 +95,13 @@ public record Genesis(
           made.state().found(epoch, epoch);
           made.directory().found(federation, keys);
           made.tickets().found(secret, ticketsPerAddress);
+          if (leap != 0) {
+            zones.forEach(
+                zone ->
+                    Admission.checkUnsigned(
+                        zone.built(),
+                        "form the island without it, sign it with a serial above any that was served, and use `zone add --keep-serial`"));
+          }
           zones.forEach(
               zone ->
                   made.ledger()

@@ -23,6 +23,12 @@ public interface Draft {
   /** As {@link interisland.zone.Zone#at}, after the steps so far. */
   List<Rr> at(Name owner);
 
+  /** Whether {@link #at} has a record of the type. */
+  boolean owns(Name owner, int type);
+
+  /** How many names exist one label below this one. */
+  int children(Name owner);
+
   /** How many pieces wait for the end of their transaction. */
   int pieces();
 

@@ -12,6 +12,8 @@ import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.zone.Head;
 import interisland.zone.Namesakes;
+import interisland.zone.Node;
+import interisland.zone.Records;
 import interisland.zone.Revision;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
@@ -53,6 +55,21 @@ final class TableDraft implements Draft, Held {
   @Override
   public List<Rr> at(Name owner) {
     return bench.read(revision, owner);
+  }
+
+  @Override
+  public boolean owns(Name owner, int type) {
+    Node node = revision.seek(owner.wire(), 0, owner.length(), owner.hash());
+    int at = node.recordsFrom();
+    while (at < node.recordsTo() && Records.type(node.bytes(), at) != type) {
+      at = Records.next(node.bytes(), at);
+    }
+    return at < node.recordsTo();
+  }
+
+  @Override
+  public int children(Name owner) {
+    return revision.seek(owner.wire(), 0, owner.length(), owner.hash()).children();
   }
 
   @Override

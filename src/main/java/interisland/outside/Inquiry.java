@@ -5,8 +5,8 @@ import static interisland.upstream.DnsClient.unsound;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.upstream.DnsClient;
+import interisland.zone.Admission;
 import interisland.zone.Verdict;
-import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -157,7 +157,7 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
           && record.getDClass() == DClass.IN
           && Name.of(record.getName()).equals(name)) {
         Rr kept = new Rr(name, type, way.minTtlS(), Rr.of(record).data());
-        ZoneRules.checkRecord(kept);
+        Admission.checkData(kept);
         records.add(kept);
         ttlS = Math.min(ttlS, record.getTTL());
       }

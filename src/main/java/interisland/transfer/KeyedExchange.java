@@ -5,6 +5,7 @@ import interisland.access.Exchange;
 import interisland.access.Notifications;
 import interisland.access.Right;
 import interisland.access.TsigKey;
+import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.health.Failures;
 import interisland.health.Refusal;
@@ -105,7 +106,7 @@ public final class KeyedExchange implements Exchange {
       byte[] bytes, Replies replies, Function<Request, CompletableFuture<?>> work) {
     Message message;
     try {
-      message = new Message(bytes);
+      message = Messages.parse(bytes);
     } catch (IOException | RuntimeException malformed) {
       return replies.send(bareReply(bytes, Rcode.FORMERR));
     }

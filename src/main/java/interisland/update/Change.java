@@ -6,16 +6,21 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
+import interisland.zone.Admission;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** One transaction's loose edits, gathered over a draft and then applied as an exact delta. */
 final class Change {
@@ -30,19 +35,38 @@ final class Change {
     /** The last TTL given to each type, kept once a set's records disagree. */
     @Nullable Map<Integer, Integer> ttls;
 
+    private @Nullable Map<byte[], Rr> spellings;
+
     Owned(List<Rr> before) {
       this.before = before;
       records = new ArrayList<>(before);
     }
+
+    /** How each PTR's target was last spelt, by its lower-case form. */
+    Map<byte[], Rr> spellings() {
+      if (spellings == null) {
+        spellings = new TreeMap<>(Arrays::compareUnsigned);
+        for (Rr record : records) {
+          if (record.type() == Type.PTR) {
+            spellings.put(record.folded().data(), record);
+          }
+        }
+      }
+      return spellings;
+    }
   }
 
   private final Draft draft;
+  private final boolean strict;
   private final Name apex;
   private final Map<Name, Owned> owners = new LinkedHashMap<>();
+  private @Nullable Map<Name, Integer> vanishing;
   private Rr soa;
 
-  Change(Draft draft) {
+  /** The island's format settles the rules, so that all its nodes reach the same result. */
+  Change(Draft draft, int format) {
     this.draft = draft;
+    strict = format >= 2;
     soa = draft.soa();
     apex = soa.owner();
   }
@@ -66,6 +90,10 @@ final class Change {
   void delete(Rr record) {
     List<Rr> records = at(record.owner());
     int index = Collections.binarySearch(records, record, BY_DATA);
+    if (index < 0 && strict && record.type() == Type.PTR) {
+      Rr spelt = owned(record.owner()).spellings().get(record.folded().data());
+      index = spelt == null ? index : Collections.binarySearch(records, spelt, BY_DATA);
+    }
     if (index >= 0) {
       records.remove(index);
     }
@@ -73,6 +101,13 @@ final class Change {
 
   void add(Rr record) {
     Owned owned = owned(record.owner());
+    if (strict && record.type() == Type.PTR) {
+      Rr spelt = owned.spellings().put(record.folded().data(), record);
+      int old = spelt == null ? -1 : Collections.binarySearch(owned.records, spelt, BY_DATA);
+      if (old >= 0) {
+        owned.records.remove(old);
+      }
+    }
     List<Rr> records = owned.records;
     int found = Collections.binarySearch(records, record, BY_DATA);
     int index = found < 0 ? ~found : found;
@@ -98,6 +133,9 @@ final class Change {
         || !delta.adds().isEmpty()
         || !soa.equals(draft.soa())
         || draft.pieces() > 0) {
+      if (strict) {
+        Signatures.check(draft, soa, delta, this::standing);
+      }
       Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
       draft.apply(new Delta(next, delta.deletes(), delta.adds()));
     }
@@ -112,8 +150,56 @@ final class Change {
   private Delta exact() {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
-    owners.forEach((_, owned) -> Delta.compare(owned.before, settled(owned), deletes, adds));
+    owners.forEach(
+        (owner, owned) -> {
+          int first = adds.size();
+          Delta.compare(owned.before, settled(owned), deletes, adds);
+          if (strict && adds.size() > first) {
+            admit(owner, owned, adds.subList(first, adds.size()));
+          }
+        });
     return new Delta(soa, deletes, adds);
+  }
+
+  private void admit(Name owner, Owned owned, List<Rr> added) {
+    Admission.check(apex, owner, added, owned.records);
+    if (Admission.has(added, Type.DNAME) && draft.children(owner) > vanishingChildren(owner)) {
+      throw Admission.namesBelowDname(owner);
+    }
+    for (Name above = owner; owned.before.isEmpty() && !above.equals(apex); ) {
+      above = above.parent();
+      Owned changed = owners.get(above);
+      if (changed == null
+          ? draft.owns(above, Type.DNAME)
+          : Admission.has(changed.records, Type.DNAME)) {
+        throw Admission.namesBelowDname(above);
+      }
+    }
+  }
+
+  /** How many of the names just below this one cease to exist. */
+  private int vanishingChildren(Name parent) {
+    if (vanishing == null) {
+      vanishing = new HashMap<>();
+      Set<Name> gone = new HashSet<>();
+      for (Map.Entry<Name, Owned> entry : owners.entrySet()) {
+        for (Name name = entry.getKey();
+            !entry.getValue().before.isEmpty()
+                && !name.equals(apex)
+                && standing(name).isEmpty()
+                && draft.children(name) == vanishing.getOrDefault(name, 0)
+                && gone.add(name);
+            name = name.parent()) {
+          vanishing.merge(name.parent(), 1, Integer::sum);
+        }
+      }
+    }
+    return vanishing.getOrDefault(parent, 0);
+  }
+
+  private List<Rr> standing(Name owner) {
+    Owned owned = owners.get(owner);
+    return owned == null ? draft.at(owner) : owned.records;
   }
 
   private Owned owned(Name owner) {

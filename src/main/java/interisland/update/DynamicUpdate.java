@@ -8,6 +8,7 @@ import interisland.dns.Serials;
 import interisland.ledger.Draft;
 import interisland.ledger.Pieces;
 import interisland.ledger.Weigher;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,20 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
         Name.of(message.getQuestion().getName()),
         items(message.getSection(Section.PREREQ)),
         items(message.getSection(Section.UPDATE)));
+  }
+
+  /** As {@link Transaction#admitted}. */
+  DynamicUpdate admitted(int format) {
+    for (Item item : updates) {
+      if (item.dclass() == DClass.IN && prescan(item) == Rcode.NOERROR) {
+        Admission.check(zone, item.record());
+      }
+    }
+    return format >= 2 ? this : new DynamicUpdate(zone, folded(prerequisites), folded(updates));
+  }
+
+  private static List<Item> folded(List<Item> items) {
+    return items.stream().map(item -> new Item(item.dclass(), item.record().folded())).toList();
   }
 
   static DynamicUpdate read(ByteReader in) {
@@ -93,13 +109,13 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
-  int applyTo(Draft draft) {
-    int rcode = checkPrerequisites(draft);
+  int applyTo(Draft draft, int format) {
+    int rcode = checkPrerequisites(draft, format >= 2 ? Rr::folded : record -> record);
     for (int i = 0; i < updates.size() && rcode == Rcode.NOERROR; i++) {
       rcode = prescan(updates.get(i));
     }
     if (rcode == Rcode.NOERROR) {
-      Change change = new Change(draft);
+      Change change = new Change(draft, format);
       updates.forEach(item -> apply(item, change));
       change.apply();
     }
@@ -107,7 +123,7 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /** Section 3.2. */
-  private int checkPrerequisites(Draft draft) {
+  private int checkPrerequisites(Draft draft, UnaryOperator<Rr> compared) {
     Map<SetName, Set<Rr>> exact = new LinkedHashMap<>();
     for (Item item : prerequisites) {
       Rr record = item.record();
@@ -120,7 +136,7 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
       if (item.dclass() == DClass.IN) {
         exact
             .computeIfAbsent(new SetName(record.owner(), record.type()), _ -> new HashSet<>())
-            .add(record);
+            .add(compared.apply(record));
         continue;
       }
       if ((item.dclass() != DClass.ANY && item.dclass() != DClass.NONE) || !item.isBare()) {
@@ -138,6 +154,7 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
       Set<Rr> held =
           held(draft, wanted.getKey().owner(), wanted.getKey().type())
               .map(record -> new Rr(record.owner(), record.type(), 0, record.data()))
+              .map(compared)
               .collect(Collectors.toSet());
       if (!held.equals(wanted.getValue())) {
         return Rcode.NXRRSET;

@@ -106,7 +106,7 @@ final class Staging {
         save(old.after(0, draft));
         return 0;
       }
-      Change change = Transaction.read(new ByteReader(part.bytes())).over(draft);
+      Change change = Transaction.read(new ByteReader(part.bytes())).over(draft, replica.format());
       if (part.last()) {
         change.apply();
         ledger.commit(draft);

@@ -7,6 +7,7 @@ import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.ledger.Draft;
 import interisland.ledger.Pieces;
+import interisland.zone.Admission;
 import java.util.Arrays;
 import java.util.List;
 import org.xbill.DNS.Type;
@@ -34,8 +35,21 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
     return Pieces.bytes(deletes, adds);
   }
 
+  /**
+   * Refuses, before it is proposed, an addition that is wrong by itself. At format 1 some nodes
+   * compare PTRs byte by byte, so those lose their case.
+   */
+  Transaction admitted(int format) {
+    adds.forEach(record -> Admission.check(zone, record));
+    return format >= 2 ? this : new Transaction(zone, folded(deletes), folded(adds), base);
+  }
+
+  private static List<Rr> folded(List<Rr> records) {
+    return records.stream().map(Rr::folded).toList();
+  }
+
   /** Gathers its edits, which are yet to be applied. */
-  Change over(Draft draft) {
+  Change over(Draft draft, int format) {
     if (base.length > 0 && !Arrays.equals(base, draft.head().chain())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
@@ -43,7 +57,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
               + zone
               + " was updated after this change was worked out; nothing was changed");
     }
-    Change change = new Change(draft);
+    Change change = new Change(draft, format);
     deletes.forEach(change::delete);
     for (Rr record : adds) {
       if (record.type() == Type.SOA) {

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.xbill.DNS.Rcode;
 
 /** Applies clients' updates through the ledger. The state loop owns it. */
 public final class UpdateSubject implements Subject<UpdateCommand> {
@@ -100,7 +99,7 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
       for (; in.remaining() > 0; count++) {
         Transaction transaction = Transaction.read(in);
         Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
-        transaction.over(draft).apply();
+        transaction.over(draft, replica.format()).apply();
         serials.put(transaction.zone(), Serials.of(draft.soa()));
       }
       return new Applied(count, serials, null);
@@ -109,15 +108,12 @@ public final class UpdateSubject implements Subject<UpdateCommand> {
     }
   }
 
-  private Integer dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
+  /** The rcode, or a refusal whose reason the client is to be told. */
+  private Object dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
     try {
-      return update.applyTo(drafts.computeIfAbsent(update.zone(), this::draft));
+      return update.applyTo(drafts.computeIfAbsent(update.zone(), this::draft), replica.format());
     } catch (Refusal refusal) {
-      return switch (refusal.reason()) {
-        case NOT_FOUND -> Rcode.NOTAUTH;
-        case INVALID -> Rcode.FORMERR;
-        default -> Rcode.REFUSED;
-      };
+      return refusal;
     }
   }
 

@@ -55,7 +55,15 @@ public final class Updater {
     Set<Name> zones = new HashSet<>();
     Weigher weigher = new Weigher();
     long weight = 0;
-    for (Transaction transaction : transactions) {
+    Refusal stop = null;
+    for (Transaction given : transactions) {
+      Transaction transaction;
+      try {
+        transaction = given.admitted(replica.format());
+      } catch (Refusal refusal) {
+        stop = refusal;
+        break;
+      }
       Zone recent = views.latest().zones().get(transaction.zone());
       boolean large = transaction.bytes() > Pieces.BYTES;
       long own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
@@ -76,6 +84,10 @@ public final class Updater {
       }
     }
     close(batch, weight, zones, requests);
+    if (stop != null) {
+      CompletableFuture<Object> refused = CompletableFuture.failedFuture(stop);
+      requests.add(() -> refused);
+    }
     CompletableFuture<Applied> saved = new CompletableFuture<>();
     applyRest(requests, new ArrayList<>(), saved);
     return saved.thenCompose(this::shown);
@@ -118,8 +130,8 @@ public final class Updater {
   }
 
   /**
-   * Applies an RFC 2136 request and gives its rcode. Fails with a refusal if the disk is nearly
-   * full, too many updates wait, or the island has no majority.
+   * Applies an RFC 2136 request and gives its rcode. Fails with a refusal if the zone may not take
+   * it, the disk is nearly full, too many updates wait, or the island has no majority.
    */
   public CompletableFuture<Integer> update(Message message) {
     int rcode = DynamicUpdate.checkZoneSection(message);
@@ -129,10 +141,9 @@ public final class Updater {
     ByteWriter out = new ByteWriter().u8(Requests.DYNAMIC);
     DynamicUpdate update;
     try {
-      update = DynamicUpdate.of(message);
-    } catch (IndexOutOfBoundsException malformed) {
-      // dnsjava reads a WKS record without services, but cannot write it.
-      return CompletableFuture.completedFuture(Rcode.FORMERR);
+      update = DynamicUpdate.of(message).admitted(replica.format());
+    } catch (Refusal refusal) {
+      return CompletableFuture.failedFuture(refusal);
     }
     long weight = update.weight(views.latest().zones().get(update.zone()));
     if (weight > DynamicUpdate.MAX_WEIGHT) {
@@ -142,7 +153,14 @@ public final class Updater {
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
         .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()))
-        .thenCompose(result -> visible().thenApply(_ -> (Integer) result));
+        .thenCompose(result -> visible().thenApply(_ -> result))
+        .thenApply(
+            result -> {
+              if (result instanceof Refusal refusal) {
+                throw refusal;
+              }
+              return (Integer) result;
+            });
   }
 
   /** A request goes only after the one before it succeeded, so none can follow a refusal. */

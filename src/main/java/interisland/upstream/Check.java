@@ -2,6 +2,7 @@ package interisland.upstream;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
 
 import interisland.codec.ByteWriter;
 import interisland.delta.CopyCodec;
@@ -18,12 +19,15 @@ import interisland.upstream.TransferReader.Deltas;
 import interisland.upstream.TransferReader.NothingNewer;
 import interisland.upstream.TransferReader.Result;
 import interisland.upstream.TransferReader.Whole;
+import interisland.zone.Admission;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -200,7 +204,26 @@ final class Check {
 
   private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
     Zone ours = upstream.zones.get(apex);
-    return inBackground(() -> commands(from, deltas, ours)).thenCompose(this::proposeInTurn);
+    return inBackground(() -> commands(from, admitted(deltas, ours), ours))
+        .thenCompose(this::proposeInTurn);
+  }
+
+  /** Leaves deletions out of account. If in doubt it refuses, and the whole zone is judged. */
+  private List<Delta> admitted(List<Delta> deltas, @Nullable Zone ours) {
+    Map<Name, List<Rr>> added =
+        deltas.stream().flatMap(delta -> delta.adds().stream()).collect(groupingBy(Rr::owner));
+    added.forEach(
+        (owner, records) -> {
+          Verdict held = ours == null ? null : ours.verdict(owner);
+          if (Admission.has(records, Type.DNAME)
+              || (held != null && held.kind() == Verdict.Kind.REDIRECTED)) {
+            throw DnsClient.unsound("it adds a DNAME, or a name below one, at " + owner);
+          }
+          List<Rr> all = new ArrayList<>(records);
+          all.addAll(ours == null ? List.of() : ours.at(owner));
+          Admission.check(apex, owner, records, all);
+        });
+    return deltas;
   }
 
   /** A few deltas, or a part of one, to a command, so that other commands pass between them. */

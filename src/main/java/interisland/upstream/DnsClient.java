@@ -1,6 +1,7 @@
 package interisland.upstream;
 
 import interisland.access.TsigKey;
+import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import java.io.IOException;
@@ -112,7 +113,7 @@ public record DnsClient(Dialer dialer, Clock clock) {
 
   private static Message parse(byte[] bytes) {
     try {
-      return new Message(bytes);
+      return Messages.parse(bytes);
     } catch (IOException | RuntimeException e) {
       throw unsound("its reply is malformed: " + e.getMessage());
     }

@@ -7,6 +7,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.Strays;
 import interisland.health.Refusal;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -31,6 +34,7 @@ final class TransferReader {
   /** Deltas wait on the heap. Past this, the whole zone is taken instead. */
   static final long MAX_DELTA_BYTES = 256L << 20;
 
+  private static final Logger LOG = LoggerFactory.getLogger(TransferReader.class);
   private static final int RECORD_OVERHEAD_BYTES = 16;
   private static final int HEAP_OVERHEAD_BYTES = 100;
 
@@ -48,6 +52,7 @@ final class TransferReader {
   private final Name apex;
   private final OptionalInt from;
   private final List<Delta> deltas = new ArrayList<>();
+  private final Strays strays = new Strays();
   private @Nullable Rr opening;
   private @Nullable ZoneBuilder builder;
 
@@ -77,7 +82,16 @@ final class TransferReader {
       if (result instanceof NothingNewer) {
         break;
       }
-      read(Rr.of(record));
+      Rr read = Rr.of(record);
+      if (opening == null || read.owner().isWithin(apex)) {
+        // A TTL with its top bit set counts as zero (RFC 2181, 8).
+        read(read.ttl() < 0 ? new Rr(read.owner(), read.type(), 0, read.data()) : read);
+      } else {
+        strays.add("the transfer", read, apex);
+      }
+    }
+    if (result != null) {
+      strays.warning().ifPresent(LOG::warn);
     }
     return result != null;
   }
@@ -118,7 +132,7 @@ final class TransferReader {
 
   private void readWhole(Rr soa, Rr record, boolean isSoa) {
     if (builder == null) {
-      builder = new ZoneBuilder(apex);
+      builder = ZoneBuilder.admitting(apex);
       builder.add(soa);
     }
     if (!isSoa) {

@@ -163,7 +163,7 @@ public final class Node {
     return bytes[0] & 0xff;
   }
 
-  int children() {
+  public int children() {
     return has(PARENT) ? Wire.u32(bytes, keyLength() + 2) : 0;
   }
 

@@ -3,11 +3,14 @@ package interisland.zone;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.health.Refusal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -27,16 +30,25 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
   private final Node scratch = new Node();
   private final Map<Name, List<Rr>> waiting = new LinkedHashMap<>();
   private final List<Rr> run = new ArrayList<>();
+  private final List<Name> dnames = new ArrayList<>();
   private final Node node = new Node();
   private @Nullable Rr soa;
   private @Nullable Refusal fault;
   private @Nullable Name faultyOwner;
   private boolean finished;
+  private boolean admitting;
 
   public ZoneBuilder(Name apex) {
     this.apex = apex;
     contents = Contents.empty(apex, true, ShardImage.Room.BUILDING);
     waiting.put(apex, new ArrayList<>());
+  }
+
+  /** For a zone that is new to its origin, and so must also pass {@link Admission}. */
+  public static ZoneBuilder admitting(Name apex) {
+    ZoneBuilder builder = new ZoneBuilder(apex);
+    builder.admitting = true;
+    return builder;
   }
 
   @Override
@@ -68,6 +80,12 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
     }
     ZoneRules.checkSoa(apex, soa);
     waiting.forEach(this::store);
+    for (Name owner : dnames) {
+      if (fault == null && contents.writer().latest().read(owner, node) && node.children() > 0) {
+        fault = Admission.namesBelowDname(owner);
+        faultyOwner = owner;
+      }
+    }
     if (fault != null) {
       throw fault;
     }
@@ -107,6 +125,12 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
     }
     try {
       List<Rr> tidy = records.size() > 1 ? tidy(records) : records;
+      if (admitting) {
+        Admission.check(apex, owner, tidy, tidy);
+        if (Admission.has(tidy, Type.DNAME)) {
+          dnames.add(owner);
+        }
+      }
       contents.put(owner, ZoneRules.check(apex, owner, tidy), scratch);
     } catch (Refusal refusal) {
       fault = refusal;
@@ -124,8 +148,11 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
       for (; to < records.size() && records.get(to).type() == type; to++) {
         ttl = Math.min(ttl, records.get(to).ttl());
       }
+      Set<ByteBuffer> pointers = type == Type.PTR ? new TreeSet<>() : null;
       for (Rr record : records.subList(from, to)) {
-        if (tidy.isEmpty() || !tidy.getLast().sameData(record)) {
+        if (pointers != null
+            ? pointers.add(ByteBuffer.wrap(record.folded().data()))
+            : tidy.isEmpty() || !tidy.getLast().sameData(record)) {
           boolean keep = record.ttl() == ttl || ZoneRules.isSignature(type);
           tidy.add(keep ? record : new Rr(record.owner(), type, ttl, record.data()));
         }

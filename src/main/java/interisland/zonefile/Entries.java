@@ -11,8 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits zone text into entries: the words of one line, or of several within parentheses. Quotes
- * and escapes stay as written, and a byte outside printable ASCII becomes an escape.
+ * Splits zone text into entries: the words of one line, or of several within parentheses. Quoted
+ * text is a word of its own. Quotes and escapes stay as written, and a byte outside printable ASCII
+ * becomes an escape.
  */
 final class Entries {
   /** Above the text of the largest record, with every byte escaped. */
@@ -90,8 +91,15 @@ final class Entries {
       } else if (next == '\\') {
         readEscape();
       } else if (next == '"' || quoted) {
-        quoted ^= next == '"';
+        boolean mark = next == '"';
+        if (mark && !quoted) {
+          endWord();
+        }
         append(next);
+        if (mark && quoted) {
+          endWord();
+        }
+        quoted ^= mark;
       } else if (next == ';') {
         while (peek() >= 0 && peek() != '\n' && peek() != '\r') {
           at++;

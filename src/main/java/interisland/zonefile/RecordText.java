@@ -31,7 +31,7 @@ public final class RecordText {
       return record;
     } catch (IOException e) {
       String quoted = text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS));
-      throw new Refusal(Refusal.Reason.INVALID, "bad record '" + quoted + "': " + Fields.cause(e));
+      throw new Refusal(Refusal.Reason.INVALID, "bad record '" + quoted + "': " + e.getMessage());
     }
   }
 
@@ -40,7 +40,7 @@ public final class RecordText {
     try {
       return Fields.type(text);
     } catch (IOException e) {
-      throw new Refusal(Refusal.Reason.INVALID, Fields.cause(e));
+      throw new Refusal(Refusal.Reason.INVALID, String.valueOf(e.getMessage()));
     }
   }
 }

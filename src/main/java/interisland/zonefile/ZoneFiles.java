@@ -2,6 +2,7 @@ package interisland.zonefile;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Strays;
 import interisland.health.Refusal;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
@@ -18,6 +19,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.xbill.DNS.Type;
 
 /**
@@ -25,6 +28,8 @@ import org.xbill.DNS.Type;
  * is refused as {@code file:line: cause}.
  */
 public final class ZoneFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneFiles.class);
+
   private ZoneFiles() {}
 
   public static Zone read(Path file) {
@@ -33,7 +38,12 @@ public final class ZoneFiles {
 
   /** The origin is for a file that names none, as is usual where a server's config does. */
   public static Zone read(Path file, @Nullable Name origin) {
-    Zone zone = build(file.toString(), sink -> new ZoneReader(sink, origin).read(file));
+    return read(file, origin, LOG::warn);
+  }
+
+  /** As above, and tells the caller, not the log, what is left out. */
+  public static Zone read(Path file, @Nullable Name origin, Consumer<String> warnings) {
+    Zone zone = build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings);
     if (origin != null && !zone.apex().equals(origin)) {
       throw new Refusal(
           Refusal.Reason.INVALID, file + ": holds the zone " + zone.apex() + ", not " + origin);
@@ -50,7 +60,7 @@ public final class ZoneFiles {
 
   /** As above, with the same result as for a file of these bytes. */
   public static Zone parse(byte[] text, String label) {
-    return build(label, sink -> new ZoneReader(sink, null).read(text, label));
+    return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn);
   }
 
   /** A file itself, or a folder's {@code *.zone} files in order, hidden ones aside. */
@@ -67,11 +77,15 @@ public final class ZoneFiles {
 
   /** Reads files and folders, and refuses two files of one zone. */
   public static List<Zone> readAll(List<Path> filesOrFolders) {
+    return readAll(filesOrFolders, LOG::warn);
+  }
+
+  public static List<Zone> readAll(List<Path> filesOrFolders, Consumer<String> warnings) {
     Map<Name, Path> sources = new HashMap<>();
     List<Zone> zones = new ArrayList<>();
     for (Path path : filesOrFolders) {
       for (Path file : list(path)) {
-        Zone zone = read(file);
+        Zone zone = read(file, null, warnings);
         Path earlier = sources.put(zone.apex(), file);
         if (earlier != null) {
           throw new Refusal(
@@ -89,13 +103,15 @@ public final class ZoneFiles {
     return name.endsWith(".zone") && !name.startsWith(".") && !Files.isDirectory(file);
   }
 
-  private static Zone build(String label, Consumer<ZoneReader.Sink> reading) {
+  private static Zone build(
+      String label, Consumer<ZoneReader.Sink> reading, Consumer<String> warnings) {
     Collector collector = new Collector();
     reading.accept(collector);
     ZoneBuilder builder = collector.builder;
     if (builder == null) {
       throw new Refusal(Refusal.Reason.INVALID, label + ": there is no SOA record");
     }
+    collector.strays.warning().ifPresent(warnings);
     try {
       return builder.finish();
     } catch (Refusal refusal) {
@@ -113,19 +129,24 @@ public final class ZoneFiles {
 
   /** Holds records back until an SOA names the apex. */
   private static final class Collector implements ZoneReader.Sink {
-    private final List<Rr> early = new ArrayList<>();
+    private final List<Runnable> early = new ArrayList<>();
+    private Name apex = Name.ROOT;
+    final Strays strays = new Strays();
     @Nullable ZoneBuilder builder;
 
     @Override
     public void accept(Rr record, String file, int line) {
       if (builder == null && record.type() == Type.SOA) {
-        builder = new ZoneBuilder(record.owner());
-        early.forEach(builder::add);
+        apex = record.owner();
+        builder = ZoneBuilder.admitting(apex);
+        early.forEach(Runnable::run);
       }
       if (builder == null) {
-        early.add(record);
-      } else {
+        early.add(() -> accept(record, file, line));
+      } else if (record.owner().isWithin(apex)) {
         builder.add(record);
+      } else {
+        strays.add(file + ":" + line, record, apex);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.dns.Rr;
 import interisland.dns.Wire;
+import interisland.dns.Words;
 import interisland.health.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,14 +20,12 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.xbill.DNS.DClass;
-import org.xbill.DNS.Generator;
 import org.xbill.DNS.Name;
 import org.xbill.DNS.Type;
 
 /**
- * Reads the records and directives of one zone's text, once. dnsjava reads the fields; its own
- * master file reader takes a relative $ORIGIN as absolute, and alters UTF-8 text.
+ * Reads the records and directives of one zone's text, once. dnsjava's master file reader takes a
+ * relative $ORIGIN as absolute, and alters UTF-8 text.
  */
 final class ZoneReader {
   static final int MAX_INCLUDE_DEPTH = 16;
@@ -56,7 +55,7 @@ final class ZoneReader {
     try {
       include(file);
     } catch (IOException e) {
-      throw new Refusal(Refusal.Reason.INVALID, Fields.cause(e));
+      throw new Refusal(Refusal.Reason.INVALID, String.valueOf(e.getMessage()));
     }
   }
 
@@ -81,7 +80,7 @@ final class ZoneReader {
       }
     } catch (IOException e) {
       throw new Refusal(
-          Refusal.Reason.INVALID, label + ":" + entries.line() + ": " + Fields.cause(e));
+          Refusal.Reason.INVALID, label + ":" + entries.line() + ": " + e.getMessage());
     }
   }
 
@@ -113,7 +112,7 @@ final class ZoneReader {
           && lastTtl == Fields.NO_TTL) {
         // Files from before $TTL take the SOA's last field.
         byte[] data = fields.toRecord(name, 0, origin).data();
-        lastTtl = Math.max(0, Wire.u32(data, data.length - Integer.BYTES));
+        lastTtl = data.length < 4 ? 0 : Math.max(0, Wire.u32(data, data.length - Integer.BYTES));
       }
     }
     return fields.toRecord(name, ttl(fields), origin);
@@ -192,19 +191,20 @@ final class ZoneReader {
           "a zone's $GENERATE lines may make " + MAX_GENERATED_RECORDS + " records in all");
     }
     Fields fields = Fields.of(words, 3);
-    if (!Generator.supportedType(fields.type()) || fields.data().size() != 1) {
-      throw new IOException("$GENERATE makes only A, AAAA, CNAME, DNAME, NS and PTR records");
-    }
-    String data = fields.data().getFirst().replace("\"", "");
-    Generator generator =
-        new Generator(
-            start, end, step, words.get(2), fields.type(), DClass.IN, ttl(fields), data, origin);
-    try {
-      for (var next = generator.nextRecord(); next != null; next = generator.nextRecord()) {
-        sink.accept(Rr.of(next), label, line);
-      }
-    } catch (IllegalArgumentException e) {
-      throw new IOException("$GENERATE made a bad record: " + e.getMessage(), e);
+    int ttl = ttl(fields);
+    Template owners = new Template(words.get(2));
+    // Quotes around the whole of the data only hold its words together.
+    Template data =
+        new Template(
+            fields.data().size() == 1
+                ? Words.unquoted(fields.data().getFirst()).replace("\\\"", "\"")
+                : String.join(" ", fields.data()));
+    for (long value = start; value <= end; value += step) {
+      Entries made = new Entries(data.fill(value));
+      var _ = made.next();
+      Name name = Fields.name(owners.fill(value), origin);
+      sink.accept(
+          new Fields(ttl, fields.type(), made.words()).toRecord(name, ttl, origin), label, line);
     }
   }
 }

@@ -52,6 +52,16 @@ class ZonesIT {
   }
 
   @Test
+  void aSignedZoneIsNeverGivenAnotherSerial(@TempDir Path folder) throws IOException {
+    Path file = zone(folder, "vault.earth.", 7, "@ RRSIG SOA 13 2 60 9 1 1 vault.earth. AQNR");
+    at("earth", "zone", "add", file).ok();
+    assertThat(lab.nsupdate("earth-1", "vault.earth.", "update add a.vault.earth. 1 TXT a").err())
+        .contains("REFUSED");
+    at("earth", "zone", "remove", "vault.earth.").ok();
+    assertThat(at("earth", "zone", "add", file).err()).contains("is signed", "serial 8 or later");
+  }
+
+  @Test
   void aZoneIsAddedLoadedTracedAndRemoved(@TempDir Path folder) throws IOException {
     Path file = zone(folder, "farm.earth.", 7, "barn A 10.0.0.1", "silo A 10.0.0.2");
     assertThat(at("tharsis", "zone", "add", file).err()).contains("under a suffix of earth");
@@ -68,6 +78,9 @@ class ZonesIT {
     assertThat(at("earth", "zone", "load", file).ok()).contains("serial 8", "- silo.farm.earth.");
     assertThat(at("earth", "zone", "load", file).ok()).contains("already equals");
     eventually(() -> assertThat(lab.dig("tharsis-1", "barn.farm.earth.")).contains("10.0.0.9"));
+    Files.writeString(file, at("tharsis", "zone", "export", "farm.earth.").ok());
+    assertThat(at("earth", "zone", "load", file).ok()).contains("already equals");
+    assertThat(at("earth", "zone", "export", "tharsis.").err()).contains("not held whole");
     assertThat(at("tharsis", "history", "farm.earth.").ok())
         .contains("serial 8: 2 deleted, 2 added", "+ shed.farm.earth.");
     eventually(

@@ -27,7 +27,7 @@ class TextTest {
       byte[] data = new byte[4];
       random.nextBytes(data);
       Rr record = new Rr(Name.ROOT, Type.A, 0, data);
-      assertThat(DataText.of(record)).isEqualTo(record.toDnsjava().rdataToString());
+      assertThat(Rdata.text(Type.A, data)).isEqualTo(record.toDnsjava().rdataToString());
     }
   }
 }

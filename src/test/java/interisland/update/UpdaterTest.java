@@ -105,6 +105,83 @@ class UpdaterTest {
   }
 
   @Test
+  void whatASecondaryWouldRefuseIsRefused() {
+    apply(add("a.b.d.earth. 1 A 1.1.1.1", "e.earth. 1 DNAME a.", "c.earth. 1 CNAME a."));
+    Map.of(
+            "x.earth. 1 TLSA \\# 3 030101", "has bad TLSA data",
+            "*.earth. 1 NS a.", "is a wildcard",
+            "earth. 1 DS 1 13 99 ab", "belongs in the parent",
+            "x.earth. 1 NSEC3 1 0 0 - 2t7b4g4vsa5smi47k61mv5bv1a22bojr A", "must be a hash",
+            "d.earth. 1 DNAME a.", "d.earth. cannot have both a DNAME and names below",
+            "y.x.e.earth. 1 A 1.1.1.1", "e.earth. cannot have both a DNAME and names below",
+            "e.earth. 1 NS a.", "both DNAME and NS",
+            "c.earth. 1 KEY 256 3 13 AQNR", "both CNAME and KEY")
+        .forEach(
+            (text, cause) -> {
+              Applied applied = apply(add(WWW), add(text), add(SECOND));
+              assertThat(applied.count()).isOne();
+              assertThat(applied.refusal()).hasMessageContaining(cause);
+            });
+    assertThat(apply(add("f.earth. 1 DNAME a.", "x.f.earth. 1 A 1.1.1.1")).count()).isZero();
+    assertThatThrownBy(() -> send(update -> update.add(record("x.e.earth. 1 A 1.1.1.1"))))
+        .hasMessageContaining("names below");
+    assertThatThrownBy(() -> send(update -> update.add(record("*.earth. 1 NS a."))))
+        .hasMessageContaining("is a wildcard");
+    assertThat(Serials.of(zone().soa())).isEqualTo(2);
+    assertThat(
+            apply(edit(List.of("a.b.d.earth. 1 A 1.1.1.1"), List.of("d.earth. 1 DNAME a.")))
+                .refusal())
+        .isNull();
+  }
+
+  @Test
+  void aBadRecordThatIsAlreadyStoredIsShownAndCanBeDeleted() {
+    String bad = "www.earth. 60 IN TLSA \\# 3 030101";
+    replica.entry(
+        () -> {
+          Draft draft = ledger.draft(EARTH);
+          add(bad).over(draft, 1).apply();
+          ledger.commit(draft);
+        });
+    apply(add(SECOND));
+    assertThat(at("www.earth.")).containsExactly(WWW, SECOND, bad);
+    apply(edit(List.of(bad), List.of()));
+    assertThat(at("www.earth.")).containsExactly(WWW, SECOND);
+  }
+
+  @Test
+  void aServiceInstanceKeepsItsCaseAndMatchesInAny() {
+    String pointer = "_ipp._tcp.earth. 1 IN PTR %s._ipp._tcp.earth.";
+    apply(add(pointer.formatted("lab")), add(pointer.formatted("Lab")));
+    assertThat(at("_ipp._tcp.earth.")).containsExactly(pointer.formatted("Lab"));
+    apply(edit(List.of(pointer.formatted("LAB")), List.of()));
+    assertThat(at("_ipp._tcp.earth.")).isEmpty();
+  }
+
+  @Test
+  void onlyASignerChangesASignedZone() {
+    String signature = "%s 60 RRSIG %s 13 1 60 20400101000000 20200101000000 1 earth. %s";
+    String soa = "earth. 60 SOA ns.earth. a.earth. %d 1 1 1 1";
+    List<String> old =
+        List.of(
+            signature.formatted("earth.", "SOA", "old1"),
+            signature.formatted("www.earth.", "A", "old2"));
+    String newSoa = signature.formatted("earth.", "SOA", "new1");
+    String newA = signature.formatted("www.earth.", "A", "new2");
+    assertThat(apply(add(soa.formatted(2), old.getFirst(), old.getLast())).refusal()).isNull();
+    for (Transaction unsigned : List.of(add(SECOND), add(soa.formatted(9)), add(newSoa))) {
+      assertThat(apply(unsigned).refusal()).hasMessageContaining("the signature of earth. SOA");
+    }
+    assertThat(apply(edit(old.subList(0, 1), List.of(soa.formatted(3), newSoa, SECOND))).refusal())
+        .hasMessageContaining("the signature of www.earth. A");
+    assertThat(apply(edit(old, List.of(soa.formatted(3), newSoa, newA, SECOND))).serials())
+        .containsEntry(EARTH, 3);
+    assertThat(apply(edit(List.of(newSoa, newA, SECOND), List.of())).serials())
+        .as("it may be made unsigned")
+        .containsEntry(EARTH, 4);
+  }
+
+  @Test
   void theSerialWrapsThroughZero() {
     Name zone = Name.of("wrap.");
     for (int serial = 0; serial < 2; serial++) {
@@ -174,10 +251,9 @@ class UpdaterTest {
     cases.put(update -> update.absent(name("mars.")), Rcode.NOTZONE);
     cases.put(update -> update.delete(name("mars.")), Rcode.NOTZONE);
     cases.put(update -> update.delete(name("earth."), Type.AXFR), Rcode.FORMERR);
-    cases.put(
-        update ->
-            update.add(org.xbill.DNS.Record.newRecord(name("earth."), Type.TXT, DClass.IN, 5)),
-        Rcode.FORMERR);
+    var empty = org.xbill.DNS.Record.newRecord(name("earth."), Type.TXT, DClass.IN, 5);
+    assertThatThrownBy(() -> send(update -> update.add(empty)))
+        .hasMessageContaining("bad TXT data");
     cases.forEach(
         (fault, rcode) ->
             assertThat(send(fault.andThen(update -> update.add(record("new.earth. 1 A 1.1.1.1")))))
@@ -193,8 +269,10 @@ class UpdaterTest {
             });
     assertThat(rcode).isEqualTo(Rcode.NOERROR);
     assertThat(at("www.earth.")).isEmpty();
-    assertThat(replica.await(updater.update(new Update(name("mars."))))).isEqualTo(Rcode.NOTAUTH);
-    assertThat(replica.await(updater.update(new Update(name("luna."))))).isEqualTo(Rcode.REFUSED);
+    assertThatThrownBy(() -> replica.await(updater.update(new Update(name("mars.")))))
+        .hasMessageContaining("there is no zone mars.");
+    assertThatThrownBy(() -> replica.await(updater.update(new Update(name("luna.")))))
+        .hasMessageContaining("belongs to the island luna");
     assertThat(replica.await(updater.update(new Message()))).isEqualTo(Rcode.FORMERR);
   }
 
@@ -288,7 +366,7 @@ class UpdaterTest {
     replica.entry(
         () -> {
           Draft draft = ledger.draft(EARTH);
-          add(SECOND).over(draft).apply();
+          add(SECOND).over(draft, 2).apply();
           ledger.commit(draft);
         });
     assertThat(replica.await(large).serials()).containsEntry(EARTH, 3);

@@ -1,6 +1,7 @@
 package interisland.upstream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Delta;
 import interisland.dns.Rr;
@@ -14,6 +15,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
@@ -27,6 +29,24 @@ class TransferReaderTest {
           "earth. 60 IN NS ns.test.",
           "a.earth. 60 IN A 10.0.0.1",
           "a.mars. 60 IN A 10.0.0.1");
+
+  @Test
+  void anotherZonesRecordIsLeftOutAndABadOneIsRefused() {
+    Message request =
+        new DnsClient(new ScriptedDialer(), Clock.systemUTC()).newQuery(Rig.EARTH, Type.AXFR);
+    TransferReader reader = new TransferReader(Rig.EARTH, OptionalInt.empty());
+    List<Rr> stream = Stream.of(2, 3, 5, 4, 2).map(PIECES::get).toList();
+    assertThat(reader.read(ScriptedDialer.reply(request, Rcode.NOERROR, stream))).isTrue();
+    assertThat(((TransferReader.Whole) reader.result()).zone().names())
+        .containsExactlyInAnyOrder(Rig.EARTH, PIECES.get(4).owner());
+
+    List<Rr> bad = Rig.records(3, "earth. 60 NS ns.test.", "*.earth. 60 NS ns.test.", 3);
+    assertThatThrownBy(
+            () ->
+                new TransferReader(Rig.EARTH, OptionalInt.empty())
+                    .read(ScriptedDialer.reply(request, Rcode.NOERROR, bad)))
+        .hasMessageContaining("*.earth. is a wildcard");
+  }
 
   @Property(seed = "1995", tries = 5000)
   void anyStreamIsRefusedOrUnfinishedOrLeadsFromOurSerialToTheOpeningOne(
@@ -50,7 +70,9 @@ class TransferReaderTest {
     assertThat(read).isGreaterThan(1);
     assertThat(stream.get(read)).isEqualTo(stream.getFirst());
     if (reader.result() instanceof TransferReader.Deltas(List<Delta> deltas)) {
-      assertThat(Serials.of(stream.get(1))).isOne();
+      Rr second =
+          stream.stream().filter(record -> record.owner().isWithin(Rig.EARTH)).toList().get(1);
+      assertThat(Serials.of(second)).isOne();
       assertThat(deltas.getLast().serial()).isEqualTo(3);
     } else {
       assertThat(((TransferReader.Whole) reader.result()).zone().soa())

@@ -58,6 +58,29 @@ class ZoneFilesTest {
   }
 
   @Test
+  void anotherZonesRecordsAreLeftOutWithAWarning() throws IOException {
+    Path file = write("z", "a.mars. 1 A 1.1.1.1\n" + HEAD + "b.mars. A 1.1.1.1\nc A 1.1.1.1");
+    List<String> warnings = new ArrayList<>();
+    assertThat(records(ZoneFiles.read(file, null, warnings::add)))
+        .containsExactlyInAnyOrder("earth. 3600 IN NS ns.earth.", "c.earth. 3600 IN A 1.1.1.1");
+    assertThat(warnings)
+        .containsExactly(
+            file
+                + ":1: a.mars. is outside the zone earth., and is left out (2 such records in all)");
+  }
+
+  @Test
+  void onlyAServiceInstanceKeepsItsCaseAndItIsHeldOnce() {
+    String pointers =
+        "_ipp._tcp PTR Lab\\ A._IPP._tcp\n PTR lab\\ a._ipp._tcp\n\"x\" PTR Host.Example.";
+    assertThat(records(ZoneFiles.parse(HEAD + pointers, "z")))
+        .containsExactlyInAnyOrder(
+            "earth. 3600 IN NS ns.earth.",
+            "_ipp._tcp.earth. 3600 IN PTR Lab\\032A._ipp._tcp.earth.",
+            "x.earth. 3600 IN PTR host.example.");
+  }
+
+  @Test
   void howAFileIsSavedMakesNoDifference() throws IOException {
     List<String> clean = records(ZoneFiles.parse(VARIED, "z"));
     for (String text :
@@ -102,7 +125,9 @@ class ZoneFilesTest {
             Map.entry("a 5x A 1.1.1.1", "z:5: 5x is not a TTL"),
             Map.entry("a TXT ( x\nb A 1.1.1.1", "z:5: a parenthesis is not closed"),
             Map.entry("\na TXT \"x\n", "z:6: a quotation mark is not closed"),
-            Map.entry("a TXT " + "x".repeat(256), "z:5: bad TXT data"),
+            Map.entry(
+                "a TXT " + "x".repeat(256),
+                "z:5: bad TXT data: a string of 256 bytes is over the limit of 255"),
             Map.entry("a 4294967295 A 1.1.1.1", "z:5: the TTL 4294967295 is over the limit"),
             Map.entry(
                 "a TYPE999 \\# 64001 " + "ab".repeat(64_001),
@@ -110,10 +135,14 @@ class ZoneFilesTest {
             Map.entry(
                 "$GENERATE 1-9 a$ A 1.1.1.1\n$GENERATE 1-16777216 b$ A 1.1.1.1",
                 "z:6: a zone's $GENERATE lines"),
-            Map.entry("$GENERATE 1-2 a$ TXT x", "z:5: $GENERATE makes only A, AAAA"),
-            Map.entry("a TXT", "z:5: a.earth. has bad data"),
+            Map.entry("$GENERATE 1-2 a${0,2,q} TXT x", "z:5: a${0,2,q} needs a modifier like"),
+            Map.entry("a TXT", "z:5: bad TXT data: a field is missing"),
             Map.entry("a A 1.1.1.1\nb A 1.1.1.1\na CNAME b", "z:7: a.earth. has a CNAME beside"),
-            Map.entry("a.mars. A 1.1.1.1", "z:5: a.mars. is outside the zone earth."),
+            Map.entry("a TLSA \\# 3 030101", "z:5: a.earth. has bad TLSA data: its last field is"),
+            Map.entry(
+                "b.a A 1.1.1.1\na DNAME x", "z:6: a.earth. cannot have both a DNAME and names"),
+            Map.entry("a NS x\na DNAME x", "z:6: a.earth. cannot have both DNAME and NS"),
+            Map.entry("* NS x", "z:5: *.earth. is a wildcard"),
             Map.entry("$INCLUDE other", "z:5: $INCLUDE works only in a file"),
             Map.entry("$GENERATE 0-99999999 a$ A 1.1.1.1", "z:5: $GENERATE must make"))
         .forEach(

@@ -1,0 +1,110 @@
+package interisland.dns;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import java.util.Arrays;
+import java.util.function.ToIntFunction;
+
+/** Walks one record's data in wire form, and keeps what it has passed in canonical form. */
+final class DataReader {
+  private static final int POINTER = 0xc0;
+
+  private final byte[] bytes;
+  private final int end;
+  private final boolean inMessage;
+  private final ByteWriter canonical;
+  private int at;
+
+  DataReader(byte[] data) {
+    this(data, 0, data.length, false);
+  }
+
+  /** Only in a message may a name point to an earlier one. */
+  DataReader(byte[] bytes, int from, int to, boolean inMessage) {
+    this.bytes = bytes;
+    this.inMessage = inMessage;
+    at = from;
+    end = to;
+    canonical = new ByteWriter(to - from + 1);
+  }
+
+  static void require(boolean sound, String fault) {
+    if (!sound) {
+      throw new MalformedException(fault);
+    }
+  }
+
+  boolean more() {
+    return at < end;
+  }
+
+  int position() {
+    return at;
+  }
+
+  byte[] canonical() {
+    return canonical.toBytes();
+  }
+
+  int u8() {
+    return (int) number(1);
+  }
+
+  int u16() {
+    return (int) number(2);
+  }
+
+  long number(int length) {
+    long value = 0;
+    for (byte next : take(length)) {
+      value = value << 8 | (next & 0xff);
+    }
+    return value;
+  }
+
+  byte[] take(int length) {
+    require(length <= end - at, "it ends too soon");
+    canonical.raw(bytes, at, length);
+    at += length;
+    return Arrays.copyOfRange(bytes, at - length, at);
+  }
+
+  byte[] rest() {
+    return take(end - at);
+  }
+
+  /** The rest, of which there must be some. */
+  byte[] lastField() {
+    require(more(), "its last field is empty");
+    return rest();
+  }
+
+  /** A name without pointers. The function says how many of its first bytes keep their case. */
+  byte[] name(ToIntFunction<byte[]> kept) {
+    ByteWriter name = new ByteWriter();
+    int next = at;
+    int limit = end;
+    int after = -1;
+    for (int length = -1; length != 0; ) {
+      require(next < limit, "it ends within a name");
+      length = bytes[next] & 0xff;
+      if (length >= POINTER && inMessage && next + 1 < limit) {
+        after = after < 0 ? next + 2 : after;
+        // The limit falls with each pointer, so there is no loop.
+        limit = next;
+        next = Wire.u16(bytes, next) & 0x3fff;
+      } else {
+        require(length <= Name.MAX_LABEL_BYTES && next + length < limit, "a name is malformed");
+        name.raw(bytes, next, length + 1);
+        require(name.size() <= Name.MAX_BYTES, "a name is over the limit of 255 bytes");
+        next += length + 1;
+      }
+    }
+    at = after < 0 ? next : after;
+    byte[] wire = name.toBytes();
+    Name.foldCase(wire, wire.length);
+    System.arraycopy(name.array(), 0, wire, 0, kept.applyAsInt(wire));
+    canonical.raw(wire);
+    return wire;
+  }
+}

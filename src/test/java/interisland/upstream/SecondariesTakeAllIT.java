@@ -1,0 +1,74 @@
+package interisland.upstream;
+
+import static interisland.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dns.RandomRecords;
+import interisland.dns.Rr;
+import interisland.health.Refusal;
+import interisland.lab.RunningLab;
+import interisland.upstream.StockServer.Make;
+import interisland.zone.Admission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+/** BIND, Knot and NSD transfer whatever an origin admits, damaged data of every type included. */
+class SecondariesTakeAllIT {
+  private final RandomRecords records = new RandomRecords(new Random(Long.getLong("seed", 1)));
+
+  @Test
+  void aZoneOfEachType() throws IOException {
+    Path folder = RunningLab.folder("admitted");
+    Path files = Files.createDirectories(folder.resolve("zones"));
+    List<String> zones = new ArrayList<>();
+    for (int type : RandomRecords.TYPES) {
+      if (type != Type.SOA) {
+        zones.add("t" + type + ".earth.");
+        Files.writeString(files.resolve(type + ".zone"), text(Name.of(zones.getLast()), type));
+      }
+    }
+    String scenario = "[islands.earth]\nnodes = 1\nsuffixes = [\"earth.\"]\nzones = [\"%s\"]\n";
+    try (RunningLab lab = RunningLab.up("admitting", scenario.formatted(files))) {
+      int port = lab.endpoints().node("earth-1").dnsAddress().getPort();
+      List<String> soas = zones.stream().flatMap(zone -> List.of(zone, "SOA").stream()).toList();
+      for (Make make : Make.values()) {
+        try (StockServer secondary = new StockServer(folder.resolve(make.name()))) {
+          secondary.start(make, lab.endpoints().tsig(), zones, true, List.of(port));
+          eventually(
+              () -> {
+                String served = secondary.dig(soas.toArray(String[]::new));
+                assertThat(zones)
+                    .filteredOn(zone -> !served.contains("admin." + zone))
+                    .as("the zones that %s lacks; see %s", make, secondary.folder)
+                    .isEmpty();
+              });
+        }
+      }
+    }
+  }
+
+  private String text(Name apex, int type) {
+    StringBuilder text =
+        new StringBuilder(apex + " 60 SOA ns.example. admin 1 86400 86400 1209600 60\n");
+    text.append("@ NS ns.example.\n");
+    for (int i = 0; i < 1000; i++) {
+      boolean atApex = i % 50 == 0 && RandomRecords.ORDINARY_TYPES.contains(type);
+      Rr sound = records.next(atApex ? apex : Name.of("%032d.%s".formatted(i, apex)), type, 60);
+      Rr record = i < 100 ? sound : records.damaged(sound);
+      try {
+        Admission.check(apex, record);
+        text.append(record).append('\n');
+      } catch (Refusal refused) {
+        assertThat(record).isNotEqualTo(sound);
+      }
+    }
+    return text.toString();
+  }
+}
