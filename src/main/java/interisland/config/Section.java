@@ -59,7 +59,7 @@ public final class Section {
 
   /** As {@link #read}, for a reader that wants only some of the keys. */
   static <T> T readPart(Path file, Function<Section, T> reader) {
-    return reader.apply(new Section(file, parse(file, false), 1));
+    return reader.apply(top(TomlText.of(file, false)));
   }
 
   /** As {@link #read}, but a fault of syntax quotes nothing, as it may reach a log or an alarm. */
