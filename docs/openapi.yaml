@@ -245,6 +245,16 @@ paths:
                   zone: {type: string}
                   stale_after_s: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/zones/export:
+    get:
+      summary: Get a whole zone, at one serial, as a zone file
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+      responses:
+        "200": {description: "Done.", content: {text/dns: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/remove:
     post:
       summary: Remove a zone from every island
