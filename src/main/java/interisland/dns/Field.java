@@ -106,9 +106,9 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
         (in, out) -> {
           String word = in.next();
           long value = Character.isLetter(word.charAt(0)) ? byName.applyAsInt(word) : -1;
-          value = value >= 0 ? value : Words.number(word, (1L << 8 * bytes) - 1);
+          value = value >= 0 ? value : Words.number(word, (1L << (8 * bytes)) - 1);
           for (int left = bytes - 1; left >= 0; left--) {
-            out.u8((int) (value >> 8 * left) & 0xff);
+            out.u8((int) (value >> (8 * left)) & 0xff);
           }
         },
         in -> Long.toString(in.number(bytes)));

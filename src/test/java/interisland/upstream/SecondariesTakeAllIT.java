@@ -34,8 +34,9 @@ class SecondariesTakeAllIT {
         Files.writeString(files.resolve(type + ".zone"), text(Name.of(zones.getLast()), type));
       }
     }
-    String scenario = "[islands.earth]\nnodes = 1\nsuffixes = [\"earth.\"]\nzones = [\"%s\"]\n";
-    try (RunningLab lab = RunningLab.up("admitting", scenario.formatted(files))) {
+    String scenario =
+        "[islands.earth]\nnodes = 1\nsuffixes = [\"earth.\"]\nzones = [\"%s\"]\n".formatted(files);
+    try (RunningLab lab = RunningLab.up("admitting", scenario)) {
       int port = lab.endpoints().node("earth-1").dnsAddress().getPort();
       List<String> soas = zones.stream().flatMap(zone -> List.of(zone, "SOA").stream()).toList();
       for (Make make : Make.values()) {
