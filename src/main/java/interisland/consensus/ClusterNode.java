@@ -28,6 +28,7 @@ public final class ClusterNode implements ReplicatedLog {
   private final Proposer proposer;
   private final long seed;
   private volatile @Nullable Participant participant;
+  private Supplier<CompletableFuture<?>> gathering = () -> CompletableFuture.completedFuture(true);
 
   /**
    * Builds a node that is not yet started.
@@ -92,6 +93,7 @@ public final class ClusterNode implements ReplicatedLog {
             proposer,
             listener -> new Applier(data, around, policy, state, proposer, failures, listener),
             shownVoters,
+            gathering,
             machine::format,
             seed);
     participant = created;
@@ -112,6 +114,14 @@ public final class ClusterNode implements ReplicatedLog {
    */
   public void slowWhile(BooleanSupplier peerTrails) {
     proposer.slowWhile(peerTrails);
+  }
+
+  /**
+   * Says how to bring into the log all that nodes have promised outside it. A backup, and the
+   * checkpoint for a node that has lost its disk, wait for that. Call it before the start.
+   */
+  public void gatherBeforeFreshCheckpoints(Supplier<CompletableFuture<?>> gather) {
+    gathering = gather;
   }
 
   @Override

@@ -69,9 +69,11 @@ public final class Founding {
    * Replays a stopped node's whole log, committed or not, into a checkpoint for {@link #refound}.
    * The result lies inside the node's folder, until the node next starts.
    *
+   * @param amend changes the machine once it has the whole log
    * @param skipped hears of each entry that fails, or that an operator has ordered skipped
    */
-  public static Path salvage(Disk disk, Function<Store, Machine> machine, LongConsumer skipped) {
+  public static Path salvage(
+      Disk disk, Function<Store, Machine> machine, Runnable amend, LongConsumer skipped) {
     DataFolder data = new DataFolder(disk);
     DataFolder.Contents contents = open(data);
     try (LogStore log = contents.log();
@@ -93,6 +95,7 @@ public final class Founding {
       failed.stream()
           .filter(each -> each > contents.checkpoint().position())
           .forEach(skipped::accept);
+      amend.run();
       return state.beginCheckpoint(data.newScratch("salvage"), null).get().folder();
     }
   }

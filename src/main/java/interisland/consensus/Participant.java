@@ -46,6 +46,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final CheckpointPolicy policy;
   private final DataFolder data;
   private final Proposer proposer;
+  private final Supplier<CompletableFuture<?>> gather;
   private final Applier applier;
   private final RandomGenerator random;
   private final RaftClock clock;
@@ -80,6 +81,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       Proposer proposer,
       Function<Applier.Listener, Applier> applier,
       Supplier<CompletableFuture<List<Member>>> shownVoters,
+      Supplier<CompletableFuture<?>> gather,
       IntSupplier format,
       long seed) {
     this.self = self;
@@ -88,6 +90,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     this.data = data;
     this.format = format;
     this.proposer = proposer;
+    this.gather = gather;
     random = new SplittableRandom(seed);
     clock = new RaftClock(around.raft());
     peers = new Peers(self, seeds, around);
@@ -155,8 +158,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (!fresh) {
       return shelf.pinNewest();
     }
-    return proposer
-        .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))
+    return gather
+        .get()
+        .thenCompose(
+            _ -> proposer.submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0])))
         .whenCompleteAsync((_, _) -> {}, around.raft())
         .thenCompose(
             position -> {

@@ -10,11 +10,13 @@ import interisland.fence.Fence;
 import interisland.fence.FenceNetwork;
 import interisland.link.Wire;
 import interisland.outside.Fetchers;
+import interisland.peer.PeerNetwork;
 import interisland.server.Answerer;
 import interisland.state.IslandState;
 import interisland.state.View;
 import interisland.ticket.BatchingDesk;
 import interisland.ticket.Counter;
+import interisland.ticket.Journal;
 import interisland.ticket.TicketDesk;
 import interisland.time.IslandClock;
 import interisland.time.Loop;
@@ -32,6 +34,7 @@ import java.time.Clock;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -56,6 +59,8 @@ public final class Gateway {
       Loop linkLoop,
       Wire wire,
       Loop exchangeLoop,
+      Loop ticketLoop,
+      PeerNetwork journalNetwork,
       Executor background,
       Clock wallClock,
       Curves curves) {}
@@ -67,6 +72,7 @@ public final class Gateway {
   private final Fence fence;
   private final Island island;
   private final Updater updater;
+  private final Journal journal;
   private final TicketDesk desk;
   private final Counter counter;
   private final Answerer answerer;
@@ -98,7 +104,16 @@ public final class Gateway {
     state.timekeeper().drive(identity.self().name(), clock);
     island = Island.assemble(state, ports.curves());
     updater = new Updater(island.updates(), fence);
-    desk = new BatchingDesk(island.tickets());
+    var journalPorts =
+        new Journal.Ports(
+            identity.self(),
+            ports.ticketLoop(),
+            around.disk(),
+            ports.journalNetwork(),
+            around.random().nextLong());
+    journal = new Journal(island.tickets(), state::view, journalPorts);
+    desk = new BatchingDesk(island.tickets(), journal, fence);
+    cluster.gatherBeforeFreshCheckpoints(island.tickets()::drainJournals);
     island.tickets().useSecret(secret);
     cluster.slowWhile(fence::peerTrails);
     island.tickets().keepUpWith(fence);
@@ -130,7 +145,8 @@ public final class Gateway {
   public void start() {
     IslandState state = island.state();
     island.post().start(ports.wire(), ports.linkLoop(), fork());
-    cluster.start(state, () -> fence.read().thenApply(View::voters));
+    journal.start();
+    cluster.start(state, this::settledVoters);
     cluster
         .joined()
         .thenRun(
@@ -161,6 +177,14 @@ public final class Gateway {
                 joinFence();
               }
             });
+  }
+
+  /** The voters that both the fence and the tickets' journals count; none while they differ. */
+  private CompletableFuture<List<Member>> settledVoters() {
+    return fence
+        .read()
+        .thenApply(View::voters)
+        .thenApply(voters -> island.tickets().journalsFollow(voters) ? voters : List.of());
   }
 
   private void joinFence() {

@@ -76,17 +76,21 @@ public record Restoration(
 
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
-    List<IslandState> made = new ArrayList<>();
+    List<Island> made = new ArrayList<>();
     List<Long> skipped = new ArrayList<>();
     Path checkpoint =
         Founding.salvage(
             disk,
             store -> {
-              made.add(Offline.island(island, store, curves, 0).state());
-              return made.getFirst();
+              made.add(Offline.island(island, store, curves, 0));
+              return made.getFirst().state();
+            },
+            () -> {
+              made.getFirst().tickets().salvage(disk);
+              made.getFirst().state().finishEntry();
             },
             skipped::add);
-    IslandState state = made.getFirst();
+    IslandState state = made.getFirst().state();
     Map<Name, Integer> serials = new TreeMap<>();
     ownZones(state).forEach(zone -> serials.put(zone.apex(), serial(zone)));
     return new Salvaged(

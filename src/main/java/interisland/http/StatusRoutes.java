@@ -96,7 +96,7 @@ public final class StatusRoutes implements RouteGroup {
     call.requireNetworkOrToken();
     if (views.mayAnswer()) {
       // So that the counts include what a client has just done on another node.
-      attempt(replica.log().barrier());
+      attempt(tickets.catchUp());
     }
     Optional<View> view = view();
     Map<String, Object> body = new LinkedHashMap<>();

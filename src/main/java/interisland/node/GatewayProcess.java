@@ -12,6 +12,7 @@ import interisland.fence.FencePort;
 import interisland.gateway.Gateway;
 import interisland.health.Alarms;
 import interisland.link.UdpWire;
+import interisland.peer.Lanes;
 import interisland.peer.TlsNetwork;
 import interisland.server.DnsServer;
 import interisland.time.Loop;
@@ -49,6 +50,7 @@ public final class GatewayProcess {
     GatewayConfig own = config.gateway().orElseThrow();
     Alarms alarms = new Alarms();
     TlsNetwork peers = new TlsNetwork(own.peer(), own.peerTls(), alarms);
+    Lanes lanes = new Lanes(peers);
     FencePort fencePort = new FencePort(own.peer());
     UdpWire wire = UdpWire.open(config.link(), config.neighbours(), alarms);
     Loop linkLoop = new ThreadLoop("link");
@@ -66,7 +68,7 @@ public final class GatewayProcess {
                 urgentLoop("state", () -> Urgency.claim(Urgency.LONG_SLICE)),
                 pool("checkpoint"),
                 Founder.disk(config),
-                peers,
+                lanes.forLog(),
                 new SecureRandom(),
                 config.clock(),
                 alarms),
@@ -76,6 +78,8 @@ public final class GatewayProcess {
                 linkLoop,
                 wire,
                 new ThreadLoop("exchange"),
+                urgentLoop("tickets", () -> Urgency.claim(Urgency.SHORT_SLICE)),
+                lanes.forJournals(),
                 pool("background"),
                 Clock.systemUTC(),
                 Curves.REAL),

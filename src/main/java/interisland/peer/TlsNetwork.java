@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +37,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
 
   private static final int MAX_CONNECTIONS = 64;
   private static final int MAX_HANDSHAKES = 16;
+  private static final String APART = " apart";
   private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
 
   private final Alarms alarms;
@@ -91,13 +93,22 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   }
 
   @Override
-  public synchronized void send(String address, byte[] message) {
+  public void send(String address, byte[] message) {
+    send(address, address, message);
+  }
+
+  @Override
+  public void sendApart(String address, byte[] message) {
+    send(address + APART, address, message);
+  }
+
+  private synchronized void send(String lane, String address, byte[] message) {
     if (listener.isClosed()) {
       return;
     }
     outbound
         .compute(
-            address,
+            lane,
             (_, known) ->
                 known == null || known.ended() ? Outbound.start(address, tls, alarms) : known)
         .offer(message);
@@ -105,9 +116,11 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public void doubt(String address) {
-    Outbound known = outbound.get(address);
-    if (known != null) {
-      known.doubt();
+    for (String lane : List.of(address, address + APART)) {
+      Outbound known = outbound.get(lane);
+      if (known != null) {
+        known.doubt();
+      }
     }
   }
 

@@ -49,7 +49,7 @@ public final class Answerer {
     this.clock = clock;
     this.used = used;
     this.respondent = newRespondent();
-    this.misses = new Misses(desk, loop, respondent);
+    this.misses = new Misses(desk, loop, newRespondent());
     this.forwarding = new Forwarding(fence, loop, clock, misses, counters, respondent);
   }
 

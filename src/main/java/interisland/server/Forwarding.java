@@ -103,7 +103,7 @@ final class Forwarding {
     if (later == null) {
       passed.reply().accept(respondent.take());
     } else {
-      later.thenAccept(passed.reply());
+      later.thenAcceptAsync(passed.reply(), loop);
     }
   }
 

@@ -28,7 +28,7 @@ final class Misses {
   private final AtomicInteger waiting = new AtomicInteger();
   private final Map<Host, Integer> waitingByAddress = new ConcurrentHashMap<>();
 
-  /** The loop owns the respondent, and writes with it the replies that had to wait. */
+  /** The respondent is its own, for the replies that had to wait. */
   Misses(TicketDesk desk, Loop loop, Respondent late) {
     this.desk = desk;
     this.loop = loop;
@@ -60,17 +60,18 @@ final class Misses {
   private CompletableFuture<byte[]> await(
       CompletableFuture<TicketDesk.Pending> ticket, Query query, Host client) {
     count(client, 1);
-    return ticket.handleAsync(
+    return ticket.handle(
         (pending, failure) -> {
           count(client, -1);
-          if (failure == null) {
-            late.pending(query, pending);
-          } else {
-            late.failed(query, failure);
+          synchronized (late) {
+            if (failure == null) {
+              late.pending(query, pending);
+            } else {
+              late.failed(query, failure);
+            }
+            return late.take();
           }
-          return late.take();
-        },
-        loop);
+        });
   }
 
   private void count(Host client, int change) {

@@ -1,7 +1,13 @@
 package interisland.store;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.TreeMap;
@@ -27,6 +33,20 @@ public interface Disk {
   /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
   default void sync(Path path) {
     Folders.sync(path);
+  }
+
+  /**
+   * Writes into a file, which it creates if need be, and returns once those bytes are durable. Over
+   * bytes that were written before, that changes no metadata, and so is the cheapest sync.
+   */
+  default void overwrite(Path file, long position, byte[] bytes) {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE, DSYNC)) {
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+        channel.write(rest, position + rest.position());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** What the file system knows a file by, and no copy of the file can have. */

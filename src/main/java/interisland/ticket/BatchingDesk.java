@@ -1,14 +1,16 @@
 package interisland.ticket;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.health.Refusal;
-import interisland.partial.Partials;
+import interisland.lookup.Answer;
+import interisland.lookup.Lookup;
 import interisland.state.Replica;
+import interisland.state.Views;
+import interisland.time.Loop;
+import interisland.zone.Zones;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -18,58 +20,46 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers this node's misses into commands. The first leaves at once, and those that come while it
- * commits share the next, so batches grow with the load. Addresses take turns, so one that asks
- * much waits for its own misses alone. Any thread may call.
+ * Gives this node's misses their tickets, in batches. A pending ticket is read from the store. A
+ * requester's first for a question has a derived ID and goes to the {@link Journal}, so it waits
+ * for no leader and no state loop. Addresses take turns. Any thread may call.
  */
 public final class BatchingDesk implements TicketDesk {
-  /** Misses that await a command. Past this, the node turns them away rather than answer late. */
+  /** Misses that await their turn. Past this, the node turns them away rather than answer late. */
   static final int MAX_QUEUED = 16_384;
 
-  private static final int MAX_BATCH = 1024;
-
-  /**
-   * About 3 ms of the state loop, which is all that one address can put ahead of another's miss. An
-   * address gets at most this many tickets in the time of one commit.
-   */
-  private static final int MAX_PROPOSED_PER_ADDRESS = 256;
-
-  /** As many as the log sends at once. More would only wait there, out of turn. */
-  private static final int MAX_IN_FLIGHT = 2;
-
-  /** Full disks may have stopped the log, and then only waiting would tell. */
-  private static final int FULL_DISK_PATIENCE_MS = 1000;
-
-  private record Waiting(
-      Host address, Application application, String key, CompletableFuture<Pending> result) {}
+  private static final int MAX_UNFOLDED_PER_ADDRESS = Journal.MAX_UNFOLDED / 4;
 
   private final Tickets tickets;
   private final Replica replica;
-  private final Repeats repeats;
-  private final Partials partials;
-  private final Queue<Waiting> arrived = new ConcurrentLinkedQueue<>();
+  private final Journal journal;
+  private final Views views;
+  private final Loop loop;
+  private final Queue<Miss> arrived = new ConcurrentLinkedQueue<>();
 
-  /** The misses that are queued or proposed. A client's retries join them, as in an election. */
+  /** The misses that are not yet in the log. A client's retries and repeats join them. */
   private final Map<String, CompletableFuture<Pending>> underWay = new ConcurrentHashMap<>();
 
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
-  // The state loop owns these.
-  private final Turns<Host, Waiting> turns = new Turns<>(MAX_PROPOSED_PER_ADDRESS);
+  // The ticket loop owns these.
+  private final Turns<Host, Miss> turns = new Turns<>(MAX_UNFOLDED_PER_ADDRESS);
+  private final Repeats repeats;
+  private final LogIssuer log;
   private final Pace pace;
-  private int inFlight;
-  private boolean pausing;
 
-  public BatchingDesk(Tickets tickets) {
+  public BatchingDesk(Tickets tickets, Journal journal, Views views) {
     this.tickets = tickets;
+    this.journal = journal;
+    this.views = views;
     replica = tickets.replica;
+    loop = journal.loop;
     repeats = tickets.repeats;
-    partials = tickets.partials;
-    pace = new Pace(replica.loop().nanos());
+    log = new LogIssuer(tickets, journal, this::leave);
+    pace = new Pace(loop.nanos());
   }
 
   @Override
@@ -83,117 +73,179 @@ public final class BatchingDesk implements TicketDesk {
     if (known != null) {
       return CompletableFuture.completedFuture(known);
     }
-    if (queued.incrementAndGet() > MAX_QUEUED) {
-      queued.decrementAndGet();
-      return CompletableFuture.failedFuture(
-          new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
-    }
     CompletableFuture<Pending> result = new CompletableFuture<>();
+    // One who wants a fresh confirmation must not be given a ticket that has just been answered.
     CompletableFuture<Pending> earlier = confirm ? null : underWay.putIfAbsent(key, result);
     if (earlier != null) {
-      queued.decrementAndGet();
       return earlier;
     }
-    arrived.add(new Waiting(Host.of(requester.address()), application, key, result));
-    if (scheduled.compareAndSet(false, true)) {
-      replica.loop().execute(this::propose);
-    }
-    if (replica.log().diskNearlyFull()) {
-      replica
-          .loop()
-          .schedule(
-              FULL_DISK_PATIENCE_MS,
-              () ->
-                  result.completeExceptionally(
-                      new Refusal(
-                          Refusal.Reason.DISK_FULL,
-                          "no tickets: the gateway's disk is nearly full")));
+    Miss miss = new Miss(Host.of(application.address()), application, key, result);
+    if (queued.incrementAndGet() > MAX_QUEUED) {
+      leave(miss);
+      result.completeExceptionally(
+          new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
+    } else {
+      arrived.add(miss);
+      wake();
     }
     return result;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // finish() passes on every outcome
-  private void propose() {
-    // Meanwhile the flag stays set, and the end of the pause or of a command calls again.
-    while (!pausing && inFlight < MAX_IN_FLIGHT) {
-      scheduled.set(false);
-      for (Waiting next; (next = arrived.poll()) != null; ) {
-        turns.add(next.address, next);
+  private void leave(Miss miss) {
+    queued.decrementAndGet();
+    underWay.remove(miss.key(), miss.result());
+  }
+
+  private void wake() {
+    if (scheduled.compareAndSet(false, true)) {
+      loop.execute(this::step);
+    }
+  }
+
+  private void step() {
+    scheduled.set(false);
+    for (Miss next; (next = arrived.poll()) != null; ) {
+      turns.add(next.host(), next);
+    }
+    if (!turns.hasNext() || journal.unfolded() >= Journal.MAX_UNFOLDED) {
+      return;
+    }
+    Round round = new Round();
+    int taken = 0;
+    for (; taken < Batch.MAX_COUNT && turns.hasNext(); taken++) {
+      round.take(turns.take());
+    }
+    round.append();
+    log.propose();
+    int pauseMs = pace.pauseMs(taken, loop.nanos());
+    if (turns.hasNext()) {
+      wake();
+    } else if (pauseMs > 0 && scheduled.compareAndSet(false, true)) {
+      loop.schedule(pauseMs, this::step);
+    }
+  }
+
+  /** One batch, judged by one state of the island. */
+  private final class Round {
+    private final List<Miss> fresh = new ArrayList<>();
+    private final List<Pending> ids = new ArrayList<>();
+    private final Terms terms = tickets.terms();
+    private final boolean current = tickets.hasUsedOwnSecret();
+    private final boolean open =
+        current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
+    private final Allowance allowance = new Allowance(terms, replica.store(), tickets.partials);
+
+    void take(Miss miss) {
+      try {
+        if (judge(miss)) {
+          return;
+        }
+      } catch (Refusal | UncheckedIOException _) {
+        // The store is being replaced, or has failed. The log will say what can be done.
+        log.add(miss, false);
       }
-      List<Waiting> batch = nextBatch();
-      if (batch.isEmpty()) {
+      turns.done(miss.host());
+    }
+
+    /** Returns whether the miss is for the journal. */
+    private boolean judge(Miss miss) {
+      Application application = miss.application();
+      byte[] fingerprint = terms.ids().fingerprint(application);
+      Ticket ticket = TicketBook.latest(replica.store(), fingerprint);
+      if (ticket != null && !ticket.answered() && ticket.number() <= terms.issued()) {
+        repeat(miss, ticket);
+      } else if (ticket != null || !open) {
+        log.add(miss, false);
+      } else if (!allowance.covers(
+          application.address(),
+          turns.taken(miss.host()),
+          journal.unfolded() + fresh.size() + 1L)) {
+        log.add(miss, true);
+      } else {
+        ids.add(new Pending(terms.ids().derive(fingerprint, terms.era()), expectedAt(miss)));
+        fresh.add(miss);
+        queued.decrementAndGet();
+        return true;
+      }
+      return false;
+    }
+
+    private void repeat(Miss miss, Ticket ticket) {
+      Pending pending = new Pending(terms.ids().id(ticket), expectedAt(miss));
+      if (!ticket.question().confirm()) {
+        repeats.note(miss.key(), pending, loop);
+        // An answer that came in between had nothing to forget.
+        Ticket again = TicketBook.get(replica.store(), ticket.number());
+        if (again == null || again.answered()) {
+          repeats.forget(miss.application());
+        }
+      }
+      leave(miss);
+      miss.result().complete(pending);
+    }
+
+    /** A store that has just gone back to a checkpoint may lack the tickets of earlier eras. */
+    private boolean storeIsOfEra() {
+      try {
+        return Eras.read(replica.store()).number() == terms.era().number();
+      } catch (Refusal | UncheckedIOException _) {
+        return false;
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
+    void append() {
+      if (fresh.isEmpty()) {
+        return;
+      }
+      if (!storeIsOfEra()) {
+        for (Miss miss : fresh) {
+          queued.incrementAndGet();
+          turns.done(miss.host());
+          log.add(miss, false);
+        }
         return;
       }
       ByteWriter out = new ByteWriter();
-      batch.forEach(waiting -> waiting.application.write(out));
-      inFlight++;
-      int pauseMs = pace.pauseMs(batch.size(), replica.loop().nanos());
-      if (pauseMs > 0 && !turns.hasNext()) {
-        pause(pauseMs);
-      }
-      replica
-          .propose(tickets.commandToIssue(out.toBytes()))
-          .whenComplete((results, failure) -> finish(batch, results, failure));
+      fresh.forEach(miss -> miss.application().write(out));
+      Journal.Held held = journal.append(terms.era(), fresh.size(), out.finish());
+      held.durable.whenComplete(
+          (durable, failure) -> {
+            for (int i = 0; i < fresh.size(); i++) {
+              Miss miss = fresh.get(i);
+              if (failure != null) {
+                underWay.remove(miss.key(), miss.result());
+                miss.result().completeExceptionally(failure);
+              } else if (durable) {
+                miss.result().complete(ids.get(i));
+              }
+            }
+          });
+      held.released.thenRun(
+          () -> {
+            for (Miss miss : fresh) {
+              turns.done(miss.host());
+              if (miss.result().isDone()) {
+                underWay.remove(miss.key(), miss.result());
+              } else {
+                queued.incrementAndGet();
+                arrived.add(miss);
+              }
+            }
+            if (turns.hasNext() || !arrived.isEmpty()) {
+              wake();
+            }
+          });
     }
   }
 
-  /** A crowd's repeats may have become known while they waited. */
-  private List<Waiting> nextBatch() {
-    List<Waiting> batch = new ArrayList<>();
-    while (batch.size() < MAX_BATCH && turns.hasNext()) {
-      Waiting next = turns.take();
-      queued.decrementAndGet();
-      Pending known = repeats.find(next.key);
-      if (known == null) {
-        batch.add(next);
-      } else {
-        release(next);
-        next.result.complete(known);
-      }
-    }
-    return batch;
-  }
-
-  private void release(Waiting waiting) {
-    underWay.remove(waiting.key);
-    turns.done(waiting.address);
-  }
-
-  private void pause(int millis) {
-    pausing = true;
-    scheduled.set(true);
-    replica
-        .loop()
-        .schedule(
-            millis,
-            () -> {
-              pausing = false;
-              propose();
-            });
-  }
-
-  private void finish(
-      List<Waiting> batch,
-      @Nullable List<TicketCommand.Issued> results,
-      @Nullable Throwable failure) {
-    inFlight--;
-    batch.forEach(this::release);
-    propose();
-    Map<Partials.Fetch, OptionalLong> times = new HashMap<>();
-    for (int i = 0; i < batch.size(); i++) {
-      CompletableFuture<Pending> result = batch.get(i).result;
-      switch (results == null ? null : results.get(i)) {
-        case null -> result.completeExceptionally(requireNonNull(failure));
-        case TicketCommand.Denied denied -> result.completeExceptionally(denied.refusal());
-        case TicketCommand.Granted granted -> {
-          Partials.Fetch fetch = granted.fetch();
-          OptionalLong expectedAt =
-              fetch == null
-                  ? OptionalLong.of(replica.clock().now())
-                  : times.computeIfAbsent(fetch, partials::expectedAt);
-          result.complete(new Pending(granted.id(), expectedAt));
-        }
-      }
-    }
+  private OptionalLong expectedAt(Miss miss) {
+    Question question = miss.application().question();
+    Zones zones = views.latest().zones();
+    long now = replica.clock().now();
+    Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
+    return question.isMissedBy(answer, replica.island())
+        ? tickets.partials.expectedAt(zones, answer.last(), question.type())
+        : OptionalLong.of(now);
   }
 }

@@ -47,9 +47,18 @@ public final class Counter {
   public CompletableFuture<Collected> ticket(String id) {
     return catchUp()
         .thenComposeAsync(
+            _ -> tickets.book().find(id) == null ? await(id) : show(id), replica.loop());
+  }
+
+  /** The ticket may be in the log or this node's journal, or rarely in the others' alone. */
+  private CompletableFuture<Collected> await(String id) {
+    return tickets
+        .catchUp()
+        .thenComposeAsync(
             _ ->
                 tickets.book().find(id) == null
-                    ? replica.log().barrier().thenComposeAsync(_ -> show(id), replica.loop())
+                        && tickets.book().ids.mayBeOf(tickets.terms().era(), id)
+                    ? tickets.turnover.drain().thenComposeAsync(_ -> show(id), replica.loop())
                     : show(id),
             replica.loop());
   }

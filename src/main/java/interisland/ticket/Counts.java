@@ -45,10 +45,17 @@ final class Counts {
     }
   }
 
-  /** Whether an address has at least this many tickets pending. */
-  boolean hasPending(byte[] address, long count) {
+  long pending(byte[] address) {
     long given = issuedTo(address);
-    return given >= count && given - inboxSize(address) - answeredToSecrets.get(address) >= count;
+    return given == 0 ? 0 : given - inboxSize(address) - answeredToSecrets.get(address);
+  }
+
+  /** The same for any thread. It may count a ticket that is being answered. */
+  static long pending(Store store, byte[] address) {
+    long answered =
+        Tallies.read(store, Table.INBOX_SIZES, address)
+            + Tallies.read(store, Table.ANSWERED_TO_SECRETS, address);
+    return Tallies.read(store, Table.ISSUED, address) - answered;
   }
 
   /** How many tickets an address was given, for whichever inbox. */
@@ -109,7 +116,7 @@ final class Counts {
       if (!(address ? issued : inboxSizes).markIdle(owner) || holdsAnswer.test(owner)) {
         continue;
       }
-      if (address && inboxSizes.isIdle(owner) && !hasPending(owner, 1)) {
+      if (address && inboxSizes.isIdle(owner) && pending(owner) == 0) {
         issued.forget(owner);
         answeredToSecrets.forget(owner);
         forgetInbox(owner);

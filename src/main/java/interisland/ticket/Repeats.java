@@ -2,6 +2,7 @@ package interisland.ticket;
 
 import interisland.state.Replica;
 import interisland.ticket.TicketDesk.Pending;
+import interisland.time.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -9,9 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pending tickets that were lately asked for a second time, so that a third needs no log entry.
- * Every node notes them as it applies the log, and nothing replicated depends on them. The state
- * loop changes it, and any thread may {@link #find}.
+ * The pending tickets that this node was lately asked for a second time, so that a third asking
+ * stays on the caller's thread. The ticket loop notes them, and any thread may do the rest.
  */
 final class Repeats {
   static final int MAX_KEPT = 131_072;
@@ -42,15 +42,15 @@ final class Repeats {
     return found != null && found.holdsAt(replica.clock().now()) ? found.ticket : null;
   }
 
-  void note(Application application, Pending ticket) {
-    Known entry = new Known(application.key(), ticket, replica.clock().now());
+  void note(String key, Pending ticket, Loop loop) {
+    Known entry = new Known(key, ticket, replica.clock().now());
     known.put(entry.key, entry);
     oldestFirst.add(entry);
     if (oldestFirst.size() > MAX_KEPT) {
       dropOldest();
     }
     if (!sweeping) {
-      sweep();
+      sweep(loop);
     }
   }
 
@@ -63,17 +63,16 @@ final class Repeats {
 
   void clear() {
     known.clear();
-    oldestFirst.clear();
   }
 
-  private void sweep() {
+  private void sweep(Loop loop) {
     long now = replica.clock().now();
     while (!oldestFirst.isEmpty() && !oldestFirst.element().holdsAt(now)) {
       dropOldest();
     }
     sweeping = !oldestFirst.isEmpty();
     if (sweeping) {
-      replica.loop().schedule(SWEEP_MS, this::sweep);
+      loop.schedule(SWEEP_MS, () -> sweep(loop));
     }
   }
 

@@ -4,14 +4,12 @@ import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.lookup.Answer;
-import interisland.lookup.Lookup;
 import interisland.partial.Partials;
 import interisland.partial.Partials.Arrival;
 import interisland.state.Replica;
 import interisland.store.Page;
 import interisland.store.Store;
 import interisland.store.StoredQueue;
-import interisland.zone.Zones;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -130,7 +128,7 @@ final class Resolution {
   }
 
   void answer(Ticket ticket, boolean homeless) {
-    book.answer(ticket, homeless, replica.time());
+    book.answer(ticket, homeless, replica.elapsed());
     if (replica.format() > 1) {
       // The read fence then keeps any node from calling it pending once another has shown it.
       replica.makeView();
@@ -139,8 +137,7 @@ final class Resolution {
   }
 
   private Fate decide(Question question, Wake wake) {
-    Zones zones = replica.zones().snapshot();
-    Answer answer = Lookup.answer(zones, question.name(), question.type(), replica.time());
+    Answer answer = partials.lookUp(question.name(), question.type());
     if (question.isMissedBy(answer, replica.island())) {
       boolean missing = answer.status() == Answer.Status.MISS;
       Arrival arrival = answer.last().equals(wake.name) ? wake.arrival : Arrival.OTHER;

@@ -11,7 +11,10 @@ enum Table {
   TOTALS,
   /** Number, to the {@link Ticket}. */
   TICKETS,
-  /** The fingerprint of a requester and a question, to the number of their latest ticket. */
+  /**
+   * The fingerprint of a requester and a question, to the number of their latest ticket, and then
+   * of their first, if that is another with a derived ID.
+   */
   LATEST,
   /** The tree key of an awaited name, a zero and a ticket's number, to the rest of it. */
   WAITING,
@@ -34,7 +37,9 @@ enum Table {
   /** How far the sweep of idle counts has got. */
   SWEEP,
   /** Inbox, to the seq before its first place, or to nothing until it is first read. */
-  INBOX_BASES;
+  INBOX_BASES,
+  /** The present {@link Era}. */
+  ERA;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -22,11 +22,16 @@ final class Tallies {
   long get(byte[] owner) {
     long count = cache.get(owner);
     if (count == CountCache.UNKNOWN) {
-      byte[] value = store.get(key(owner));
-      count = value == null ? 0 : new ByteReader(value).varint();
+      count = read(store, table, owner);
       cache.put(owner, count);
     }
     return count;
+  }
+
+  /** Any thread may call. */
+  static long read(Store store, Table table, byte[] owner) {
+    byte[] value = store.get(table.key().raw(owner).toBytes());
+    return value == null ? 0 : new ByteReader(value).varint();
   }
 
   /** Returns the new count. */

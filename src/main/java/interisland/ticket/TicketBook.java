@@ -58,31 +58,53 @@ final class TicketBook {
   }
 
   @Nullable Ticket get(long number) {
-    byte[] value = store.get(key(number));
+    return get(store, number);
+  }
+
+  /** Any thread may call. */
+  static @Nullable Ticket get(Store store, long number) {
+    byte[] value = number == 0 ? null : store.get(key(number));
     return value == null ? null : Ticket.read(number, value);
   }
 
+  /** Any block stands for something, so only a stored ticket with this ID proves it real. */
   @Nullable Ticket find(String id) {
-    for (TicketIds.Claimed claimed : ids.open(id)) {
-      Ticket ticket = get(claimed.number());
-      if (ticket != null && ticket.epoch() == claimed.epoch()) {
+    for (byte[] block : ids.open(id).reversed()) {
+      long number = lastNumber(block);
+      if (number <= 0 || number > issued) {
+        number = first(store.get(latestKey(Arrays.copyOf(block, TicketIds.INDEX_BYTES))));
+      }
+      Ticket ticket = get(number);
+      if (ticket != null && ids.id(ticket).equalsIgnoreCase(id)) {
         return ticket;
       }
     }
     return null;
   }
 
-  /** The newest ticket of this requester for this question. */
-  @Nullable Ticket latest(Application application) {
-    long number = number(store.probe(latestKey(application)));
-    return number == 0 ? null : get(number);
+  /** The newest ticket of the requester and question with this fingerprint. */
+  @Nullable Ticket latest(byte[] fingerprint) {
+    return get(number(store.probe(latestKey(fingerprint))));
   }
 
-  Ticket add(Application application, long epoch, Name awaited) {
-    Ticket ticket = new Ticket(++issued, epoch, application, awaited, 0, false);
+  /** The same for any thread. */
+  static @Nullable Ticket latest(Store store, byte[] fingerprint) {
+    return get(store, number(store.get(latestKey(fingerprint))));
+  }
+
+  /** The stamp is as in {@link Ticket}, and {@code renewed} says that there is a latest. */
+  Ticket add(
+      Application application, byte[] fingerprint, boolean renewed, long stamp, Name awaited) {
+    Ticket ticket = new Ticket(++issued, stamp, application, awaited, 0, false);
     open++;
     store.put(key(ticket.number()), ticket.toBytes());
-    setNumber(latestKey(application), ticket.number());
+    byte[] latestKey = latestKey(fingerprint);
+    ByteWriter numbers = new ByteWriter().varint(ticket.number());
+    Ticket first = renewed ? get(first(store.get(latestKey))) : null;
+    if (first != null && first.isDerived()) {
+      numbers.varint(first.number());
+    }
+    store.put(latestKey, numbers.toBytes());
     store.put(waitingKey(ticket), ticket.toWaitingBytes());
     counts.issue(application);
     return ticket;
@@ -91,7 +113,7 @@ final class TicketBook {
   /** Makes a pending ticket wait for the next name of its chain. */
   void move(Ticket ticket, Name awaited) {
     Ticket moved =
-        new Ticket(ticket.number(), ticket.epoch(), ticket.application(), awaited, 0, false);
+        new Ticket(ticket.number(), ticket.stamp(), ticket.application(), awaited, 0, false);
     store.delete(waitingKey(ticket));
     store.put(waitingKey(moved), moved.toWaitingBytes());
     store.put(key(ticket.number()), moved.toBytes());
@@ -105,7 +127,7 @@ final class TicketBook {
     store.delete(waitingKey(ticket));
     store.put(
         key(number),
-        new Ticket(number, ticket.epoch(), application, ticket.awaited(), seq, homeless).toBytes());
+        new Ticket(number, ticket.stamp(), application, ticket.awaited(), seq, homeless).toBytes());
     setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
     answered.add(new ByteWriter().varint(now).varint(number).toBytes());
   }
@@ -121,7 +143,7 @@ final class TicketBook {
     Ticket ticket = requireNonNull(get(in.varint()));
     store.delete(key(ticket.number()));
     store.delete(inbox(ticket.application().inbox()).u64(ticket.seq()).toBytes());
-    byte[] latestKey = latestKey(ticket.application());
+    byte[] latestKey = latestKey(ids.fingerprint(ticket.application()));
     if (number(store.get(latestKey)) == ticket.number()) {
       store.delete(latestKey);
     }
@@ -169,8 +191,18 @@ final class TicketBook {
     return Table.TICKETS.key().u64(number).toBytes();
   }
 
-  private byte[] latestKey(Application application) {
-    return Table.LATEST.key().raw(ids.fingerprint(application)).toBytes();
+  private static byte[] latestKey(byte[] fingerprint) {
+    return Table.LATEST.key().raw(fingerprint).toBytes();
+  }
+
+  /** The last of the one or two numbers in a row of latest tickets. */
+  private static long first(byte @Nullable [] value) {
+    if (value == null) {
+      return 0;
+    }
+    ByteReader in = new ByteReader(value);
+    long latest = in.varint();
+    return in.remaining() == 0 ? latest : in.varint();
   }
 
   private static ByteWriter inbox(byte[] inbox) {

@@ -1,6 +1,7 @@
 package interisland.ticket;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.consensus.Member;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.partial.Partials;
@@ -8,7 +9,10 @@ import interisland.state.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change to the tickets. Only {@link Issue} has results: one for each application, in order. */
+/**
+ * A change to the tickets. {@link Issue} has a result for each application, in order. {@link Fold}
+ * has one only if it came too late.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>> {
   /**
@@ -16,10 +20,21 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    *
    * @param diskNearlyFull if so, only tickets that exist are given
    * @param newSecret the node's secret for IDs, if the island had not used it. It comes with the
-   *     applications, so that none of them can be given an ID without it
+   *     applications, so that none of them can be given an ID without it. From format 2 it counts
+   *     only in {@link Close}
    */
   record Issue(byte[] applications, boolean diskNearlyFull, byte @Nullable [] newSecret)
       implements TicketCommand {}
+
+  /** Stores the tickets of a journal that are not stored yet. No limit can refuse them. */
+  record Fold(long epoch, long era, byte[] applications) implements TicketCommand {}
+
+  /** Ends an {@link Era}, and says what the next is to have. */
+  record Close(long era, List<Member> voters, byte @Nullable [] newSecret)
+      implements TicketCommand {}
+
+  /** A voter's journal takes no more for a closed era, and all that it held is folded. */
+  record Drained(long era, Member voter) implements TicketCommand {}
 
   /** Looks at some of the tickets that arrivals have woken. */
   record Resolve() implements TicketCommand {}

@@ -21,17 +21,15 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * A ticket's ID is its epoch and number as one AES block. So IDs need no index and cannot be
- * guessed, and an island that is restored never repeats one. The key depends on every secret that
- * the island had used when the ticket was issued, so a node that comes late with an older secret
- * cannot undo a renewal. The state loop owns it.
+ * A ticket's ID is one AES block, so it cannot be guessed and needs no index of its own. The block
+ * of a requester's first ticket for a question is their fingerprint and the era, which every node
+ * can derive alone. That of any other is the epoch and its number. The key depends on every secret
+ * that the island had used when the ticket was issued, so a node that comes late with an older
+ * secret cannot undo a renewal. One loop owns it.
  */
 final class TicketIds {
   private static final int BLOCK_BYTES = 16;
-  private static final int INDEX_BYTES = 14;
-
-  /** What an ID decrypts to. Any block does, so only a stored ticket proves it real. */
-  record Claimed(long epoch, long number) {}
+  static final int INDEX_BYTES = 14;
 
   private record Key(byte[] bytes, Cipher encrypt, Cipher decrypt) {
     Key(byte[] bytes) {
@@ -59,6 +57,15 @@ final class TicketIds {
         });
   }
 
+  /** For another loop. It is good until the next renewal. */
+  TicketIds copy() {
+    return new TicketIds(store, founding);
+  }
+
+  int secrets() {
+    return secrets.size();
+  }
+
   boolean hasUsed(byte[] secret) {
     return secrets.contains(ByteBuffer.wrap(secret));
   }
@@ -83,26 +90,36 @@ final class TicketIds {
   }
 
   String id(Ticket ticket) {
-    byte[] block = new ByteWriter().u64(ticket.epoch()).u64(ticket.number()).toBytes();
-    return HexFormat.of().formatHex(keyOf(ticket.number()).encrypt.update(block));
+    ByteWriter block =
+        ticket.isDerived()
+            ? new ByteWriter().raw(fingerprint(ticket.application())).u16((int) -ticket.stamp())
+            : new ByteWriter().u64(ticket.stamp()).u64(ticket.number());
+    return seal(keyOf(ticket.number()), block);
   }
 
-  /** What the text may stand for. No key opens the number of a ticket that has another. */
-  List<Claimed> open(String id) {
+  /** The ID of a first ticket in the present era. */
+  String derive(byte[] fingerprint, Era era) {
+    return seal(keyOf(Long.MAX_VALUE), new ByteWriter().raw(fingerprint).u16((int) era.number()));
+  }
+
+  private static String seal(Key key, ByteWriter block) {
+    return HexFormat.of().formatHex(key.encrypt.update(block.toBytes()));
+  }
+
+  /** The blocks that the text may stand for, the last under the present key. */
+  List<byte[]> open(String id) {
     if (id.length() != 2 * BLOCK_BYTES || !id.chars().allMatch(HexFormat::isHexDigit)) {
       return List.of();
     }
     byte[] block = HexFormat.of().parseHex(id);
-    return keysByFirstNumber.entrySet().stream()
-        .<Claimed>mapMulti(
-            (key, claims) -> {
-              ByteReader in = new ByteReader(key.getValue().decrypt.update(block));
-              Claimed claimed = new Claimed(in.u64(), in.u64());
-              if (key.getKey().equals(keysByFirstNumber.floorKey(claimed.number))) {
-                claims.accept(claimed);
-              }
-            })
-        .toList();
+    return keysByFirstNumber.values().stream().map(key -> key.decrypt.update(block)).toList();
+  }
+
+  /** Whether the text may be the ID of a ticket that is in the journals alone. */
+  boolean mayBeOf(Era era, String id) {
+    List<byte[]> blocks = open(id);
+    return !blocks.isEmpty()
+        && derive(Arrays.copyOf(blocks.getLast(), INDEX_BYTES), era).equalsIgnoreCase(id);
   }
 
   /**
@@ -115,7 +132,7 @@ final class TicketIds {
         digest.digest(application.question().write(text, null).toBytes()), INDEX_BYTES);
   }
 
-  @SuppressWarnings("InsecureCryptoUsage") // each message is one block, and no block repeats
+  @SuppressWarnings("InsecureCryptoUsage") // each message is one block, which stands for one ticket
   private static Cipher cipher(int mode, byte[] key) {
     try {
       Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");

@@ -6,30 +6,36 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.ByteReader;
 import interisland.codec.Cbor;
 import interisland.codec.Sha256;
+import interisland.consensus.Member;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
 import interisland.partial.Partials;
+import interisland.partial.Turn;
 import interisland.state.Chore;
 import interisland.state.Command;
 import interisland.state.Replica;
 import interisland.state.Stride;
 import interisland.state.Subject;
+import interisland.state.View;
 import interisland.state.Views;
+import interisland.store.Disk;
 import interisland.store.Keyspace;
 import interisland.ticket.TicketCommand.Issued;
 import interisland.zone.Head;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An island's tickets (P6). Each is issued by one log entry and answered by one, so it is durable
- * before it is shown, and enters its inbox exactly once. The state loop owns it; clients reach it
- * through {@link BatchingDesk} and {@link Counter}.
+ * An island's tickets (P6). Each is durable before it is shown, in the {@link Journal} or the log.
+ * One log entry answers it, so it enters its inbox exactly once. The state loop owns it; clients
+ * reach it through {@link BatchingDesk} and {@link Counter}.
  */
 public final class Tickets implements Subject<TicketCommand> {
   /** High, because a site's forwarding resolver asks for all of its hosts from one address. */
@@ -41,7 +47,7 @@ public final class Tickets implements Subject<TicketCommand> {
   public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
 
   /** The last tenth of the names is for addresses that have had less than a hundredth of it. */
-  private static final int RESERVE_DIVISOR = 10;
+  static final int RESERVE_DIVISOR = 10;
 
   private static final int RESERVE_SHARES = 100;
 
@@ -51,17 +57,21 @@ public final class Tickets implements Subject<TicketCommand> {
   private record Settings(byte[] secret, long limitPerAddress, long nameLimit) {}
 
   /** What is rebuilt whenever the store is replaced. */
-  private record Loaded(TicketBook book, Resolution resolution) {}
+  private record Loaded(TicketBook book, Eras eras, Resolution resolution) {}
 
   final Replica replica;
   final Partials partials;
   final InboxWatchers watchers;
   final Repeats repeats;
+  final Turnover turnover;
   private final Audit audit;
   private final Chore chore;
   private final Stride stride;
   private @Nullable Loaded loaded;
-  private byte @Nullable [] nodeSecret;
+  private @Nullable Journal journal;
+  private volatile byte @Nullable [] nodeSecret;
+  private volatile boolean usedOwnSecret = true;
+  private volatile @Nullable Terms terms;
   private long limitPerAddress;
   private long nameLimit;
   private volatile long open;
@@ -72,6 +82,7 @@ public final class Tickets implements Subject<TicketCommand> {
     this.partials = partials;
     watchers = new InboxWatchers(replica.loop());
     repeats = new Repeats(replica);
+    turnover = new Turnover(this);
     audit = new Audit(replica, partials);
     chore = new Chore(replica, this::due);
     stride = new Stride(replica.loop(), chore::lead);
@@ -94,19 +105,63 @@ public final class Tickets implements Subject<TicketCommand> {
   /** From now on, nobody without this secret can work out the IDs that this node gives out anew. */
   public void useSecret(byte[] islandSecret) {
     nodeSecret = derive(islandSecret);
+    usedOwnSecret = unusedSecret() == null;
   }
 
   private static byte[] derive(byte[] islandSecret) {
     return Sha256.of("tickets".getBytes(UTF_8), islandSecret);
   }
 
-  private boolean hasUsed(byte[] secret) {
-    return loaded != null && loaded.book.ids.hasUsed(secret);
+  /** This node's secret for IDs, unless the island has used it. */
+  byte @Nullable [] unusedSecret() {
+    byte[] secret = nodeSecret;
+    return secret == null || (loaded != null && loaded.book.ids.hasUsed(secret)) ? null : secret;
   }
 
-  TicketCommand commandToIssue(byte[] applications) {
-    byte[] unused = nodeSecret == null || hasUsed(nodeSecret) ? null : nodeSecret;
-    return new TicketCommand.Issue(applications, replica.log().diskNearlyFull(), unused);
+  /** Any thread may call. */
+  boolean hasUsedOwnSecret() {
+    return usedOwnSecret;
+  }
+
+  /** From format 2, a new secret needs a new era first. */
+  CompletableFuture<List<Issued>> issue(byte[] applications) {
+    byte[] secret = unusedSecret();
+    return secret != null && replica.format() > 1
+        ? turnover.drain().thenComposeAsync(_ -> issue(applications), replica.loop())
+        : replica.propose(
+            new TicketCommand.Issue(applications, replica.log().diskNearlyFull(), secret));
+  }
+
+  void attach(Journal own, Supplier<View> built) {
+    journal = own;
+    turnover.watch(built);
+  }
+
+  /** Any thread may call, once a lookup has missed. */
+  Terms terms() {
+    return requireNonNull(terms, "the tickets were neither founded nor loaded");
+  }
+
+  /**
+   * Ends once this node has applied all that was committed before the call, and the tickets that
+   * its journal held. Any thread may call.
+   */
+  public CompletableFuture<Long> catchUp() {
+    Journal own = journal;
+    return own == null
+        ? replica.log().barrier()
+        : own.hurry().thenCompose(_ -> replica.log().barrier());
+  }
+
+  /** Ends once every ticket that was shown before the call is in the log. Any thread may call. */
+  public CompletableFuture<?> drainJournals() {
+    return replica.log().barrier().thenComposeAsync(_ -> turnover.drain(), replica.loop());
+  }
+
+  /** Whether no journal is owed to any but these voters. Any thread may call. */
+  public boolean journalsFollow(List<Member> voters) {
+    Era era = terms().era();
+    return replica.format() == 1 || (era.closing() == null && era.hasVoters(voters));
   }
 
   /** How many tickets are pending. Any thread may call. */
@@ -162,10 +217,10 @@ public final class Tickets implements Subject<TicketCommand> {
     limitPerAddress = settings.limitPerAddress;
     nameLimit = settings.nameLimit;
     TicketBook book = new TicketBook(replica.store(), settings.secret);
-    loaded = new Loaded(book, new Resolution(replica, partials, book, this::delivered));
+    Resolution resolution = new Resolution(replica, partials, book, this::delivered);
+    loaded = new Loaded(book, new Eras(replica, book), resolution);
     repeats.clear();
-    open = book.open();
-    issued = book.issued();
+    publish(true);
     watchers.wakeAll();
   }
 
@@ -180,13 +235,16 @@ public final class Tickets implements Subject<TicketCommand> {
     Resolution resolution = loaded().resolution;
     switch (command) {
       case TicketCommand.Issue issue -> {
-        if (issue.newSecret() != null) {
+        if (issue.newSecret() != null && replica.format() == 1) {
           book().ids.renew(issue.newSecret(), book().issued() + 1);
         }
         for (ByteReader in = new ByteReader(issue.applications()); in.remaining() > 0; ) {
           results.add(issue(Application.read(in), issue.diskNearlyFull()));
         }
       }
+      case TicketCommand.Fold fold -> results.addAll(fold(fold));
+      case TicketCommand.Close close -> loaded().eras.close(close);
+      case TicketCommand.Drained drained -> loaded().eras.drained(drained);
       case TicketCommand.Resolve _ -> stride.slice(replica, resolution::resolveSlice);
       case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->
@@ -199,25 +257,69 @@ public final class Tickets implements Subject<TicketCommand> {
       case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }
     book().saveTotals();
-    open = book().open();
-    issued = book().issued();
+    publish(false);
     return results;
+  }
+
+  private void publish(boolean reloaded) {
+    TicketBook book = book();
+    Terms before = terms;
+    Era era = loaded().eras.current();
+    TicketIds ids =
+        reloaded || before == null || before.ids().secrets() != book.ids.secrets()
+            ? book.ids.copy()
+            : before.ids();
+    open = book.open();
+    issued = book.issued();
+    terms = new Terms(era, ids, issued, open, limitPerAddress, nameLimit);
+    usedOwnSecret = unusedSecret() == null;
+    if (before == null || !before.era().equals(era)) {
+      turnover.changed();
+      Journal own = journal;
+      if (own != null) {
+        own.loop.execute(own::review);
+      }
+    }
+  }
+
+  private List<Issued> fold(TicketCommand.Fold fold) {
+    if (fold.epoch() != replica.epoch() || !loaded().eras.current().is(fold.epoch(), fold.era())) {
+      return List.of(denied(Refusal.Reason.CONFLICT, "its era is over"));
+    }
+    for (ByteReader in = new ByteReader(fold.applications()); in.remaining() > 0; ) {
+      Application application = Application.read(in);
+      byte[] fingerprint = book().ids.fingerprint(application);
+      if (book().latest(fingerprint) == null) {
+        Question question = application.question();
+        add(application, fingerprint, false, partials.lookUp(question.name(), question.type()));
+      }
+    }
+    return List.of();
+  }
+
+  /** Folds what a stopped node's journal holds, after its log has been applied. */
+  public void salvage(Disk disk) {
+    List<Batch> batches = new ArrayList<>();
+    var _ = new JournalFiles(disk, 0, (batch, _) -> batches.add(batch));
+    for (Batch batch : batches) {
+      apply(new TicketCommand.Fold(batch.epoch(), batch.era(), batch.applications()));
+    }
   }
 
   private Issued issue(Application application, boolean diskNearlyFull) {
     TicketBook book = book();
     Question question = application.question();
-    Answer answer = lookUp(question.name(), question.type());
+    Answer answer = partials.lookUp(question.name(), question.type());
     // The miss was seen in an earlier view, and its reply may have come since.
     boolean missed = question.isMissedBy(answer, replica.island());
-    Ticket ticket = book.latest(application);
-    boolean repeated = ticket != null && !ticket.answered();
+    byte[] fingerprint = book.ids.fingerprint(application);
+    Ticket ticket = book.latest(fingerprint);
     if (ticket == null || (ticket.answered() && missed)) {
       if (diskNearlyFull) {
         return denied(
             Refusal.Reason.DISK_FULL, "no new tickets: the gateway's disk is nearly full");
       }
-      if (book.counts.hasPending(application.address(), limitPerAddress)) {
+      if (book.counts.pending(application.address()) >= limitPerAddress) {
         return denied(
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
@@ -226,21 +328,32 @@ public final class Tickets implements Subject<TicketCommand> {
       if (full != null && !partials.isComing(answer.last(), question.type())) {
         return denied(Refusal.Reason.TOO_MANY, full);
       }
-      ticket = book.add(application, replica.epoch(), answer.last());
-      if (!missed) {
-        partials.pin(answer);
-        loaded().resolution.answer(ticket, false);
-      }
+      Added added = add(application, fingerprint, ticket != null, answer);
+      return new TicketCommand.Granted(book.ids.id(added.ticket), added.fetch);
     }
     boolean confirming = answer.status() != Answer.Status.MISS;
-    Partials.Fetch fetch =
-        missed ? partials.want(answer.last(), question.type(), confirming) : null;
-    String id = book.ids.id(ticket);
-    // A node that lags could give an answered ticket to one who wants a fresh confirmation.
-    if (repeated && fetch != null && !question.confirm()) {
-      repeats.note(application, new TicketDesk.Pending(id, partials.expectedAt(fetch)));
+    return new TicketCommand.Granted(
+        book.ids.id(ticket),
+        missed ? partials.want(answer.last(), question.type(), confirming) : null);
+  }
+
+  private record Added(Ticket ticket, Partials.@Nullable Fetch fetch) {}
+
+  private Added add(Application application, byte[] fingerprint, boolean renewed, Answer answer) {
+    TicketBook book = book();
+    Question question = application.question();
+    long era = replica.format() == 1 ? 0 : loaded().eras.forNewTicket();
+    long stamp = renewed || era == 0 ? replica.epoch() : -era;
+    byte[] address = application.address();
+    Turn turn = Turn.of(book.counts.pending(address), book.counts.issuedTo(address));
+    Ticket ticket = book.add(application, fingerprint, renewed, stamp, answer.last());
+    if (question.isMissedBy(answer, replica.island())) {
+      boolean confirming = answer.status() != Answer.Status.MISS;
+      return new Added(ticket, partials.want(answer.last(), question.type(), confirming, turn));
     }
-    return new TicketCommand.Granted(id, fetch);
+    partials.pin(answer);
+    loaded().resolution.answer(ticket, false);
+    return new Added(ticket, null);
   }
 
   /** Null if there is room. Junk stays for weeks, so one host's must not take the last of it. */
@@ -272,7 +385,7 @@ public final class Tickets implements Subject<TicketCommand> {
   private void hasten(String id) {
     Ticket ticket = book().find(id);
     if (ticket != null && !ticket.answered()) {
-      Answer answer = lookUp(ticket.question().name(), ticket.question().type());
+      Answer answer = partials.lookUp(ticket.question().name(), ticket.question().type());
       if (!ticket.question().isMissedBy(answer, replica.island())) {
         partials.pin(answer);
         loaded().resolution.answer(ticket, false);
@@ -281,27 +394,29 @@ public final class Tickets implements Subject<TicketCommand> {
   }
 
   private void refetch(Name name, int type) {
-    Answer answer = lookUp(name, type);
+    Answer answer = partials.lookUp(name, type);
     if (answer.status() == Answer.Status.MISS) {
       partials.want(answer.last(), type, false);
     }
   }
 
-  private Answer lookUp(Name name, int type) {
-    return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
-  }
-
   private void expire() {
-    long before = replica.time() - KEEP_ANSWERED_MS;
+    long before = expiresBefore(replica.elapsed());
     for (int i = 0; i < EXPIRE_AT_ONCE && book().keepsAnswerBefore(before); i++) {
       book().discardOldestAnswer();
     }
   }
 
+  /** A ticket outlasts its era, or the next for its question would have the same ID. */
+  private long expiresBefore(long elapsed) {
+    Era era = loaded().eras.current();
+    return Math.min(elapsed - KEEP_ANSWERED_MS, era.number() == 0 ? elapsed : era.openedAt());
+  }
+
   private void sweep() {
     Counts counts = book().counts;
-    if (counts.isSweepDue(replica.time())) {
-      stride.slice(replica, () -> counts.sweepSlice(replica.time(), book()::holdsAnswer));
+    if (counts.isSweepDue(replica.elapsed())) {
+      stride.slice(replica, () -> counts.sweepSlice(replica.elapsed(), book()::holdsAnswer));
     }
   }
 
@@ -316,6 +431,7 @@ public final class Tickets implements Subject<TicketCommand> {
   @SuppressWarnings("FutureReturnValueIgnored") // the audit comes round again
   public void lead() {
     chore.lead();
+    turnover.lead();
     if (!loaded().resolution.isDue()) {
       List<Name> stuck = audit.step(book());
       if (!stuck.isEmpty()) {
@@ -328,9 +444,11 @@ public final class Tickets implements Subject<TicketCommand> {
     if (loaded().resolution.isDue()) {
       return stride.mayStep() ? new TicketCommand.Resolve() : null;
     }
-    long now = replica.clock().now();
+    long now = replica.clock().elapsed();
     if (book().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
-      return new TicketCommand.Expire();
+      return book().keepsAnswerBefore(expiresBefore(now))
+          ? new TicketCommand.Expire()
+          : turnover.closing();
     }
     boolean sweep = replica.format() > 1 && issued > 0 && book().counts.isSweepDue(now);
     return sweep && stride.mayStep() ? new TicketCommand.Sweep() : null;

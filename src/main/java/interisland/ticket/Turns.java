@@ -5,12 +5,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A queue for each owner, served in turn, so that a long one delays no other. An owner loses its
- * turns while it has its limit of items taken and not yet {@link #done}. That limit is doubled for
- * an owner that has long been the only one.
+ * turns while it has its limit of items taken and not yet {@link #done}.
  */
 final class Turns<K, V> {
   private final class Lane {
@@ -19,30 +17,22 @@ final class Turns<K, V> {
     boolean inLine;
 
     void joinLine() {
-      if (!inLine
-          && !items.isEmpty()
-          && taken < (addedAlone < ALONE_ITEMS ? maxTaken : 2 * maxTaken)) {
+      if (!inLine && !items.isEmpty() && taken < maxTaken) {
         inLine = true;
         line.add(this);
       }
     }
   }
 
-  static final int ALONE_ITEMS = 2048;
-
   private final int maxTaken;
   private final Map<K, Lane> lanes = new HashMap<>();
   private final Deque<Lane> line = new ArrayDeque<>();
-  private @Nullable K lastOwner;
-  private int addedAlone;
 
   Turns(int maxTaken) {
     this.maxTaken = maxTaken;
   }
 
   void add(K owner, V item) {
-    addedAlone = owner.equals(lastOwner) ? Math.min(ALONE_ITEMS, addedAlone + 1) : 0;
-    lastOwner = owner;
     Lane lane = lanes.computeIfAbsent(owner, _ -> new Lane());
     lane.items.add(item);
     lane.joinLine();
@@ -59,6 +49,10 @@ final class Turns<K, V> {
     lane.inLine = false;
     lane.joinLine();
     return item;
+  }
+
+  int taken(K owner) {
+    return Objects.requireNonNull(lanes.get(owner)).taken;
   }
 
   void done(K owner) {

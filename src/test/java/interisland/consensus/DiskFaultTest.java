@@ -141,7 +141,10 @@ class DiskFaultTest {
     island.nodes.forEach(Node::kill);
     Path salvaged =
         Founding.salvage(
-            b.disk, store -> new ChainMachine(store, new ChainMachine.Witness() {}), _ -> {});
+            b.disk,
+            store -> new ChainMachine(store, new ChainMachine.Witness() {}),
+            () -> {},
+            _ -> {});
     MemoryDisk fresh = new MemoryDisk();
     Founding.refound(
         fresh,

@@ -155,6 +155,7 @@ class FailedEntriesTest {
               made.getFirst().failsOn = each -> each == number;
               return made.getFirst();
             },
+            () -> {},
             skipped::add);
     assertThat(skipped).containsExactly(position);
     assertThat(Founding.verify(salvaged)).isEqualTo(position);

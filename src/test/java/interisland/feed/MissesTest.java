@@ -1,5 +1,6 @@
 package interisland.feed;
 
+import static interisland.ticket.Island.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
@@ -10,8 +11,8 @@ import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
 import interisland.partial.Partials;
 import interisland.state.IslandState;
-import interisland.ticket.BatchingDesk;
 import interisland.ticket.Requester;
+import interisland.ticket.TicketDesk;
 import interisland.ticket.Tickets;
 import java.net.InetAddress;
 import java.util.List;
@@ -36,11 +37,13 @@ class MissesTest {
     return state.add(new Partials(state, island.ledger, island.post, island.feeds));
   }
 
+  private final TicketDesk desk = desk(tickets, mars.replica, mars.replica.state.loop());
+
   @BeforeEach
   void holdOneName() {
     tickets.found(new byte[32], 10);
     Requester host = new Requester(InetAddress.getLoopbackAddress(), null);
-    mars.replica.await(new BatchingDesk(tickets).issue(host, HOST, Type.A, false));
+    mars.replica.await(desk.issue(host, HOST, Type.A, false));
     sea.run(5000);
   }
 
@@ -74,7 +77,7 @@ class MissesTest {
       mars.order(
           whole ? new FeedCommand.Subscribe(patterns) : new FeedCommand.Unsubscribe(patterns));
       Requester host = new Requester(InetAddress.getLoopbackAddress(), "round " + round);
-      mars.replica.await(new BatchingDesk(tickets).issue(host, HOST, Type.A, false));
+      mars.replica.await(desk.issue(host, HOST, Type.A, false));
       for (int step = 0; step < 300; step++) {
         earth.edit("earth");
         sea.run(20);

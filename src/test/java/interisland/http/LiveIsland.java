@@ -20,7 +20,6 @@ import interisland.state.View;
 import interisland.state.Views;
 import interisland.store.RocksDisk;
 import interisland.store.Store;
-import interisland.ticket.BatchingDesk;
 import interisland.ticket.Counter;
 import interisland.ticket.Island;
 import interisland.ticket.TicketDesk;
@@ -81,7 +80,7 @@ final class LiveIsland implements ReplicatedLog, Views, Post, ZoneLists, AutoClo
     zones.setClaims(List.of(new Claim(Name.of("earth"), "earth", false)));
     install("mars", Island.build("mars.", -2, "www.mars. 60 IN A 192.0.2.1"));
     state.start();
-    desk = new BatchingDesk(tickets);
+    desk = Island.desk(tickets, this, loop);
     Grant narrow = new Grant("narrow", Set.of(Right.UPDATE), List.of(ZonePattern.of("other.")));
     List<Token> tokens =
         List.of(new Token(TOKEN, Grant.everything("all")), new Token(NARROW_TOKEN, narrow));

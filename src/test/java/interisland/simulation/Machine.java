@@ -8,6 +8,7 @@ import interisland.consensus.ReplicatedLog;
 import interisland.consensus.Surroundings;
 import interisland.gateway.Gateway;
 import interisland.health.Alarms;
+import interisland.peer.Lanes;
 import interisland.peer.PeerNetwork;
 import interisland.store.Disk;
 import interisland.store.MemoryDisk;
@@ -61,6 +62,8 @@ public final class Machine {
     Loop fence = life.newLoop();
     Loop link = life.newLoop();
     Loop slow = life.newLoop();
+    Loop tickets = life.newLoop();
+    Lanes lanes = new Lanes(network(life));
     Executor background = task -> slow.schedule(world.random.nextInt(BACKGROUND_DELAY_MS), task);
     Alarms alarms = new Alarms();
     Disk mortal = new MortalDisk(disk, life, this::beforeWrite);
@@ -70,7 +73,7 @@ public final class Machine {
             state,
             background,
             mortal,
-            network(life),
+            lanes.forLog(),
             world.random.split(),
             world.clock(() -> clockErrorMs),
             alarms);
@@ -85,6 +88,8 @@ public final class Machine {
             link,
             world.space.wire(site.name(), number, life::isAlive),
             slow,
+            tickets,
+            lanes.forJournals(),
             background,
             Clock.fixed(Instant.ofEpochMilli(World.START), ZoneOffset.UTC),
             CheapCurves.INSTANCE);

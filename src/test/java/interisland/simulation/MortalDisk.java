@@ -3,6 +3,7 @@ package interisland.simulation;
 import interisland.store.Disk;
 import interisland.store.Store;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,21 @@ record MortalDisk(Disk disk, Life life, Runnable beforeWrite) implements Disk {
   public void sync(Path path) {
     write();
     disk.sync(path);
+  }
+
+  /** The write that the power cut meets is torn. */
+  @Override
+  public void overwrite(Path file, long position, byte[] bytes) {
+    boolean begun = life.isAlive();
+    try {
+      write();
+    } catch (PowerLoss loss) {
+      if (begun && disk.freeBytes() > 0) {
+        disk.overwrite(file, position, Arrays.copyOf(bytes, bytes.length / 2));
+      }
+      throw loss;
+    }
+    disk.overwrite(file, position, bytes);
   }
 
   @Override

@@ -139,6 +139,12 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public void overwrite(Path file, long position, byte[] bytes) {
+    needRoom();
+    Disk.super.overwrite(file, position, bytes);
+  }
+
+  @Override
   public String identity(Path file) {
     return "copy " + copies;
   }

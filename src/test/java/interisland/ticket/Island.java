@@ -2,6 +2,7 @@ package interisland.ticket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.consensus.Member;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -12,11 +13,15 @@ import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
 import interisland.partial.Partials;
 import interisland.partial.ZoneLists;
+import interisland.peer.PeerNetwork;
 import interisland.post.MemoryPost;
 import interisland.post.Post;
 import interisland.state.LocalReplica;
+import interisland.state.Views;
+import interisland.store.MemoryDisk;
 import interisland.store.MemoryStore;
 import interisland.store.Store;
+import interisland.time.Loop;
 import interisland.time.MissionClock;
 import interisland.time.Scheduler;
 import interisland.zone.Claim;
@@ -30,6 +35,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.xbill.DNS.Type;
@@ -84,7 +90,7 @@ public final class Island implements ZoneLists {
     tickets = replica.state.add(new Tickets(replica.state, ledger, partials));
     tickets.found(name.getBytes(UTF_8), Tickets.DEFAULT_LIMIT_PER_ADDRESS);
     partials.start();
-    desk = new BatchingDesk(tickets);
+    desk = desk(tickets, replica, replica.state.loop());
     counter = new Counter(tickets, replica);
     replica.entry(
         () -> {
@@ -94,6 +100,26 @@ public final class Island implements ZoneLists {
                   .map(island -> new Claim(Name.of(island), island, island.equals(name)))
                   .toList());
         });
+  }
+
+  /** The desk of a {@link LocalReplica}, or of any island with one node. */
+  public static TicketDesk desk(Tickets tickets, Views views, Loop loop) {
+    PeerNetwork alone =
+        new PeerNetwork() {
+          @Override
+          public void listen(Consumer<byte[]> receiver) {}
+
+          @Override
+          public void send(String address, byte[] message) {
+            throw new IllegalStateException("there is no peer");
+          }
+        };
+    Member self = new Member("only", "127.0.0.1:1");
+    Journal journal =
+        new Journal(
+            tickets, views::latest, new Journal.Ports(self, loop, new MemoryDisk(), alone, 1));
+    journal.start();
+    return new BatchingDesk(tickets, journal, views);
   }
 
   @Override
@@ -183,8 +209,13 @@ public final class Island implements ZoneLists {
     return ask(host(1), question, false);
   }
 
+  /** Returns once the ticket is in the log, unless that is stalled. */
   public String ask(Requester requester, String question, boolean confirm) {
-    return replica.await(desk.issue(requester, Name.of(question), Type.A, confirm)).id();
+    String id = replica.await(desk.issue(requester, Name.of(question), Type.A, confirm)).id();
+    if (!replica.stalled) {
+      replica.await(tickets.catchUp());
+    }
+    return id;
   }
 
   public Counter.Slip slip(String id) {

@@ -372,6 +372,38 @@ class TicketsTest {
   }
 
   @Test
+  void aQuestionWhoseTicketExpiredGetsAnotherId() {
+    new Island(world, "luna");
+    String first = mars.ask("dome.luna");
+    world.settle();
+    String second = mars.ask("dome.luna");
+    world.settle();
+    assertThat(mars.inbox(host(1))).extracting(Counter.Slip::id).containsExactly(first, second);
+    assertThat(mars.slip(first).seq()).isOne();
+
+    world.skippedMs = Tickets.KEEP_ANSWERED_MS + 60_000;
+    world.settle();
+    assertThat(mars.inbox(host(1))).isEmpty();
+    assertThat(mars.ask("dome.luna")).isNotIn(first, second);
+    assertThatThrownBy(() -> mars.slip(first)).hasMessageContaining("no such ticket");
+  }
+
+  @Test
+  void aTicketOfFormat1KeepsItsIdAndIsAnswered() {
+    Island old = new Island(world, "luna");
+    old.replica.useFormat1();
+    world.link(false);
+    String id = old.ask("www.earth");
+    old.replica.upgrade();
+    world.settle();
+    assertThat(old.ask("www.earth")).isEqualTo(id);
+    String later = old.ask("b.earth");
+    world.link(true);
+    world.settle();
+    assertThat(old.inbox(host(1))).extracting(Counter.Slip::id).containsOnly(id, later);
+  }
+
+  @Test
   void aRestoredIslandKeepsOldIdsAndRepeatsNone() {
     Island twin = new Island(new Island.World(), "mars");
     String kept = mars.ask("a.earth");

@@ -1,0 +1,79 @@
+package interisland.ticket;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.Cbor;
+import interisland.consensus.Member;
+import interisland.state.Replica;
+import interisland.store.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored {@link Era}, and the steps from one to the next. The state loop owns it. */
+final class Eras {
+  private static final byte[] KEY = Table.ERA.key().toBytes();
+
+  private final Replica replica;
+  private final TicketBook book;
+  private Era era;
+
+  Eras(Replica replica, TicketBook book) {
+    this.replica = replica;
+    this.book = book;
+    era = read(replica.store());
+  }
+
+  /** Any thread may call. */
+  static Era read(Store store) {
+    byte[] stored = store.get(KEY);
+    return stored == null ? Era.NONE : Cbor.decode(stored, Era.class);
+  }
+
+  Era current() {
+    return era;
+  }
+
+  /** The era of a ticket that is issued now. An epoch's first has no journals. */
+  long forNewTicket() {
+    if (era.epoch() != replica.epoch()) {
+      open(List.of(), null);
+    }
+    return era.number();
+  }
+
+  void close(TicketCommand.Close close) {
+    if (era.epoch() != replica.epoch()) {
+      open(close.voters(), close.newSecret());
+    } else if (era.number() == close.era()) {
+      advance(era.closed(close.voters(), close.newSecret()));
+    }
+  }
+
+  void drained(TicketCommand.Drained drained) {
+    if (era.is(replica.epoch(), drained.era())) {
+      advance(era.drainedBy(drained.voter()));
+    }
+  }
+
+  private void advance(Era next) {
+    Era.Closing closing = next.closing();
+    if (closing != null && next.isDrained()) {
+      open(closing.voters(), closing.secret());
+    } else {
+      save(next);
+    }
+  }
+
+  private void open(List<Member> voters, byte @Nullable [] secret) {
+    // An island that is restored must not derive the IDs of the tickets that it has lost.
+    book.ids.renew(new ByteWriter().u64(replica.epoch()).toBytes(), book.issued() + 1);
+    if (secret != null) {
+      book.ids.renew(secret, book.issued() + 1);
+    }
+    save(new Era(replica.epoch(), era.number() + 1, replica.elapsed(), voters, null));
+  }
+
+  private void save(Era next) {
+    era = next;
+    replica.store().put(KEY, Cbor.encode(next));
+  }
+}

@@ -1,0 +1,472 @@
+package interisland.ticket;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.consensus.Member;
+import interisland.consensus.ReplicatedLog;
+import interisland.health.Refusal;
+import interisland.peer.PeerNetwork;
+import interisland.state.Replica;
+import interisland.state.View;
+import interisland.store.Disk;
+import interisland.ticket.JournalMessage.Kind;
+import interisland.time.Loop;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes new tickets durable with no leader and no order. A node sends a batch to every voter, and
+ * may show its tickets once a majority have synced it. It then folds its batches into the log, many
+ * at a time, and all forget them. Folding twice does no harm, so whoever holds the batches of a
+ * silent node folds them. The ticket loop owns it.
+ */
+public final class Journal {
+  /** Tickets that this node has issued and not yet folded. */
+  static final int MAX_UNFOLDED = 32_768;
+
+  /** The least time between folds that are neither full nor asked for. */
+  static final int FOLD_PAUSE_MS = 250;
+
+  private static final int TICK_MS = 500;
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(900);
+
+  /** For an issuer that is heard but does not fold, and for a caller that waits for a fold. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(5000);
+
+  private static final String ALARM = "ticket-journal";
+
+  /**
+   * What the journal borrows from its node.
+   *
+   * @param loop the ticket loop; it waits for the disk
+   * @param run a random number for this run of the process
+   */
+  public record Ports(Member self, Loop loop, Disk disk, PeerNetwork network, long run) {}
+
+  /** A batch that is not known to be in the log. */
+  static final class Held {
+    /** Of an own batch: whether its tickets may be shown. False if its era ended first. */
+    final CompletableFuture<Boolean> durable = new CompletableFuture<>();
+
+    /** Ends once it is folded, or its era is over. */
+    final CompletableFuture<Boolean> released = new CompletableFuture<>();
+
+    private final Batch batch;
+    private final long since;
+    private final Set<Member> synced = new HashSet<>();
+    private @Nullable Member sender;
+    private long record = Long.MAX_VALUE;
+
+    private Held(Batch batch, long since) {
+      this.batch = batch;
+      this.since = since;
+    }
+  }
+
+  private static final class Issuer {
+    final NavigableMap<Long, Held> held = new TreeMap<>();
+    int count;
+    long foldedThrough;
+    long heardAt;
+    boolean folding;
+
+    /** This node folds the batches up to this one without delay. */
+    long urgentThrough;
+  }
+
+  final Loop loop;
+  private final Tickets tickets;
+  private final Replica replica;
+  private final Ports ports;
+  private final Member self;
+  private final Issuer own = new Issuer();
+  private final Map<Long, Issuer> issuers = new LinkedHashMap<>();
+  private final List<Held> unsynced = new ArrayList<>();
+  private @Nullable JournalFiles files;
+  private long lastSeq;
+  private boolean pausing;
+  private boolean draining;
+  private boolean failing;
+
+  /** This node takes nothing more for this era or an earlier one. */
+  private long sealed;
+
+  /** The supplier gives the state loop its newest view. */
+  public Journal(Tickets tickets, Supplier<View> built, Ports ports) {
+    this.tickets = tickets;
+    this.ports = ports;
+    replica = tickets.replica;
+    loop = ports.loop;
+    self = ports.self;
+    issuers.put(ports.run, own);
+    tickets.attach(this, built);
+  }
+
+  public void start() {
+    loop.execute(this::tick);
+    loop.repeat(TICK_MS, this::tick);
+    ports.network.listen(bytes -> loop.executeHere(() -> receive(JournalMessage.decode(bytes))));
+  }
+
+  /**
+   * Null unless this node counts as a voter. One that does has applied all that it had before a
+   * restart, and if its disk was lost, the era in which that happened is over.
+   */
+  private @Nullable Era era() {
+    if (files == null || replica.log().role() == ReplicatedLog.Role.CATCHING_UP) {
+      return null;
+    }
+    Era era = tickets.terms().era();
+    return era.epoch() == replica.epoch() ? era : null;
+  }
+
+  /** Whether {@link #append} may be called for this era. */
+  boolean isOpen(Era era) {
+    return era.equals(era())
+        && era.closing() == null
+        && era.number() > sealed
+        && era.voters().contains(self);
+  }
+
+  int unfolded() {
+    return own.count;
+  }
+
+  /** Its futures end on the ticket loop, and not before this returns. */
+  Held append(Era era, int count, byte[] applications) {
+    Batch batch = new Batch(era.epoch(), era.number(), ports.run, ++lastSeq, count, applications);
+    tell(era, Kind.APPEND, batch);
+    Held held = hold(own, batch);
+    syncSoon(held, self);
+    fold(own);
+    return held;
+  }
+
+  private Held hold(Issuer issuer, Batch batch) {
+    return issuer.held.computeIfAbsent(
+        batch.seq(),
+        _ -> {
+          issuer.count += batch.count();
+          return new Held(batch, loop.nanos());
+        });
+  }
+
+  private Issuer issuer(long run) {
+    return issuers.computeIfAbsent(run, _ -> new Issuer());
+  }
+
+  private void tell(Era era, Kind kind, @Nullable Batch batch) {
+    long through = own.held.isEmpty() ? lastSeq : own.held.firstKey() - 1;
+    through = batch == null ? through : Math.min(through, batch.seq() - 1);
+    byte[] message = new JournalMessage(kind, self, ports.run, through, batch).encode();
+    for (Member voter : era.voters()) {
+      if (!voter.equals(self)) {
+        ports.network.send(voter.address(), message);
+      }
+    }
+  }
+
+  private void receive(@Nullable JournalMessage message) {
+    if (message == null) {
+      return;
+    }
+    if (message.kind() == Kind.ACKNOWLEDGE) {
+      Held held = message.issuer() == ports.run ? own.held.get(message.seq()) : null;
+      if (held != null) {
+        acknowledged(held, message.sender());
+      }
+      return;
+    }
+    Issuer issuer = issuer(message.issuer());
+    issuer.heardAt = loop.nanos();
+    issuer.foldedThrough = Math.max(issuer.foldedThrough, message.seq());
+    List.copyOf(issuer.held.headMap(issuer.foldedThrough, true).values())
+        .forEach(held -> release(issuer, held, true));
+    Era era = era();
+    Batch batch = message.batch();
+    if (era == null) {
+      return;
+    }
+    if (batch != null && takes(era, issuer, batch)) {
+      syncSoon(hold(issuer, batch), message.sender());
+    } else if (message.kind() == Kind.HURRY && own.held.isEmpty()) {
+      tell(era, Kind.APPEND, null);
+    } else if (message.kind() == Kind.HURRY) {
+      foldNow(own);
+    }
+  }
+
+  /** A node that lags may take a batch of an era that it has yet to reach. */
+  private boolean takes(Era era, Issuer issuer, Batch batch) {
+    return batch.epoch() == era.epoch()
+        && batch.era() > sealed
+        && batch.era() >= era.number() + (era.closing() == null ? 0 : 1)
+        && batch.seq() > issuer.foldedThrough
+        && issuer.count < 2 * MAX_UNFOLDED;
+  }
+
+  /** All that arrives before the loop gets to it shares one sync. */
+  private void syncSoon(Held held, Member sender) {
+    if (held.sender == null) {
+      held.sender = sender;
+      if (unsynced.isEmpty()) {
+        loop.execute(this::sync);
+      }
+      unsynced.add(held);
+    }
+  }
+
+  private void sync() {
+    List<Held> group = unsynced.stream().filter(held -> !held.released.isDone()).toList();
+    unsynced.clear();
+    if (files == null || (group.isEmpty() && !failing)) {
+      return;
+    }
+    long record;
+    try {
+      record = files.append(group.stream().map(held -> held.batch).toList(), oldestNeeded());
+      failing = false;
+      replica.alarms().clear(ALARM, self.name());
+    } catch (UncheckedIOException e) {
+      failed(e);
+      return;
+    }
+    for (Held held : group) {
+      held.record = Math.min(held.record, record);
+      if (held.batch.issuer() == ports.run) {
+        acknowledged(held, self);
+      } else if (held.sender != null) {
+        var reply =
+            new JournalMessage(Kind.ACKNOWLEDGE, self, held.batch.issuer(), held.batch.seq(), null);
+        ports.network.send(held.sender.address(), reply.encode());
+      }
+    }
+  }
+
+  private long oldestNeeded() {
+    long oldest = Long.MAX_VALUE;
+    for (Issuer issuer : issuers.values()) {
+      for (Held held : issuer.held.values()) {
+        oldest = Math.min(oldest, held.record);
+      }
+    }
+    return oldest;
+  }
+
+  private void acknowledged(Held held, Member voter) {
+    Era era = tickets.terms().era();
+    if (era.is(held.batch.epoch(), held.batch.era())
+        && era.voters().contains(voter)
+        && held.synced.add(voter)
+        && held.synced.size() >= era.majority()) {
+      held.durable.complete(true);
+    }
+  }
+
+  private void release(Issuer issuer, Held held, boolean folded) {
+    if (issuer.held.remove(held.batch.seq(), held)) {
+      issuer.count -= held.batch.count();
+      held.durable.complete(folded);
+      held.released.complete(folded);
+    }
+  }
+
+  private void foldNow(Issuer issuer) {
+    if (!issuer.held.isEmpty()) {
+      issuer.urgentThrough = issuer.held.lastKey();
+      fold(issuer);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // folded() takes every outcome
+  private void fold(Issuer issuer) {
+    if (issuer.folding || issuer.held.isEmpty() || era() == null) {
+      return;
+    }
+    Batch first = issuer.held.firstEntry().getValue().batch;
+    boolean due = issuer.equals(own) && (!pausing || own.count >= Batch.MAX_COUNT);
+    if (!due && first.seq() > issuer.urgentThrough) {
+      return;
+    }
+    List<Held> group = new ArrayList<>();
+    ByteWriter applications = new ByteWriter();
+    int count = 0;
+    for (Held held : issuer.held.values()) {
+      count += held.batch.count();
+      if (count > Batch.MAX_COUNT || held.batch.era() != first.era()) {
+        break;
+      }
+      group.add(held);
+      applications.raw(held.batch.applications());
+    }
+    issuer.folding = true;
+    replica
+        .propose(new TicketCommand.Fold(first.epoch(), first.era(), applications.finish()))
+        .whenCompleteAsync((results, failure) -> folded(issuer, group, results, failure), loop);
+    if (issuer.equals(own) && !pausing) {
+      pausing = true;
+      loop.schedule(
+          FOLD_PAUSE_MS,
+          () -> {
+            pausing = false;
+            fold(own);
+          });
+    }
+  }
+
+  /** After a failure the batches stay, for the next tick. */
+  private void folded(
+      Issuer issuer,
+      List<Held> group,
+      @Nullable List<TicketCommand.Issued> late,
+      @Nullable Throwable failure) {
+    issuer.folding = false;
+    if (late == null) {
+      List.copyOf(issuer.held.values())
+          .forEach(held -> held.durable.completeExceptionally(failure));
+      return;
+    }
+    group.forEach(held -> release(issuer, held, late.isEmpty()));
+    if (issuer.equals(own) && group.getFirst().batch.seq() <= own.urgentThrough) {
+      tell(tickets.terms().era(), Kind.APPEND, null);
+    }
+    fold(issuer);
+    review();
+  }
+
+  /** Ends once every batch that this node holds now is in the log. Any thread may call. */
+  CompletableFuture<?> hurry() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Era era = era();
+          List<CompletableFuture<?>> last = new ArrayList<>();
+          for (Issuer issuer : issuers.values()) {
+            if (era != null && !issuer.held.isEmpty()) {
+              last.add(issuer.held.lastEntry().getValue().released);
+            }
+          }
+          if (era != null && last.size() > (own.held.isEmpty() ? 0 : 1)) {
+            tell(era, Kind.HURRY, null);
+          }
+          foldNow(own);
+          var _ =
+              CompletableFuture.allOf(last.toArray(CompletableFuture<?>[]::new))
+                  .thenRun(() -> done.complete(null));
+          if (!done.isDone()) {
+            loop.schedule(
+                PATIENCE_NANOS / 1_000_000,
+                () ->
+                    done.completeExceptionally(
+                        new Refusal(Refusal.Reason.UNAVAILABLE, "the log takes no tickets")));
+          }
+        });
+    return done;
+  }
+
+  /** Follows the era. Call it when that has changed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the next tick tries again
+  void review() {
+    Era era = era();
+    if (era == null) {
+      return;
+    }
+    sealed = Math.max(sealed, era.closing() == null ? era.number() - 1 : era.number());
+    boolean drained = true;
+    for (Issuer issuer : List.copyOf(issuers.values())) {
+      for (Held held : List.copyOf(issuer.held.values())) {
+        if (held.batch.epoch() != era.epoch() || held.batch.era() < era.number()) {
+          release(issuer, held, false);
+        } else if (held.batch.era() <= sealed) {
+          drained = false;
+          issuer.urgentThrough = Math.max(issuer.urgentThrough, held.batch.seq());
+        }
+      }
+      fold(issuer);
+    }
+    if (drained && era.awaits(self) && !draining) {
+      draining = true;
+      replica
+          .propose(new TicketCommand.Drained(era.number(), self))
+          .whenCompleteAsync(
+              (_, failure) -> {
+                draining = false;
+                if (failure == null) {
+                  review();
+                }
+              },
+              loop);
+    }
+  }
+
+  private void tick() {
+    if (files == null) {
+      open();
+    } else if (failing) {
+      sync();
+    }
+    long now = loop.nanos();
+    issuers
+        .values()
+        .removeIf(each -> !each.equals(own) && each.held.isEmpty() && isSilent(each, now));
+    Era era = era();
+    if (era == null) {
+      var refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+      List.copyOf(own.held.values()).forEach(held -> held.durable.completeExceptionally(refusal));
+      return;
+    }
+    tell(era, Kind.APPEND, null);
+    for (Issuer issuer : issuers.values()) {
+      if (!issuer.equals(own)
+          && !issuer.held.isEmpty()
+          && (isSilent(issuer, now)
+              || now - issuer.held.firstEntry().getValue().since > PATIENCE_NANOS)) {
+        issuer.urgentThrough = issuer.held.lastKey();
+      }
+    }
+    review();
+  }
+
+  private static boolean isSilent(Issuer issuer, long now) {
+    return now - issuer.heardAt > SILENT_NANOS;
+  }
+
+  private void open() {
+    try {
+      files =
+          new JournalFiles(
+              ports.disk,
+              ports.run,
+              (batch, record) -> {
+                Issuer issuer = issuer(batch.issuer());
+                issuer.heardAt = loop.nanos() - SILENT_NANOS;
+                hold(issuer, batch).record = record;
+              });
+    } catch (UncheckedIOException | MalformedException e) {
+      failed(e);
+    }
+  }
+
+  private void failed(RuntimeException cause) {
+    failing = true;
+    replica
+        .alarms()
+        .raise(
+            ALARM,
+            self.name(),
+            "the folder tickets/ of its data cannot be used (%s), so tickets are slower; check the disk"
+                .formatted(cause.getMessage()));
+  }
+}

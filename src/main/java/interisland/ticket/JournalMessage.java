@@ -1,0 +1,49 @@
+package interisland.ticket;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.consensus.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node's journal says to another's. It may be lost, repeated or late.
+ *
+ * @param issuer the sender's run, or in an acknowledgement the receiver's
+ * @param seq all of that run's batches up to this one are folded; in an acknowledgement, the one
+ *     that is synced
+ */
+record JournalMessage(Kind kind, Member sender, long issuer, long seq, @Nullable Batch batch) {
+  /** Their order is part of the format. */
+  enum Kind {
+    /** The sender is alive, and may bring a batch. */
+    APPEND,
+    ACKNOWLEDGE,
+    /** Asks the receiver to fold its own batches now, and to say when it has. */
+    HURRY
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().u8(kind.ordinal()).text(sender.name()).text(sender.address());
+    out.u64(issuer).varint(seq);
+    return (batch == null ? out : batch.write(out)).finish();
+  }
+
+  /** Null if it is of no kind that this version knows. */
+  static @Nullable JournalMessage decode(byte[] bytes) {
+    try {
+      ByteReader in = new ByteReader(bytes);
+      return new JournalMessage(
+          KINDS[in.count(KINDS.length - 1)],
+          new Member(in.text(), in.text()),
+          in.u64(),
+          in.varint(),
+          in.remaining() == 0 ? null : Batch.read(in));
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package interisland.simulation;
+
+import static interisland.ticket.Island.host;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.config.Scenario.Noise;
+import interisland.dns.Name;
+import interisland.gateway.Genesis.OwnZone;
+import interisland.gateway.Restoration;
+import interisland.simulation.Blueprint.Hours;
+import interisland.store.MemoryDisk;
+import interisland.ticket.Counter;
+import interisland.ticket.TicketCommand;
+import interisland.ticket.TicketDesk;
+import interisland.trust.CheapCurves;
+import interisland.zonefile.ZoneFiles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Tickets that are in the journals alone meet each fault that could lose them. */
+class TicketJournalTest {
+  private static final int STATE_THREAD = 1;
+
+  private World world;
+  private Site site;
+  private List<Machine> nodes;
+
+  private void start(int count) {
+    var zone =
+        ZoneFiles.parse(
+            "earth. 300 IN SOA ns.earth. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.earth.\n",
+            "earth");
+    var earth = List.of(new OwnZone(zone, World.DAY));
+    world =
+        new World(
+                new Blueprint()
+                    .speed(60)
+                    .island(island("earth", 1, earth))
+                    .island(island("tharsis", count, List.of()))
+                    .link("earth", "tharsis", Hours.ALWAYS, 640_000, 1000, Noise.NONE),
+                1)
+            .start();
+    world.space.cutOff("earth", true);
+    world.run(1000);
+    site = world.site("tharsis");
+    nodes = List.copyOf(site.machines());
+  }
+
+  private static Blueprint.Island island(String name, int nodes, List<OwnZone> zones) {
+    return new Blueprint.Island(name, nodes, List.of(Name.of(name)), zones, List.of(), true);
+  }
+
+  private static CompletableFuture<TicketDesk.Pending> miss(Machine node, String name) {
+    return node.gateway().desk().issue(host(1), Name.of(name), Type.A, false);
+  }
+
+  private String ask(Machine node, String name) {
+    return world.await(miss(node, name)).id();
+  }
+
+  /** No node can fold it until it is resumed or restarted. */
+  private String askWithTheLogHeld(Machine node, String name) {
+    nodes.forEach(each -> each.life().threads().get(STATE_THREAD).pause());
+    long before = world.millis();
+    String id = ask(node, name);
+    assertThat(world.millis() - before).isLessThan(50);
+    return id;
+  }
+
+  private Counter.Slip slip(Machine node, String id) {
+    assertThat(world.runUntil(node::serves, 30_000)).isTrue();
+    return world.await(node.gateway().counter().ticket(id)).slips().getFirst();
+  }
+
+  private void assertAnsweredOnce(Machine node, String id) {
+    assertThat(slip(node, id).seq()).isZero();
+    world.space.cutOff("earth", false);
+    assertThat(world.runUntil(() -> node.gateway().island().tickets().open() == 0, 60_000))
+        .isTrue();
+    assertThat(world.await(node.gateway().counter().inbox(host(1), 0, 0)).slips())
+        .extracting(Counter.Slip::id)
+        .containsExactly(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void everyNodeGivesTheSameTicketWithNoLogAndAMajorityKeepsIt(int count) {
+    start(count);
+    String id = askWithTheLogHeld(nodes.getFirst(), "www.earth");
+    nodes.forEach(node -> assertThat(ask(node, "www.earth")).isEqualTo(id));
+    nodes.forEach(Machine::kill);
+    nodes.subList(count / 2, count).forEach(Machine::start);
+    assertAnsweredOnce(nodes.getLast(), id);
+  }
+
+  @Test
+  void aNodeThatNeverHeardOfATicketFindsItAfterItsIssuerDied() {
+    start(3);
+    site.lan.cut(nodes.get(0).member.address(), nodes.get(2).member.address());
+    String id = askWithTheLogHeld(nodes.get(0), "www.earth");
+    nodes.get(0).kill();
+    nodes.subList(1, 3).forEach(Machine::resume);
+    assertAnsweredOnce(nodes.get(2), id);
+  }
+
+  @Test
+  void aTicketThatNobodyFetchesIsRequestedAfterItsIssuerDied() {
+    start(3);
+    askWithTheLogHeld(nodes.get(0), "www.earth");
+    nodes.get(0).kill();
+    nodes.subList(1, 3).forEach(Machine::resume);
+    world.run(3000);
+    assertThat(nodes.get(1).gateway().island().tickets().open()).isOne();
+  }
+
+  @Test
+  void aMinorityShowsNoTicket() {
+    start(5);
+    nodes.subList(2, 5).forEach(Machine::kill);
+    var ticket = miss(nodes.getFirst(), "www.earth");
+    world.run(15_000);
+    assertThat(ticket).isCompletedExceptionally();
+  }
+
+  @Test
+  void aBackupHoldsTheTicketsThatWereJustShown() {
+    start(3);
+    ask(nodes.get(1), "first.earth");
+    String id = ask(nodes.get(1), "www.earth");
+    assertThat(nodes.get(1).gateway().island().tickets().issued()).isLessThan(2);
+    try (var pinned = world.await(nodes.getFirst().gateway().cluster().pinCheckpoint())) {
+      String lost = ask(nodes.get(2), "late.earth");
+      site.restore(Operator.copy(pinned.folder()), nodes, 1000);
+      assertThat(slip(nodes.get(2), id).question().name()).isEqualTo(Name.of("www.earth"));
+      assertThat(ask(nodes.get(2), "www.earth")).isEqualTo(id);
+      assertThat(ask(nodes.get(2), "late.earth")).isNotEqualTo(lost);
+    }
+  }
+
+  @Test
+  void salvageKeepsWhatTheSurvivorsJournalHolds() {
+    start(3);
+    String id = askWithTheLogHeld(nodes.get(0), "www.earth");
+    world.run(10);
+    nodes.forEach(Machine::kill);
+    Machine survivor = nodes.get(1);
+    var salvaged = Restoration.salvage("tharsis", survivor.disk, CheapCurves.INSTANCE);
+    site.restore(Operator.copy(salvaged.checkpoint()), List.of(survivor), 1000);
+    assertThat(slip(survivor, id).question().name()).isEqualTo(Name.of("www.earth"));
+  }
+
+  @Test
+  void aNodeWithAnEmptyDiskCountsOnlyOnceItsTicketsAreInTheLog() {
+    start(5);
+    List<Machine> followers = new ArrayList<>(nodes);
+    followers.remove(site.leader().orElseThrow());
+    Machine issuer = followers.get(0);
+    Machine wiped = followers.get(1);
+    Machine third = followers.get(2);
+    for (Machine other : nodes) {
+      if (other != wiped && other != third) {
+        site.lan.cut(issuer.member.address(), other.member.address());
+      }
+    }
+    String id = ask(issuer, "www.earth");
+    // The issuer is heard, so the third holder leaves the folding to it, and it cannot.
+    wiped.kill();
+    wiped.disk = new MemoryDisk();
+    wiped.start();
+    assertThat(world.runUntil(wiped::serves, 4000)).isTrue();
+    issuer.kill();
+    third.kill();
+    assertAnsweredOnce(wiped, id);
+  }
+
+  @Test
+  void ticketsOutliveEveryMemberThatJournaledThem() {
+    start(1);
+    Machine old = nodes.getFirst();
+    Machine next = site.addMachine();
+    next.start();
+    ask(old, "first.earth");
+    world.await(old.gateway().cluster().add(next.member));
+    assertThat(world.runUntil(next::serves, 10_000)).isTrue();
+    var removal = next.gateway().cluster().remove(old.member.name());
+    List<CompletableFuture<TicketDesk.Pending>> asked = new ArrayList<>();
+    while (!removal.isDone()) {
+      asked.add(miss(old, "n" + asked.size() + ".earth"));
+      world.run(5);
+    }
+    old.kill();
+    var shown = asked.stream().filter(each -> each.isDone() && !each.isCompletedExceptionally());
+    assertThat(shown).isNotEmpty().allSatisfy(each -> slip(next, each.join().id()));
+  }
+
+  @Test
+  void askingAgainAndPollingWriteNothing() {
+    start(3);
+    String id = ask(nodes.getFirst(), "www.earth");
+    world.run(1000);
+    // The island's own upkeep writes an entry now and then.
+    long before = nodes.getFirst().gateway().island().state().position();
+    nodes.forEach(node -> node.killAtWrite(30));
+    for (int i = 0; i < 100; i++) {
+      Machine node = nodes.get(i % 3);
+      assertThat(ask(node, "www.earth")).isEqualTo(id);
+      assertThat(slip(node, id).seq()).isZero();
+      assertThat(world.await(node.gateway().counter().inbox(host(1), 0, 0)).slips()).isEmpty();
+    }
+    assertThat(nodes).allMatch(Machine::isUp);
+    assertThat(nodes.getFirst().gateway().island().state().position()).isLessThan(before + 5);
+  }
+
+  @Test
+  void aLimitHoldsThoughAllNodesIssueAtOnce() {
+    start(3);
+    var state = nodes.getFirst().gateway().island().state();
+    world.await(state.propose(new TicketCommand.SetLimit(600)));
+    world.run(100);
+    var asked =
+        IntStream.range(0, 3000).mapToObj(i -> miss(nodes.get(i % 3), "n" + i + ".earth")).toList();
+    world.run(3000);
+    assertThat(asked).allMatch(CompletableFuture::isDone);
+    assertThat(asked.stream().filter(each -> !each.isCompletedExceptionally())).hasSize(600);
+  }
+}
