@@ -41,6 +41,12 @@ public record Answer(
     return chain.getLast();
   }
 
+  /** Whether the chain ended in a zone that an island other than this one could confirm. */
+  public boolean endsAbroad(String island) {
+    String origin = zones.getLast().zone().info().origin();
+    return !origin.equals(island) && !origin.equals(LocalZones.ORIGIN);
+  }
+
   public boolean stale() {
     return zones.stream().anyMatch(Source::stale);
   }

@@ -21,7 +21,15 @@ public final class Lookup {
 
   /** The same, reporting the hash of each name that is found in a partial replica. */
   public static Answer answer(Zones zones, Name name, int type, long now, LongConsumer used) {
-    Walk walk = new Walk(used);
+    return answer(new Walk(used, false), zones, name, type, now);
+  }
+
+  /** The answer that every member of an island in this format finds, as a command needs. */
+  public static Answer inFormat(int format, Zones zones, Name name, int type, long now) {
+    return answer(new Walk(_ -> {}, format == 1), zones, name, type, now);
+  }
+
+  private static Answer answer(Walk walk, Zones zones, Name name, int type, long now) {
     walk.ask(name.wire(), name.length(), name.hash());
     Answer.Status status = walk.run(zones, type, true, true, now);
     List<Rr> records = new ArrayList<>();

@@ -29,6 +29,7 @@ final class Walk {
   static final int STALE_TTL = 30;
 
   private final LongConsumer used;
+  private final boolean inFormat1;
   private final Link first = new Link();
   private final List<Zone> zonesRead = new ArrayList<>();
   private Link[] links = {first};
@@ -40,7 +41,9 @@ final class Walk {
 
   private long staleAgeMs;
 
-  Walk(LongConsumer used) {
+  /** Commands of format 1 must find what older members do, who know no local zones. */
+  Walk(LongConsumer used, boolean inFormat1) {
+    this.inFormat1 = inFormat1;
     this.used = used;
   }
 
@@ -197,6 +200,10 @@ final class Walk {
    */
   private @Nullable Zone zoneFor(Zones zones, Link link, int type) {
     Zone zone = zones.enclosing(link.name, 0, link.length);
+    Zone local = inFormat1 ? null : LocalZones.inPlaceOf(zone, zones, link.name, link.length);
+    if (local != null) {
+      return local;
+    }
     if (type == Type.DS && zone != null && zone.apex().length() == link.length && link.length > 1) {
       Zone parent = zones.enclosing(link.name, link.name[0] + 1, link.length);
       if (parent != null) {

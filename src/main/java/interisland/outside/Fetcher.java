@@ -2,7 +2,9 @@ package interisland.outside;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.lookup.LocalZones;
 import interisland.outside.OutsideZone.Entry;
+import interisland.partial.Turn;
 import interisland.state.Chore;
 import interisland.state.Replica;
 import interisland.upstream.Agenda;
@@ -28,6 +30,7 @@ final class Fetcher {
 
   private static final int FAILURES_AN_ALARM = 5;
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
+  private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
 
   final Agenda agenda;
   private final Replica replica;
@@ -61,12 +64,17 @@ final class Fetcher {
     long now = replica.clock().now();
     Zone held = zone.zone();
     zone.names()
-        .forEach(name -> agenda.add(name, held.verdict(name) == null ? Agenda.AT_ONCE : now));
+        .forEach(name -> agenda.add(name, held.verdict(name) == null ? Turn.LAST.level() : now));
   }
 
   void run() {
     agenda.run();
     health.lead();
+  }
+
+  void forget(Name name) {
+    agenda.remove(name);
+    successesBefore.remove(name);
   }
 
   void close() {
@@ -80,6 +88,9 @@ final class Fetcher {
     if (entry == null) {
       successesBefore.remove(name);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
+    }
+    if (replica.format() > 1 && LocalZones.covers(zone.apex, name)) {
+      return commit(new OutsideCommand.Drop(zone.apex, name), Agenda.Next.NEVER);
     }
     if (entry.abandoned()) {
       return commit(new OutsideCommand.Forgive(zone.apex, name), Agenda.Next.NEVER);
@@ -132,7 +143,7 @@ final class Fetcher {
     long ttlS = finding.failures().isEmpty() ? finding.ttlS() : 0;
     Agenda.Next next =
         new Agenda.Next(1000L * Math.clamp(ttlS, way.minTtlS(), WayOut.MAX_TTL_S), false);
-    return finding.verdict().equals(held) && entry.equals(Entry.SOUND)
+    return finding.verdict().equals(held) && entry.isSound()
         ? CompletableFuture.completedFuture(next)
         : commit(new OutsideCommand.Resolved(zone.apex, name, finding.verdict()), next);
   }
@@ -149,7 +160,11 @@ final class Fetcher {
     }
     // One broken name must not make the whole zone stale; but if all are broken, all are kept.
     boolean othersWork = before != null && successes > before;
-    if (othersWork && replica.clock().now() - entry.failingSince() > way.staleAfterMs() / 2) {
+    // A name that has no verdict has nothing to lose, and tickets that must end.
+    boolean held = zone.zone().verdict(name) != null;
+    long failingMs = replica.clock().now() - entry.failingSince();
+    long patienceMs = Math.min(way.staleAfterMs() / 2, held ? Long.MAX_VALUE : REFUSED_MS);
+    if (othersWork ? failingMs > patienceMs : !held && failingMs > GIVE_UP_MS) {
       successesBefore.remove(name);
       return commit(
           new OutsideCommand.Abandon(zone.apex, name), new Agenda.Next(REFUSED_MS, false));

@@ -2,6 +2,7 @@ package interisland.outside;
 
 import interisland.consensus.ReplicatedLog;
 import interisland.dns.Name;
+import interisland.partial.Turn;
 import interisland.state.Replica;
 import interisland.upstream.Agenda;
 import interisland.upstream.DnsClient;
@@ -25,11 +26,23 @@ public final class Fetchers {
 
   /** Call it once the log runs. */
   public void start() {
-    outside.onDue(
-        (apex, name) -> {
-          Fetcher fetcher = fetchers.get(apex);
-          if (fetcher != null) {
-            fetcher.agenda.add(name, Agenda.AT_ONCE);
+    outside.watch(
+        new Outside.Watcher() {
+          @Override
+          public void wanted(Name apex, Name name, Turn turn) {
+            // Such early times are all due, and only set the order.
+            Fetcher fetcher = fetchers.get(apex);
+            if (fetcher != null) {
+              fetcher.agenda.add(name, Agenda.AT_ONCE + turn.level());
+            }
+          }
+
+          @Override
+          public void dropped(Name apex, Name name) {
+            Fetcher fetcher = fetchers.get(apex);
+            if (fetcher != null) {
+              fetcher.forget(name);
+            }
           }
         });
     outside.onChange(this::stop);

@@ -5,15 +5,19 @@ import interisland.federation.Federation;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
-import interisland.lookup.Lookup;
+import interisland.lookup.LocalZones;
 import interisland.outside.OutsideZone.Entry;
+import interisland.outside.OutsideZone.Rank;
 import interisland.ownzone.Endings;
 import interisland.partial.Partials;
+import interisland.partial.Turn;
+import interisland.state.Chore;
 import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
 import interisland.upstream.Rows;
 import interisland.zone.Verdict;
+import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +35,7 @@ import org.xbill.DNS.Type;
 /** The replicated side of an island's ways out. The state loop owns it. */
 public final class Outside implements Subject<OutsideCommand>, Partials.Resolver {
   public static final int MAX_WAYS = 100;
+  private static final int TRIM_AT_ONCE = 500;
   private static final String FAILING_ALARM = "resolver-failing";
   private static final String FULL_ALARM = "resolver-full";
 
@@ -43,6 +48,13 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
   public record Standing(
       WayOut way, int serial, int names, int failing, @Nullable String trouble) {}
 
+  /** Hears of names as they come and go. */
+  interface Watcher {
+    default void wanted(Name apex, Name name, Turn turn) {}
+
+    default void dropped(Name apex, Name name) {}
+  }
+
   private final Replica replica;
   private final Endings endings;
   private final Partials partials;
@@ -51,7 +63,8 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
   private final Rows<Name, WayOut> ways;
   private final Rows<Name, String> troubles;
   private final Map<Name, OutsideZone> zones = new TreeMap<>();
-  private BiConsumer<Name, Name> due = (_, _) -> {};
+  private final Chore trimming;
+  private Watcher watcher = new Watcher() {};
 
   private Runnable changed = () -> {};
 
@@ -69,6 +82,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
     this.infoChanged = infoChanged;
     ways = new Rows<>(replica.store(), keyspace().key(0), Name.class, WayOut.class);
     troubles = new Rows<>(replica.store(), keyspace().key(1), Name.class, String.class);
+    trimming = new Chore(replica, this::nextTrim);
     partials.resolveWith(this);
   }
 
@@ -111,25 +125,60 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
     changed = listener;
   }
 
-  /** The listener hears the apex and each name that is newly wanted. */
-  void onDue(BiConsumer<Name, Name> listener) {
-    due = listener;
+  void watch(Watcher newWatcher) {
+    watcher = newWatcher;
   }
 
   @Override
-  public boolean wanted(Name apex, Name name) {
+  public boolean wanted(Name apex, Name name, @Nullable Turn turn) {
     OutsideZone zone = zones.get(apex);
-    Entry entry = zone == null ? null : zone.entry(name);
-    if (zone == null || entry != null) {
-      return entry != null && !entry.abandoned();
-    }
-    if (zone.size() >= way(apex).maxNames()) {
+    boolean ranks = replica.format() > 1;
+    if (zone == null || (ranks && LocalZones.covers(apex, name))) {
       return false;
     }
-    zone.note(name, Entry.SOUND);
+    Entry entry = zone.entry(name);
+    int heavy = way(apex).heavyWeight();
+    int weight = turn == null || turn.weight() >= heavy ? Turn.HEAVIEST : turn.weight();
+    Rank rank = ranks ? new Rank(weight, replica.position()) : null;
+    if (entry != null) {
+      if (ranks && weight < entry.ranked().weight()) {
+        zone.note(name, new Entry(entry.failingSince(), entry.abandoned(), rank));
+      }
+      return !entry.abandoned();
+    }
+    // The heavy give way to each other too, so that a site behind one resolver gets new names.
+    if (zone.size() >= way(apex).maxNames()
+        && !(ranks
+            && turn != null
+            && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
+      return false;
+    }
+    zone.note(name, new Entry(0, false, rank));
     showAlarms(apex);
-    due.accept(apex, name);
+    watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
     return true;
+  }
+
+  @Override
+  public void lead() {
+    trimming.lead();
+  }
+
+  /** It is a command of its own, since a reply is being written when a name is wanted. */
+  private @Nullable OutsideCommand nextTrim() {
+    for (OutsideZone zone : zones.values()) {
+      if (replica.format() > 1 && zone.size() > way(zone.apex).maxNames()) {
+        return new OutsideCommand.Trim(zone.apex);
+      }
+    }
+    return null;
+  }
+
+  private void trim(Name apex) {
+    OutsideZone zone = zones.get(apex);
+    for (int i = 0; i < TRIM_AT_ONCE && zone != null && zone.size() > way(apex).maxNames(); i++) {
+      unused(apex, zone.heaviest());
+    }
   }
 
   @Override
@@ -147,6 +196,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
         (zone, _) -> {
           zone.note(name, null);
           zone.hold(name, null);
+          watcher.dropped(apex, name);
         });
   }
 
@@ -183,8 +233,8 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
           change(
               apex,
               name,
-              (zone, _) -> {
-                zone.note(name, Entry.SOUND);
+              (zone, entry) -> {
+                zone.note(name, entry.with(0, false));
                 zone.hold(name, verdict);
               });
       case OutsideCommand.Failed(Name apex, Name name) ->
@@ -192,20 +242,21 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
               apex,
               name,
               (zone, entry) ->
-                  zone.note(
-                      name, entry.equals(Entry.SOUND) ? new Entry(replica.time(), false) : entry));
+                  zone.note(name, entry.isSound() ? entry.with(replica.time(), false) : entry));
       case OutsideCommand.Abandon(Name apex, Name name) ->
           change(
               apex,
               name,
               (zone, entry) -> {
                 if (entry.failingSince() != 0) {
-                  zone.note(name, new Entry(0, true));
+                  zone.note(name, entry.with(0, true));
                   zone.hold(name, null);
                 }
               });
       case OutsideCommand.Forgive(Name apex, Name name) ->
           change(apex, name, (zone, entry) -> zone.note(name, entry.abandoned() ? null : entry));
+      case OutsideCommand.Drop(Name apex, Name name) -> unused(apex, name);
+      case OutsideCommand.Trim(Name apex) -> trim(apex);
       case OutsideCommand.Health health -> {
         troubles.put(health.apex(), zones.containsKey(health.apex()) ? health.trouble() : null);
         showAlarms(health.apex());
@@ -241,7 +292,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
       known.configure(way);
     } else {
       load(apex).create(way, endings.firstSerial(apex, 1), endings.firstSequence(apex));
-      partials.replaced(apex);
+      partials.replaced(apex, 0);
     }
     infoChanged.accept(apex);
     showAlarms(apex);
@@ -256,8 +307,9 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
     zone.erase();
     ways.put(apex, null);
     troubles.put(apex, null);
-    endings.end(zone.zone());
-    partials.replaced(apex);
+    Zone last = zone.zone();
+    endings.end(last);
+    partials.replaced(apex, last.size());
     showAlarms(apex);
     changed.run();
   }
@@ -271,10 +323,12 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
   private OutsideCommand.Preloaded preload(List<Name> names) {
     var result = new OutsideCommand.Preloaded(new ArrayList<>(), new ArrayList<>());
     for (Name name : names) {
-      Answer answer = Lookup.answer(replica.zones().snapshot(), name, Type.A, replica.time());
+      Answer answer = partials.lookUp(name, Type.A);
       partials.pin(answer);
       if (answer.status() == Answer.Status.MISS) {
-        (partials.want(answer.last(), Type.A, false) == null ? result.refused() : result.pending())
+        (partials.want(answer.last(), Type.A, false, Turn.ORDERED) == null
+                ? result.refused()
+                : result.pending())
             .add(name);
       } else if (answer.status() == Answer.Status.REFUSED) {
         result.refused().add(name);
@@ -292,7 +346,7 @@ public final class Outside implements Subject<OutsideCommand>, Partials.Resolver
         full
             ? "it has its limit of "
                 + way(apex).maxNames()
-                + " names, so new ones are refused; raise it with `interisland resolver add`"
+                + " names, so new ones push out those of the hosts that ask most, or are refused; raise it with `interisland resolver add`"
             : null);
     show(FAILING_ALARM, apex, troubles.get(apex));
   }

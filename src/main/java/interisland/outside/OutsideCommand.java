@@ -33,6 +33,12 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** An abandoned name may be asked for again. */
   record Forgive(Name apex, Name name) implements OutsideCommand {}
 
+  /** Drops a local name, which format 1 let in. */
+  record Drop(Name apex, Name name) implements OutsideCommand {}
+
+  /** Drops some of the names that must give way, as there are more than the limit. */
+  record Trim(Name apex) implements OutsideCommand {}
+
   /** The resolver has begun to fail, or with null has stopped. */
   record Health(Name apex, @Nullable String trouble) implements OutsideCommand {}
 }

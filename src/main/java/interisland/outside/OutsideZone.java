@@ -2,11 +2,13 @@ package interisland.outside;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.partial.Partials;
+import interisland.partial.Turn;
 import interisland.state.Replica;
 import interisland.upstream.Rows;
 import interisland.zone.Head;
@@ -35,10 +37,32 @@ final class OutsideZone {
    * A name's row.
    *
    * @param failingSince the mission time of the first of its present failures, or 0
+   * @param rank null if it was stored in format 1
    */
-  record Entry(long failingSince, boolean abandoned) {
-    static final Entry SOUND = new Entry(0, false);
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Entry(long failingSince, boolean abandoned, @Nullable Rank rank) {
+    boolean isSound() {
+      return failingSince == 0 && !abandoned;
+    }
+
+    Entry with(long failing, boolean nowAbandoned) {
+      return new Entry(failing, nowAbandoned, rank);
+    }
+
+    Rank ranked() {
+      return rank == null ? new Rank(Turn.HEAVIEST, 0) : rank;
+    }
   }
+
+  /**
+   * When a name gives way: the heaviest first, and of those the oldest.
+   *
+   * @param weight the least {@link Turn#weight} of those who asked for it
+   * @param position that of the log entry that set the weight
+   */
+  record Rank(int weight, long position) {}
+
+  private record Ranked(Rank rank, Name name) {}
 
   private record Failing(long since, Name name) {}
 
@@ -49,7 +73,11 @@ final class OutsideZone {
   private final Rows<Name, Entry> entries;
   private final NavigableSet<Failing> failing =
       new TreeSet<>(Comparator.comparingLong(Failing::since).thenComparing(Failing::name));
-  private int size;
+  private final NavigableSet<Ranked> ranking =
+      new TreeSet<>(
+          Comparator.comparingInt((Ranked each) -> -each.rank.weight)
+              .thenComparingLong(each -> each.rank.position)
+              .thenComparing(Ranked::name));
 
   OutsideZone(Replica replica, Partials partials, Name apex, ByteWriter key) {
     this.replica = replica;
@@ -58,13 +86,7 @@ final class OutsideZone {
     prefix = key.toBytes();
     entries = new Rows<>(replica.store(), key, Name.class, Entry.class);
     entries.reload();
-    entries
-        .all()
-        .forEach(
-            (name, entry) -> {
-              size++;
-              index(name, entry);
-            });
+    entries.all().forEach(this::index);
   }
 
   /** Starts an empty zone. */
@@ -99,7 +121,16 @@ final class OutsideZone {
   }
 
   int size() {
-    return size;
+    return ranking.size();
+  }
+
+  /** The name that gives way first, in a zone that has one. */
+  Name heaviest() {
+    return ranking.first().name;
+  }
+
+  int heaviestWeight() {
+    return ranking.first().rank.weight;
   }
 
   int failingCount() {
@@ -125,8 +156,8 @@ final class OutsideZone {
   /** Sets a name's row, or with null removes it. */
   void note(Name name, @Nullable Entry entry) {
     Entry old = entries.put(name, entry);
-    size += (entry == null ? 0 : 1) - (old == null ? 0 : 1);
     if (old != null) {
+      ranking.remove(new Ranked(old.ranked(), name));
       failing.remove(new Failing(old.failingSince, name));
     }
     if (entry != null) {
@@ -148,6 +179,7 @@ final class OutsideZone {
   }
 
   private void index(Name name, Entry entry) {
+    ranking.add(new Ranked(entry.ranked(), name));
     if (entry.failingSince != 0 && zone().verdict(name) != null) {
       failing.add(new Failing(entry.failingSince, name));
     }

@@ -3,6 +3,7 @@ package interisland.outside;
 import static interisland.health.Refusal.invalid;
 
 import interisland.dns.Name;
+import interisland.partial.Turn;
 import interisland.upstream.Server;
 import interisland.zone.ZoneRules;
 import java.util.List;
@@ -39,6 +40,8 @@ public record WayOut(
           Type.SSHFP,
           Type.NAPTR);
 
+  private static final int LEAST_HEAVY_TICKETS = 128;
+
   public WayOut {
     types = Stream.concat(Stream.of(Type.A), types.stream()).distinct().toList();
     if (minTtlS < 1 || minTtlS > MAX_TTL_S) {
@@ -50,6 +53,11 @@ public record WayOut(
     if (types.size() > MAX_TYPES) {
       throw invalid("at most " + MAX_TYPES + " types can be asked for");
     }
+  }
+
+  /** The least weight of a requester that has asked for a good part of the limit. */
+  int heavyWeight() {
+    return Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();
   }
 
   /** Parses a type that can be asked for alone, and is the same whoever asks. */

@@ -6,13 +6,15 @@ import interisland.state.Replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The origin's side: other islands' requests, and the replies. The state loop owns it. */
 final class Answering {
   private final Replica replica;
   private final Post post;
   private final Subscriptions subscriptions;
-  private final Map<String, Chore> chores = new HashMap<>();
+  private final Map<String, List<Chore>> chores = new HashMap<>();
 
   Answering(Replica replica, Post post, Subscriptions subscriptions) {
     this.replica = replica;
@@ -23,27 +25,48 @@ final class Answering {
 
   void lead() {
     for (Subscriber subscriber : subscriptions.subscribers()) {
-      chores.computeIfAbsent(subscriber.island, this::choreFor).lead();
+      chores.computeIfAbsent(subscriber.island, this::choresFor).forEach(Chore::lead);
     }
   }
 
   void answer(PartialCommand.Answer command, Partials.Resolver resolver) {
     Subscriber subscriber = subscriptions.subscriber(command.island());
+    if (subscriber.isLeaving()) {
+      return;
+    }
     Reply reply =
-        new ReplyWriter(replica, subscriptions, subscriber, resolver)
+        new ReplyWriter(replica, subscriptions, subscriber, resolver, post.format(command.island()))
             .write(command.maxBytes(), command.heartbeat());
     if (reply != null) {
-      post.send(command.island(), Post.Channel.REPLY, reply.toBytes());
+      reply.send(post, command.island());
     }
   }
 
-  private Chore choreFor(String island) {
-    ReplyPace pace = new ReplyPace(replica, post);
+  void beginSweep(PartialCommand.BeginSweep command) {
+    boolean readsDigests = post.format(command.island()) > 1;
+    Sweep.begin(replica, subscriptions.subscriber(command.island()), command.apex(), readsDigests);
+  }
+
+  void sweepOn(PartialCommand.SweepOn command) {
+    Subscriber subscriber = subscriptions.subscriber(command.island());
+    Sweep sweep = subscriber.sweep();
+    if (sweep != null) {
+      sweep.apply(command, replica, post, subscriptions, subscriber);
+    }
+  }
+
+  private List<Chore> choresFor(String island) {
+    return List.of(
+        chore(island, new ReplyPace(replica, post)::next),
+        chore(island, new SweepPace(replica, post, subscriptions)::next));
+  }
+
+  private Chore chore(String island, Function<Subscriber, @Nullable PartialCommand> next) {
     return new Chore(
         replica,
         () -> {
           Subscriber subscriber = subscriptions.find(island);
-          return subscriber == null ? null : pace.next(subscriber);
+          return subscriber == null ? null : next.apply(subscriber);
         });
   }
 
@@ -52,7 +75,7 @@ final class Answering {
     public void read(String from, byte[] letter) {
       List<Request> requests = Request.readLetter(letter);
       Subscriber subscriber = subscriptions.subscriber(from);
-      requests.forEach(request -> subscriber.asked.add(request.toBytes()));
+      requests.forEach(subscriber.asked::add);
     }
 
     @Override

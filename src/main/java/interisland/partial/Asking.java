@@ -1,6 +1,8 @@
 package interisland.partial;
 
 import interisland.dns.Name;
+import interisland.health.Stalls;
+import interisland.partial.AskingAgain.Scope;
 import interisland.post.Post;
 import interisland.state.Chore;
 import interisland.state.Command;
@@ -23,6 +25,8 @@ final class Asking {
    */
   private static final long QUIET_NANOS = 250_000_000;
 
+  private static final String REPAIRING = "replica-repairing";
+
   /** Paces full requests and parked replies, of which a blackout leaves thousands. */
   final Stride stride;
 
@@ -30,6 +34,9 @@ final class Asking {
   private final Post post;
   private final Holdings holdings;
   private final ReplyReader reader;
+  private final AskingAgain again;
+  private final Repairs repairs;
+  private final Stalls stalls;
   private final NavigableMap<String, Origin> origins = new ConcurrentSkipListMap<>();
   private final Map<String, List<Chore>> chores = new HashMap<>();
   private final Map<String, Long> quietUntil = new HashMap<>();
@@ -40,6 +47,9 @@ final class Asking {
     this.post = post;
     this.holdings = holdings;
     this.reader = reader;
+    again = new AskingAgain(replica, post);
+    stalls = new Stalls(replica.alarms(), "misses-unanswered");
+    repairs = new Repairs(replica);
     stride = new Stride(replica.loop(), this::lead);
     post.listen(Post.Channel.REPLY, new Replies());
   }
@@ -47,12 +57,13 @@ final class Asking {
   void reload() {
     requestsSent = Origin.requestsSent(replica.store());
     origins.clear();
+    reader.reload();
     Page.walk(
         replica.store(),
         Table.ORIGINS.key().toBytes(),
         row -> {
           String island = Table.read(row.key()).text();
-          origins.put(island, new Origin(replica.store(), island));
+          origins.put(island, new Origin(replica, island));
         });
   }
 
@@ -77,6 +88,53 @@ final class Asking {
         new Chore(replica, () -> nextRelease(island)), new Chore(replica, () -> nextAsk(island)));
   }
 
+  void flush() {
+    origins.values().forEach(origin -> origin.backlog.save());
+  }
+
+  /** Format 1 could lose a reply, and with it both answers and changes. */
+  void upgrade() {
+    for (Origin origin : origins.values()) {
+      again.begin(origin, Scope.SENT);
+      again.begin(origin, Scope.UNCHECKED);
+    }
+  }
+
+  void askMoreAgain(String island) {
+    stride.slice(replica, () -> again.step(origin(island)));
+  }
+
+  /** Says which origins leave this island's names wrong or unanswered. It changes no state. */
+  void showAlarms() {
+    long now = replica.clock().now();
+    for (Origin origin : origins.values()) {
+      String island = origin.island;
+      if (origin.backlog.open() == 0) {
+        stalls.done(island);
+      } else {
+        stalls.waiting(
+            island,
+            origin.backlog.answered(),
+            now,
+            replica.loop().nanos(),
+            time -> post.roundTrip(island, time),
+            "names that were asked of it have gone unanswered for three planned round trips. Look at the link, and at that island's alarms");
+      }
+      List<Name> wrong = repairs.wrong(origin);
+      if (wrong.isEmpty()) {
+        replica.alarms().clear(REPAIRING, island);
+      } else {
+        replica
+            .alarms()
+            .raise(
+                REPAIRING,
+                island,
+                "the names held of %s differ from what it sent. They keep their last serial until it has sent them again, as it was asked to; if this recurs, report it"
+                    .formatted(wrong));
+      }
+    }
+  }
+
   void release(String island) {
     stride.slice(replica, () -> reader.release(origin(island)));
   }
@@ -88,19 +146,22 @@ final class Asking {
   /** The feeds empty a partial replica when its zone starts a new history. */
   void refill(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (zone != null && !zone.whole() && zone.size() == 0) {
-      holdings.forEachIn(apex, holding -> origin(zone.info().origin()).ask(holding.held().name()));
+    if (zone == null || zone.whole() || zone.size() > 0 || !holdings.anyIn(apex)) {
+      return;
+    }
+    Origin origin = origin(zone.info().origin());
+    if (post.format(origin.island) == 1) {
+      again.beginHeldIn(origin, apex);
+    } else if (!repairs.has(origin, apex)) {
+      repairs.begin(origin, apex, false);
     }
   }
 
   private void askAgain(Origin origin) {
     origin.startOver();
-    holdings.forEach(
-        holding -> {
-          if (holding.origin().equals(origin.island)) {
-            origin.ask(holding.held().name());
-          }
-        });
+    reader.reload();
+    again.begin(origin, Scope.OUTSTANDING);
+    again.begin(origin, Scope.HELD);
   }
 
   Origin origin(String island) {
@@ -108,12 +169,15 @@ final class Asking {
         island,
         _ -> {
           replica.store().put(Table.ORIGINS.key(island).toBytes(), new byte[0]);
-          return new Origin(replica.store(), island);
+          return new Origin(replica, island);
         });
   }
 
   void ask(PartialCommand.Ask command) {
     Origin origin = origin(command.origin());
+    if (again.holdsUpRequests(origin)) {
+      return;
+    }
     if (fillsLetter(origin)) {
       stride.slice(replica, () -> send(origin, command.maxBytes()));
     } else if (!origin.unsent.isEmpty()) {
@@ -126,7 +190,10 @@ final class Asking {
   }
 
   private void send(Origin origin, int maxBytes) {
-    post.send(origin.island, Post.Channel.REQUEST, origin.writeLetter(maxBytes, replica.time()));
+    post.send(
+        origin.island,
+        Post.Channel.REQUEST,
+        origin.writeLetter(maxBytes, post.format(origin.island)));
     requestsSent = Origin.requestsSent(replica.store());
   }
 
@@ -141,6 +208,9 @@ final class Asking {
     Origin origin = origins.get(island);
     if (origin == null) {
       return null;
+    }
+    if (again.isDue(origin)) {
+      return stride.mayStep() ? new PartialCommand.AskAgain(island) : null;
     }
     long now = replica.loop().nanos();
     boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
@@ -157,6 +227,18 @@ final class Asking {
     @Override
     public void read(String from, byte[] letter) {
       reader.read(origin(from), letter);
+    }
+
+    /** Nothing says what the reply held, so everything is asked for again. */
+    @Override
+    public void discarded(String island) {
+      Origin origin = origin(island);
+      reader.orphan(origin);
+      if (post.format(island) == 1) {
+        // Its seals have no digest to show what was missed.
+        reader.dropAll(origin);
+      }
+      askAgain(origin);
     }
 
     @Override

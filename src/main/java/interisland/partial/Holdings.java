@@ -6,7 +6,6 @@ import interisland.dns.Name;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.store.Page;
 import interisland.store.Store;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** When each held name was last known to be used. The state loop owns it. */
@@ -62,13 +61,20 @@ final class Holdings {
     }
   }
 
-  void forEach(Consumer<Holding> visitor) {
-    Page.walk(store, PREFIX, row -> visitor.accept(Holding.of(row)));
+  /** Removes the rows of a zone, which are this many. */
+  void removeAll(Name apex, long count) {
+    if (count > 0) {
+      store.deletePrefix(prefix(apex));
+      NameCount.add(store, -count);
+    }
   }
 
-  void forEachIn(Name apex, Consumer<Holding> visitor) {
-    byte[] prefix = Table.HELD.key().raw(apex.wire()).toBytes();
-    Page.walk(store, prefix, row -> visitor.accept(Holding.of(row)));
+  boolean anyIn(Name apex) {
+    return Page.read(store, prefix(apex), Store.after(prefix(apex)), 0).next() != null;
+  }
+
+  static byte[] prefix(Name apex) {
+    return Table.HELD.key().raw(apex.wire()).toBytes();
   }
 
   private static byte[] key(HeldName held) {

@@ -18,7 +18,7 @@ final class NameCount {
     return count == null ? 0 : new ByteReader(count).varint();
   }
 
-  static void add(Store store, int change) {
+  static void add(Store store, long change) {
     store.put(KEY, new ByteWriter().varint(get(store) + change).toBytes());
   }
 

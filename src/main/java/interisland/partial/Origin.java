@@ -3,9 +3,10 @@ package interisland.partial;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
-import interisland.store.Page;
+import interisland.state.Replica;
 import interisland.store.Store;
 import interisland.store.StoredQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this island has asked of one other. A name is outstanding from its first miss until its
@@ -15,18 +16,62 @@ final class Origin {
   static final int NAMES_PER_LETTER = 1000;
   private static final byte[] SENT_COUNT = Table.SENT_COUNT.key().toBytes();
 
+  /**
+   * An outstanding name.
+   *
+   * @param sentAt the mission time of its request, or 0 while it is queued
+   * @param turn the best of its requesters'
+   * @param waiters 0 if it was stored in format 1, and so is not in the backlog
+   * @param number its number in the backlog
+   */
+  record Wanted(long sentAt, Turn turn, long waiters, long number) {
+    static final Wanted UNCOUNTED = new Wanted(0, Turn.LAST, 0, 0);
+
+    static Wanted read(byte[] row) {
+      ByteReader in = new ByteReader(row);
+      long sentAt = in.varint();
+      return in.remaining() == 0
+          ? UNCOUNTED.sent(sentAt)
+          : new Wanted(sentAt, new Turn(in.u8(), in.u8()), in.varint(), in.varint());
+    }
+
+    byte[] toBytes() {
+      ByteWriter out = new ByteWriter().varint(sentAt);
+      if (waiters > 0) {
+        out.u8(turn.level()).u8(turn.weight()).varint(waiters).varint(number);
+      }
+      return out.toBytes();
+    }
+
+    Wanted sent(long time) {
+      return new Wanted(time, turn, waiters, number);
+    }
+
+    Turn shared() {
+      return turn.sharedBy(waiters);
+    }
+  }
+
   final String island;
-  final StoredQueue unsent;
+  final TurnQueue unsent;
   final StoredQueue parked;
   final StoredQueue early;
+  final StoredQueue ended;
+  final StoredQueue reviews;
+  final Backlog backlog;
+  private final Replica replica;
   private final Store store;
 
-  Origin(Store store, String island) {
-    this.store = store;
+  Origin(Replica replica, String island) {
+    this.replica = replica;
     this.island = island;
-    unsent = new StoredQueue(store, Table.UNSENT.key(island).toBytes());
+    store = replica.store();
+    unsent = new TurnQueue(store, island, Table.UNSENT_BY_TURN, Table.UNSENT);
     parked = new StoredQueue(store, Table.PARKED.key(island).toBytes());
     early = new StoredQueue(store, Table.EARLY.key(island).toBytes());
+    ended = new StoredQueue(store, Table.ENDED.key(island).toBytes());
+    reviews = new StoredQueue(store, Table.TO_ASK_AGAIN.key(island).toBytes());
+    backlog = new Backlog(store, island);
   }
 
   /** How many names this island has requested of all origins. */
@@ -35,25 +80,40 @@ final class Origin {
     return count == null ? 0 : new ByteReader(count).varint();
   }
 
-  /** Makes a name outstanding. Returns when it was requested, or 0 if it has yet to be. */
-  long ask(Name name) {
-    byte[] sentAt = store.probe(key(name));
-    if (sentAt != null) {
-      return new ByteReader(sentAt).varint();
+  /** Makes a name outstanding. A further waiter may move it up, until it has been requested. */
+  Wanted ask(Name name, Turn turn, boolean newWaiter) {
+    byte[] row = store.probe(key(name));
+    if (row == null) {
+      NameCount.add(store, 1);
+      return queue(name, counted(turn));
     }
-    queue(name);
-    NameCount.add(store, 1);
-    return 0;
+    Wanted before = Wanted.read(row);
+    if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
+      return before;
+    }
+    Turn best = before.turn.best(turn);
+    int from = before.shared().level();
+    int to = best.sharedBy(before.waiters + 1).level();
+    Wanted after =
+        new Wanted(
+            0, best, before.waiters + 1, from == to ? before.number : backlog.move(from, to));
+    return from == to ? put(name, after) : queue(name, after);
   }
 
-  /** When an outstanding name was requested, or 0. */
-  long sentAt(Name name) {
-    byte[] sentAt = store.get(key(name));
-    return sentAt == null ? 0 : new ByteReader(sentAt).varint();
+  /** Queues an outstanding name again, as its request or its reply may be lost. */
+  void askAgain(Name name, Wanted wanted, boolean stillQueued) {
+    Wanted again = wanted.waiters == 0 ? counted(Turn.LAST) : wanted.sent(0);
+    var _ = stillQueued ? put(name, again) : queue(name, again);
+  }
+
+  /** Null unless the name is outstanding. Any thread may call. */
+  @Nullable Wanted wanted(Name name) {
+    byte[] row = store.get(key(name));
+    return row == null ? null : Wanted.read(row);
   }
 
   void forget(Name apex, Name name) {
-    unsent.add(new Request(Request.Kind.FORGET, name, apex).toBytes());
+    unsent.add(new Request(Request.Kind.FORGET, name, apex, Turn.LAST));
   }
 
   boolean isOutstanding(Name name) {
@@ -61,50 +121,72 @@ final class Origin {
   }
 
   void settle(Name name) {
-    NameCount.delete(store, key(name));
+    Wanted wanted = wanted(name);
+    if (wanted != null) {
+      store.delete(key(name));
+      NameCount.add(store, -1);
+      if (wanted.waiters > 0) {
+        backlog.leave(wanted.shared().level());
+      }
+    }
   }
 
-  /** Takes queued requests for one letter, and notes them as sent. */
-  byte[] writeLetter(int maxBytes, long now) {
-    ByteWriter letter = new ByteWriter().u8(Request.FORMAT);
-    byte[] sentAt = new ByteWriter().varint(Math.max(1, now)).toBytes();
+  /** Takes queued requests for one letter in the format that the origin reads. */
+  byte[] writeLetter(int maxBytes, int format) {
+    ByteWriter letter = new ByteWriter().u8(format);
     long sent = requestsSent(store);
     int names = 0;
     do {
-      byte[] entry = unsent.take();
-      Request request = Request.read(new ByteReader(entry));
+      Request request = unsent.take();
       if (request.kind() == Request.Kind.ASK) {
-        byte[] before = store.get(key(request.name()));
-        if (before == null || new ByteReader(before).varint() != 0) {
+        // A name that moved up was queued twice.
+        Wanted wanted = wanted(request.name());
+        if (wanted == null || wanted.sentAt != 0) {
           continue;
         }
-        store.put(key(request.name()), sentAt);
+        put(request.name(), wanted.sent(Math.max(1, replica.time())));
         sent++;
       }
-      letter.raw(entry);
+      letter.raw((format == 1 ? request.withoutTurn() : request).toBytes());
     } while (++names < NAMES_PER_LETTER && letter.size() < maxBytes && !unsent.isEmpty());
     store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
     return letter.toBytes();
   }
 
-  StoredQueue staged(Name apex) {
-    return new StoredQueue(store, Table.STAGED.key(island).raw(apex.wire()).toBytes());
+  byte[] stagedPrefix(Name apex) {
+    return Table.STAGED.key(island).raw(apex.wire()).toBytes();
   }
 
-  /** Drops all that was under way, and queues every outstanding name again. */
+  StoredQueue staged(Name apex) {
+    return new StoredQueue(store, stagedPrefix(apex));
+  }
+
+  /** Drops all that was under way. The outstanding names must then be asked for again. */
   void startOver() {
     unsent.clear();
     parked.clear();
     early.clear();
+    ended.clear();
+    reviews.clear();
     store.deletePrefix(Table.STAGED.key(island).toBytes());
     store.deletePrefix(Table.AHEAD.key(island).toBytes());
-    byte[] prefix = Table.OUTSTANDING.key(island).toBytes();
-    Page.walk(store, prefix, row -> queue(Name.fromWire(row.key(), prefix.length)));
+    store.deletePrefix(Table.REPAIRS.key(island).toBytes());
   }
 
-  private void queue(Name name) {
-    store.put(key(name), new byte[1]);
-    unsent.add(Request.of(Request.Kind.ASK, name).toBytes());
+  private Wanted counted(Turn turn) {
+    return replica.format() == 1
+        ? Wanted.UNCOUNTED
+        : new Wanted(0, turn, 1, backlog.enter(turn.level()));
+  }
+
+  private Wanted queue(Name name, Wanted wanted) {
+    unsent.add(Request.of(Request.Kind.ASK, name, wanted.shared()));
+    return put(name, wanted);
+  }
+
+  private Wanted put(Name name, Wanted wanted) {
+    store.put(key(name), wanted.toBytes());
+    return wanted;
   }
 
   private byte[] key(Name name) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.dns.Name;
 import interisland.state.Command;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The upkeep of partial replicas. Each does a bounded part of whatever is due when it is applied.
@@ -26,6 +27,22 @@ public sealed interface PartialCommand extends Command<Boolean> {
 
   /** Marks more of the subscriptions that a far-reaching change touched. */
   record Mark() implements PartialCommand {}
+
+  /** Queues more of the names that must be asked for again. */
+  record AskAgain(String origin) implements PartialCommand {}
+
+  /** Starts to follow an origin's zone list. */
+  record Follow(String origin) implements PartialCommand {}
+
+  /** Begins a sweep of the zone as it is now, or begins it again. */
+  record BeginSweep(String island, Name apex) implements PartialCommand {}
+
+  /** Sends what the leader found in the watches from one key up to the next, or to the end. */
+  record SweepOn(String island, long id, byte[] from, byte[] section, byte @Nullable [] next)
+      implements PartialCommand {}
+
+  /** Removes more of the watches of an island that has forgotten them. */
+  record Purge(String island) implements PartialCommand {}
 
   /** A name in a partial replica. */
   record HeldName(Name apex, Name name) {}

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
+import interisland.lookup.LocalZones;
 import interisland.lookup.Lookup;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.post.Post;
@@ -49,9 +50,9 @@ public final class Partials implements Subject<PartialCommand> {
   public interface Resolver {
     /**
      * Called in a command, perhaps more than once, for a name that the zone does not hold. Returns
-     * false if it will not come.
+     * false if it will not come. The turn is null unless a host waits for the name.
      */
-    boolean wanted(Name apex, Name name);
+    boolean wanted(Name apex, Name name, @Nullable Turn turn);
 
     /** Whether a name has been wanted and is still to come. It changes nothing. */
     default boolean isComing(Name apex, Name name) {
@@ -69,6 +70,8 @@ public final class Partials implements Subject<PartialCommand> {
    */
   public record Fetch(String origin, long sentAt) {}
 
+  private static final long ALARM_PAUSE_MS = 5000;
+
   private final Replica replica;
   private final Post post;
   private final ZoneLists lists;
@@ -77,9 +80,10 @@ public final class Partials implements Subject<PartialCommand> {
   private final Asking asking;
   private final Answering answering;
   private final Chore marking;
+  private final Chore following;
   private final Usage usage = new Usage();
   private final List<Listener> listeners = new ArrayList<>();
-  private Resolver resolver = (_, _) -> true;
+  private Resolver resolver = (_, _, _) -> true;
 
   public Partials(Replica replica, Ledger ledger, Post post, Feeds feeds) {
     this(replica, ledger, post, ZoneLists.of(feeds));
@@ -104,13 +108,30 @@ public final class Partials implements Subject<PartialCommand> {
             replica, post, holdings, new ReplyReader(replica, lists, holdings, new Broadcast()));
     answering = new Answering(replica, post, subscriptions);
     marking =
-        new Chore(replica, () -> subscriptions.hasUnmarked() ? new PartialCommand.Mark() : null);
+        new Chore(
+            replica,
+            () -> subscriptions.unmarkedZones().isEmpty() ? null : new PartialCommand.Mark());
+    following = new Chore(replica, this::nextFollow);
     ledger.listen(subscriptions);
+  }
+
+  /** Local names are never asked for, so only the list can tell of a zone that has them by name. */
+  private @Nullable PartialCommand nextFollow() {
+    for (Name name : LocalZones.CATCH_ALLS) {
+      Claim claim = replica.format() == 1 ? null : replica.zones().snapshot().claim(name);
+      if (claim != null
+          && !claim.island().equals(replica.island())
+          && asking.find(claim.island()) == null) {
+        return new PartialCommand.Follow(claim.island());
+      }
+    }
+    return null;
   }
 
   /** Starts this node's reviews of unused names. Call it once the log runs. */
   public void start() {
     replica.loop().repeat(UsageReview.PAUSE_MS, new UsageReview(replica, usage)::step);
+    replica.loop().repeat(ALARM_PAUSE_MS, asking::showAlarms);
   }
 
   /**
@@ -141,6 +162,15 @@ public final class Partials implements Subject<PartialCommand> {
    * @param confirm whether to ask the origin even though the name's zone here has an answer
    */
   public @Nullable Fetch want(Name name, int type, boolean confirm) {
+    return want(name, type, confirm, Turn.MIDDLE, false);
+  }
+
+  /** As {@link #want(Name, int, boolean)}, once for each new ticket. */
+  public @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn) {
+    return want(name, type, confirm, turn, true);
+  }
+
+  private @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn, boolean newWaiter) {
     Zones zones = replica.zones().snapshot();
     Name anchor = anchor(zones, name, type);
     Zone zone = zones.enclosing(anchor);
@@ -152,7 +182,7 @@ public final class Partials implements Subject<PartialCommand> {
       return new Fetch(island, 0);
     }
     if (zone != null && island.equals(replica.island())) {
-      if (zone.whole() || resolver.wanted(zone.apex(), name)) {
+      if (zone.whole() || resolver.wanted(zone.apex(), name, turn)) {
         return new Fetch(island, 0);
       }
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
@@ -161,17 +191,13 @@ public final class Partials implements Subject<PartialCommand> {
     if (zone == null) {
       lists.follow(island);
     }
-    return new Fetch(island, asking.origin(island).ask(name));
-  }
-
-  /** As {@link #want(Name, int, boolean)}, once for each new ticket. */
-  public @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn) {
-    return want(name, type, confirm);
+    return new Fetch(island, asking.origin(island).ask(name, turn, newWaiter).sentAt());
   }
 
   /** Looks a name up as every member of the island does, for a command. */
   public Answer lookUp(Name name, int type) {
-    return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
+    return Lookup.inFormat(
+        replica.format(), replica.zones().snapshot(), name, type, replica.time());
   }
 
   /** When, by the plan, a name that these zones miss will come. Any thread may call. */
@@ -181,7 +207,8 @@ public final class Partials implements Subject<PartialCommand> {
       return OptionalLong.empty();
     }
     Origin origin = asking.find(island);
-    return expectedAt(new Fetch(island, origin == null ? 0 : origin.sentAt(name)));
+    Origin.Wanted wanted = origin == null ? null : origin.wanted(name);
+    return expectedAt(new Fetch(island, wanted == null ? 0 : wanted.sentAt()));
   }
 
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
@@ -227,7 +254,7 @@ public final class Partials implements Subject<PartialCommand> {
       Zone zone = source.zone();
       for (Name name : answer.chain()) {
         if (!zone.whole() && name.isWithin(zone.apex())) {
-          holdings.touch(new HeldName(zone.apex(), name), replica.time());
+          holdings.touch(new HeldName(zone.apex(), name), replica.elapsed());
         }
       }
     }
@@ -242,15 +269,16 @@ public final class Partials implements Subject<PartialCommand> {
       if (zone.verdict(name) == null) {
         holdings.remove(held);
       } else if (holdings.get(held) == null) {
-        holdings.put(held, replica.island(), replica.time());
+        holdings.put(held, replica.island(), replica.elapsed());
       }
+      boolean dropped = zone.verdict(name) == null && replica.format() > 1;
+      listeners.forEach(each -> each.arrived(name, dropped ? Arrival.NO_ZONE : Arrival.REPLY));
     }
-    names.forEach(name -> listeners.forEach(each -> each.arrived(name, Arrival.REPLY)));
   }
 
-  /** Tells that an own partial zone was added, empty, or removed. */
-  public void replaced(Name apex) {
-    holdings.forEachIn(apex, holding -> holdings.remove(holding.held()));
+  /** Tells that an own partial zone was added, empty, or removed with this many names. */
+  public void replaced(Name apex, long heldBefore) {
+    holdings.removeAll(apex, heldBefore);
     subscriptions.replaced(apex);
     zoneChanged(apex);
   }
@@ -301,6 +329,7 @@ public final class Partials implements Subject<PartialCommand> {
     }
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
     asking.askAllAgain();
+    flush();
   }
 
   @Override
@@ -320,6 +349,16 @@ public final class Partials implements Subject<PartialCommand> {
   }
 
   @Override
+  public void flush() {
+    asking.flush();
+  }
+
+  @Override
+  public void upgrade() {
+    asking.upgrade();
+  }
+
+  @Override
   public Object apply(PartialCommand command) {
     switch (command) {
       case PartialCommand.Ask ask -> asking.ask(ask);
@@ -327,12 +366,18 @@ public final class Partials implements Subject<PartialCommand> {
       case PartialCommand.Review review -> review(review);
       case PartialCommand.Answer answer -> answering.answer(answer, resolver);
       case PartialCommand.Mark _ -> subscriptions.markMore();
+      case PartialCommand.Follow follow -> lists.follow(asking.origin(follow.origin()).island);
+      case PartialCommand.AskAgain again -> asking.askMoreAgain(again.origin());
+      case PartialCommand.BeginSweep begin -> answering.beginSweep(begin);
+      case PartialCommand.SweepOn step -> answering.sweepOn(step);
+      case PartialCommand.Purge purge ->
+          subscriptions.subscriber(purge.island()).leaveMore(subscriptions.watches);
     }
     return true;
   }
 
   private void review(PartialCommand.Review review) {
-    long now = replica.time();
+    long now = replica.elapsed();
     review.used().forEach(held -> holdings.touch(held, now));
     for (HeldName held : review.idle()) {
       Holdings.Holding holding = holdings.get(held);
@@ -351,6 +396,7 @@ public final class Partials implements Subject<PartialCommand> {
   @Override
   public void lead() {
     marking.lead();
+    following.lead();
     asking.lead();
     answering.lead();
   }

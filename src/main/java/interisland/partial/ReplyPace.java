@@ -33,12 +33,9 @@ final class ReplyPace {
     boolean setBack = nextHeartbeat - now > HEARTBEAT_MS;
     boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
     int due = subscriber.due.size();
-    boolean busy =
-        !subscriber.asked.isEmpty()
-            || !subscriber.marked.isEmpty()
-            || (due > 0 && due < dueAtLastWrite);
+    boolean busy = subscriber.hasWork() || (due > 0 && due < dueAtLastWrite);
     boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
-    if (!busy && !(rested && (heartbeat || due > 0))) {
+    if (subscriber.isLeaving() || (!busy && !(rested && (heartbeat || due > 0)))) {
       return null;
     }
     long room = post.room(subscriber.island, Post.Channel.REPLY);

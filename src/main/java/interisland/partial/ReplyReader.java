@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
+import interisland.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.feed.Floors;
 import interisland.partial.PartialCommand.HeldName;
@@ -20,7 +21,11 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings an origin's replies into the partial replicas. Invariant: every held name is as the origin
@@ -45,6 +50,8 @@ final class ReplyReader {
   private final ZoneLists lists;
   private final Holdings holdings;
   private final Floors floors;
+  private final Repairs repairs;
+  private final Map<Name, Draft> drafts = new HashMap<>();
   private final Partials.Listener listener;
 
   ReplyReader(Replica replica, ZoneLists lists, Holdings holdings, Partials.Listener listener) {
@@ -52,13 +59,24 @@ final class ReplyReader {
     this.lists = lists;
     this.holdings = holdings;
     floors = new Floors(replica.store());
+    repairs = new Repairs(replica);
     this.listener = listener;
+  }
+
+  void reload() {
+    drafts.clear();
   }
 
   void read(Origin origin, byte[] letter) {
     Reply reply = Reply.read(letter);
+    if (replica.format() == 1 && !reply.suitsFormat1()) {
+      throw new MalformedException("a reply has a record that older members cannot read");
+    }
     boolean light = items(reply) < HEAVY_ITEMS;
-    if (light && origin.parked.isEmpty() && lists.accepts(origin.island, reply.epoch())) {
+    if (light
+        && origin.parked.isEmpty()
+        && origin.ended.isEmpty()
+        && lists.accepts(origin.island, reply.epoch())) {
       take(origin, reply);
     } else {
       origin.parked.add(letter);
@@ -71,10 +89,16 @@ final class ReplyReader {
   }
 
   boolean canRelease(Origin origin) {
-    return canUnpark(origin) || (!origin.early.isEmpty() && isOver(origin, replica.clock().now()));
+    return !origin.ended.isEmpty()
+        || canUnpark(origin)
+        || (!origin.early.isEmpty() && isOver(origin, replica.clock().elapsed()));
   }
 
   void release(Origin origin) {
+    if (!origin.ended.isEmpty()) {
+      noteMore(origin);
+      return;
+    }
     // One at a time, light replies could come faster than they leave, and the queue never empty.
     for (int taken = 0; taken < HEAVY_ITEMS && canUnpark(origin); ) {
       Reply reply = Reply.read(origin.parked.take());
@@ -82,7 +106,7 @@ final class ReplyReader {
       taken += Math.max(1, items(reply) + reply.sections().size());
     }
     for (int i = 0; i < EARLY_AT_ONCE; i++) {
-      if (origin.early.isEmpty() || !isOver(origin, replica.time())) {
+      if (origin.early.isEmpty() || !isOver(origin, replica.elapsed())) {
         break;
       }
       Early early = Cbor.decode(origin.early.take(), Early.class);
@@ -92,7 +116,8 @@ final class ReplyReader {
 
   private boolean canUnpark(Origin origin) {
     return !origin.parked.isEmpty()
-        && lists.accepts(origin.island, Reply.read(origin.parked.first()).epoch());
+        && origin.ended.isEmpty()
+        && lists.accepts(origin.island, Reply.epochOf(origin.parked.first()));
   }
 
   private boolean isOver(Origin origin, long now) {
@@ -123,9 +148,12 @@ final class ReplyReader {
           || (zone != null && !zone.info().origin().equals(origin.island))) {
         disown(origin, section);
       } else if (section.end() == null) {
-        ByteWriter staged = new ByteWriter();
-        section.write(staged);
-        origin.staged(section.apex()).add(staged.toBytes());
+        if (replica.format() > 1 && (zone == null || !zone.whole())) {
+          draft(origin, section);
+        } else {
+          drafts.remove(section.apex());
+        }
+        origin.staged(section.apex()).add(section.toBytes());
       } else if (section.end() instanceof Seal seal) {
         seal(origin, section, seal, reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt);
       } else {
@@ -158,6 +186,13 @@ final class ReplyReader {
   private void seal(Origin origin, Section last, Seal seal, long confirmedAt) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
+    Zone known = editor.snapshot().get(apex);
+    Draft draft =
+        replica.format() == 1 || (known != null && known.whole()) ? null : draft(origin, last);
+    if (draft != null && !isSound(origin, draft, last, seal)) {
+      return;
+    }
+    drafts.remove(apex);
     long own = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN ? confirmedAt : clamp(seal.confirmedAt());
     // Later heartbeats do not vouch for a zone that the origin has stopped telling of.
     boolean follows = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN && !seal.last();
@@ -167,16 +202,23 @@ final class ReplyReader {
     ZoneInfo info = new ZoneInfo(origin.island, seal.staleAfterMs(), own, false);
     if (editor.snapshot().get(apex) == null) {
       long floor = floors.take(origin.island, apex, seal.epoch());
-      editor.installPartial(apex, info, new Head(seal.epoch(), floor, new byte[0], new byte[0]));
+      editor.installPartial(apex, info, Section.head(seal.epoch(), floor));
     }
     Zone zone = requireNonNull(editor.snapshot().get(apex));
     if (zone.whole()) {
-      forEachPart(origin, last, part -> passOver(origin, part, seal));
+      repairs.end(origin, apex);
+      end(origin, last);
       return;
     }
     // A replica without an SOA may have been whole until now, and its head says what it showed.
     boolean behind = zone.soa() == null && seal.isBehind(zone.head());
-    forEachPart(origin, last, part -> hold(origin, part));
+    if (draft == null) {
+      forEachPart(origin, last, part -> holdInFormat1(origin, part));
+    } else {
+      draft.show();
+      replica.store().put(digestKey(apex), new ByteWriter().u64(draft.digest()).toBytes());
+      end(origin, last);
+    }
     if (!behind) {
       editor.advance(apex, seal.soa(), seal.head());
     }
@@ -188,6 +230,129 @@ final class ReplyReader {
     }
     if (zone.info().withheld() && !behind) {
       listener.zoneChanged(apex);
+    }
+  }
+
+  /** The zone's draft, with this section added to those that are staged. */
+  private Draft draft(Origin origin, Section section) {
+    Name apex = section.apex();
+    if (section.fresh()) {
+      repairs.end(origin, apex);
+    }
+    Draft known = drafts.get(apex);
+    if (known != null && known.isOpen()) {
+      known.add(section);
+      return known;
+    }
+    byte[] stored = replica.store().get(digestKey(apex));
+    boolean alone = origin.staged(apex).isEmpty();
+    Draft draft =
+        new Draft(
+            replica.zones(),
+            apex,
+            stored == null ? 0 : new ByteReader(stored).u64(),
+            alone && section.end() != null);
+    if (!alone) {
+      byte[] prefix = origin.stagedPrefix(apex);
+      replica
+          .store()
+          .scanPrefix(
+              prefix,
+              (key, part) -> {
+                if (key.length > prefix.length) {
+                  draft.add(Section.read(new ByteReader(part)));
+                }
+                return true;
+              });
+    }
+    draft.add(section);
+    drafts.put(apex, draft);
+    return draft;
+  }
+
+  /**
+   * Whether the seal may be shown. If not, the zone stays as it is and ages, its sections stay
+   * staged, and the origin is asked to send it afresh.
+   */
+  private boolean isSound(Origin origin, Draft draft, Section last, Seal seal) {
+    Name apex = last.apex();
+    boolean awaited = repairs.has(origin, apex);
+    Long digest = seal.digest();
+    if (digest == null ? !awaited : digest == draft.digest()) {
+      repairs.end(origin, apex);
+      return true;
+    }
+    Zones zones = replica.zones().snapshot();
+    Zone zone = zones.get(apex);
+    boolean empty = zone == null || zone.size() == 0;
+    if (!awaited) {
+      repairs.begin(origin, apex, !empty);
+    }
+    // A replica that was emptied lacks names, but has none that could be wrong.
+    if (empty && digest != null) {
+      return true;
+    }
+    origin.staged(apex).add(new Section(apex, last.fresh(), last.items(), null).toBytes());
+    replica.store().delete(aheadKey(origin, apex));
+    if (zone != null) {
+      stopFollowing(zones, zone);
+    }
+    return false;
+  }
+
+  /** Notes the names of a run of sections that has ended: at once, or if it is long in slices. */
+  private void end(Origin origin, Section last) {
+    StoredQueue staged = origin.staged(last.apex());
+    if (replica.format() == 1 || staged.isEmpty()) {
+      forEachPart(origin, last, part -> note(origin, part, last.end()));
+    } else {
+      staged.add(last.toBytes());
+      origin.ended.add(new Section(last.apex(), false, List.of(), last.end()).toBytes());
+    }
+  }
+
+  private void noteMore(Origin origin) {
+    Section end = Section.read(new ByteReader(origin.ended.first()));
+    StoredQueue staged = origin.staged(end.apex());
+    for (int names = 0; names < HEAVY_ITEMS && !staged.isEmpty(); ) {
+      Section part = Section.read(new ByteReader(staged.take()));
+      note(origin, part, end.end());
+      names += Math.max(1, part.items().size());
+    }
+    if (staged.isEmpty()) {
+      origin.ended.dropFirst();
+    }
+  }
+
+  private void note(Origin origin, Section part, Section.@Nullable End end) {
+    Zone zone = replica.zones().snapshot().get(part.apex());
+    if (end instanceof Seal seal && zone != null && zone.whole()) {
+      passOver(origin, part, seal);
+      return;
+    }
+    for (Item item : part.items()) {
+      HeldName held = new HeldName(part.apex(), item.name());
+      if (end instanceof Seal) {
+        note(origin, held, item, !item.asked() && holdings.get(held) == null);
+      } else {
+        holdings.remove(held);
+        if (item.asked()) {
+          settle(origin, item.name(), Arrival.OTHER);
+        }
+      }
+    }
+  }
+
+  private void note(Origin origin, HeldName held, Item item, boolean added) {
+    if (item.verdict() == null) {
+      holdings.remove(held);
+    } else if (added || item.asked()) {
+      holdings.put(held, origin.island, replica.elapsed());
+    }
+    if (item.asked()) {
+      settle(origin, item.name(), Arrival.REPLY);
+    } else if (added && item.verdict() != null && origin.isOutstanding(item.name())) {
+      listener.arrived(item.name(), Arrival.OTHER);
     }
   }
 
@@ -203,7 +368,7 @@ final class ReplyReader {
     action.accept(last);
   }
 
-  private void hold(Origin origin, Section section) {
+  private void holdInFormat1(Origin origin, Section section) {
     Name apex = section.apex();
     ZoneEditor editor = replica.zones();
     Zone zone = requireNonNull(editor.snapshot().get(apex));
@@ -215,16 +380,7 @@ final class ReplyReader {
       HeldName held = new HeldName(apex, item.name());
       boolean added = item.verdict() != null && zone.verdict(item.name()) == null;
       editor.hold(apex, item.name(), item.verdict());
-      if (item.verdict() == null) {
-        holdings.remove(held);
-      } else if (added || item.asked()) {
-        holdings.put(held, origin.island, replica.time());
-      }
-      if (item.asked()) {
-        settle(origin, item.name(), Arrival.REPLY);
-      } else if (added && origin.isOutstanding(item.name())) {
-        listener.arrived(item.name(), Arrival.OTHER);
-      }
+      note(origin, held, item, added);
     }
   }
 
@@ -237,7 +393,8 @@ final class ReplyReader {
       }
       if (item.asked()) {
         Early early =
-            new Early(section.apex(), seal.epoch(), seal.sequence(), item.name(), replica.time());
+            new Early(
+                section.apex(), seal.epoch(), seal.sequence(), item.name(), replica.elapsed());
         if (isAhead(early)) {
           origin.early.add(Cbor.encode(early));
         } else {
@@ -249,17 +406,9 @@ final class ReplyReader {
 
   private void remove(Origin origin, Section last) {
     Name apex = last.apex();
-    forEachPart(
-        origin,
-        last,
-        part -> {
-          for (Item item : part.items()) {
-            holdings.remove(new HeldName(apex, item.name()));
-            if (item.asked()) {
-              settle(origin, item.name(), Arrival.OTHER);
-            }
-          }
-        });
+    drafts.remove(apex);
+    repairs.end(origin, apex);
+    end(origin, last);
     replica.store().delete(aheadKey(origin, apex));
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone == null || zone.whole()) {
@@ -301,13 +450,31 @@ final class ReplyReader {
   /** The origin has forgotten our names: they age from now on, until it has sent them again. */
   void orphan(Origin origin) {
     Zones zones = replica.zones().snapshot();
-    long confirmedAt = zones.confirmedAt(ZoneInfo.replySource(origin.island));
     for (Zone zone : zones.all()) {
-      ZoneInfo info = zone.info();
-      if (info.origin().equals(origin.island) && info.confirmedAt() == ZoneInfo.WITH_REPLIES) {
-        replica.zones().setInfo(zone.apex(), info.withConfirmedAt(confirmedAt));
+      if (zone.info().origin().equals(origin.island)) {
+        stopFollowing(zones, zone);
       }
     }
+  }
+
+  private void stopFollowing(Zones zones, Zone zone) {
+    ZoneInfo info = zone.info();
+    if (info.confirmedAt() == ZoneInfo.WITH_REPLIES) {
+      long confirmedAt = zones.confirmedAt(ZoneInfo.replySource(info.origin()));
+      replica.zones().setInfo(zone.apex(), info.withConfirmedAt(confirmedAt));
+    }
+  }
+
+  void dropAll(Origin origin) {
+    for (Zone zone : replica.zones().snapshot().all()) {
+      if (!zone.whole() && zone.info().origin().equals(origin.island)) {
+        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
+      }
+    }
+  }
+
+  private static byte[] digestKey(Name apex) {
+    return Table.DIGESTS.key().raw(apex.wire()).toBytes();
   }
 
   private static byte[] aheadKey(Origin origin, Name apex) {

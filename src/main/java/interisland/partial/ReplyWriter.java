@@ -1,8 +1,6 @@
 package interisland.partial;
 
-import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
-import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.partial.Section.Item;
@@ -12,6 +10,7 @@ import interisland.state.Replica;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -28,7 +28,12 @@ import org.xbill.DNS.Type;
  */
 final class ReplyWriter {
   /** How many names, and how many seals, one letter looks at. */
-  private static final int MAX_WORK = 400;
+  static final int MAX_WORK = 400;
+
+  /** This much of a verdict costs as much as a name. */
+  private static final int BYTES_A_NAME = 2048;
+
+  private static final int RECORDS_A_NAME = 16;
 
   static final int MAX_BYTES = 128 << 10;
 
@@ -36,15 +41,15 @@ final class ReplyWriter {
   private static final int MAX_VERDICT_BYTES = 512 << 10;
 
   private static final int MAX_ALIAS_DEPTH = 16;
-  private static final int HASH_BYTES = 16;
   private static final int SEAL_BYTES = 128;
-  private static final byte[] NOTHING = new byte[0];
+  private static final byte[] NOTHING = State.NOTHING;
 
   private final Replica replica;
   private final Subscriptions subscriptions;
   private final Subscriber subscriber;
   private final Partials.Resolver resolver;
   private final Zones zones;
+  private final int format;
   private final Map<Name, List<Item>> items = new TreeMap<>();
   private final List<Name> homeless = new ArrayList<>();
   private int work;
@@ -54,7 +59,9 @@ final class ReplyWriter {
       Replica replica,
       Subscriptions subscriptions,
       Subscriber subscriber,
-      Partials.Resolver resolver) {
+      Partials.Resolver resolver,
+      int readersFormat) {
+    format = readersFormat;
     this.replica = replica;
     this.subscriptions = subscriptions;
     this.subscriber = subscriber;
@@ -65,58 +72,108 @@ final class ReplyWriter {
   /** The reply, of about this size at most, or null if it would say nothing. */
   @Nullable Reply write(int maxBytes, boolean heartbeat) {
     // Changes leave a quarter of the letter to requests, so a busy zone holds up no other.
-    while (!subscriber.marked.isEmpty() && work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4) {
-      byte[] entry = subscriber.marked.take();
+    while (work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4) {
+      byte[] entry = subscriber.takeMark();
+      if (entry == null) {
+        break;
+      }
+      work++;
       Name apex = Name.fromWire(entry);
-      revisit(subscription(apex, Name.fromWire(entry, apex.length())));
+      if (subscriber.isSweeping(apex)) {
+        subscriber.heldUpMarks.add(entry);
+      } else {
+        revisit(subscription(apex, Name.fromWire(entry, apex.length())));
+      }
     }
-    while (!subscriber.asked.isEmpty() && work < MAX_WORK && bytes <= maxBytes) {
-      serve(Request.read(new ByteReader(subscriber.asked.take())));
+    // A huge verdict among the changes must not leave requests nothing.
+    boolean owesOne = replica.format() > 1;
+    for (; owesOne || (work < MAX_WORK && bytes <= maxBytes); owesOne = false) {
+      Request request = subscriber.takeRequest();
+      if (request == null) {
+        break;
+      }
+      serve(request);
     }
     if (heartbeat) {
       noteChangedInfo();
     }
     List<Section> sections = sections(maxBytes);
-    boolean current = subscriber.due.isEmpty() && !subscriptions.hasUnmarked();
+    boolean current = isCurrent();
     if (sections.isEmpty() && homeless.isEmpty() && !(heartbeat && current)) {
       return null;
     }
     return new Reply(replica.epoch(), replica.time(), current, sections, homeless);
   }
 
+  /** Whether the reply's time may stand for every zone whose last seal left its age to replies. */
+  private boolean isCurrent() {
+    if (replica.format() == 1) {
+      return subscriber.due.isEmpty() && subscriptions.unmarkedZones().isEmpty();
+    }
+    return Stream.concat(subscriber.due.stream(), subscriptions.unmarkedZones().stream())
+        .map(subscriber.zones()::get)
+        .allMatch(served -> served == null || served.confirmedAt != ZoneInfo.WITH_ORIGIN);
+  }
+
   private void serve(Request request) {
     work++;
-    if (request.kind() == Request.Kind.FORGET) {
-      Subscription subscription = subscription(request.apex(), request.name());
-      State state = subscriptions.watches.get(subscription);
-      if (state != null) {
-        end(subscription, state);
+    switch (request.kind()) {
+      case FORGET -> {
+        Subscription subscription = subscription(request.apex(), request.name());
+        State state = subscriptions.watches.get(subscription);
+        if (subscriber.isSweeping(request.apex())) {
+          subscriber.heldUp.add(request);
+        } else if (state != null) {
+          end(subscription, state);
+        }
       }
-    } else {
-      subscribe(request.name(), request.kind() == Request.Kind.ASK, 0);
+      case RESEND -> {
+        Name apex = request.name();
+        if (subscriber.isSweeping(apex)) {
+          subscriber.heldUp.add(request);
+        } else if (subscriber.zones().containsKey(apex)) {
+          subscriber.change(apex, served -> served.checked = false);
+        } else {
+          serveZone(apex);
+        }
+      }
+      case ASK -> subscribe(request.name(), true, request.turn(), 0);
+      case FOLLOW -> subscribe(request.name(), false, null, 0);
     }
   }
 
-  private void subscribe(Name name, boolean asked, int depth) {
+  private void serveZone(Name apex) {
+    if (!subscriber.zones().containsKey(apex)) {
+      subscriber.change(apex, served -> served.checked = format > 1);
+    }
+    subscriptions.watch(subscriber, apex);
+  }
+
+  /** The turn is null unless a host waits for the name. */
+  private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
     List<Zone> homes = homes(name);
     if (asked && homes.isEmpty()) {
       refuse(name);
+    }
+    if (homes.stream().anyMatch(zone -> subscriber.isSweeping(zone.apex()))) {
+      Request.Kind kind = asked ? Request.Kind.ASK : Request.Kind.FOLLOW;
+      subscriber.heldUp.add(Request.of(kind, name, turn == null ? Turn.LAST : turn));
+      return;
     }
     for (Zone zone : homes) {
       Subscription subscription = subscription(zone.apex(), name);
       State state = subscriptions.watches.get(subscription);
       if (state == null) {
+        serveZone(zone.apex());
         subscriber.change(zone.apex(), served -> served.names++);
-        subscriptions.watch(subscriber, zone.apex());
       }
       if (state == null || asked) {
-        tell(subscription, zone, state, asked, state != null && state.marked(), depth);
+        tell(subscription, zone, state, asked, turn, depth);
       }
     }
   }
 
   private void revisit(Subscription subscription) {
-    work++;
     State state = subscriptions.watches.get(subscription);
     if (state == null || !state.marked()) {
       return;
@@ -125,17 +182,18 @@ final class ReplyWriter {
     for (Zone zone : homes) {
       if (zone.apex().equals(subscription.apex())) {
         subscriber.change(zone.apex(), served -> served.marked--);
-        tell(subscription, zone, state, false, false, 0);
+        State unmarked = new State(state.sent(), state.owed(), false, state.servers());
+        tell(subscription, zone, unmarked, false, null, 0);
         if (homes.size() > 1) {
           // The name may just have become the apex of a new zone.
-          subscribe(subscription.name(), false, 0);
+          subscribe(subscription.name(), false, null, 0);
         }
         return;
       }
     }
     end(subscription, state);
     Request.Kind kind = state.owed() ? Request.Kind.ASK : Request.Kind.FOLLOW;
-    subscriber.asked.add(Request.of(kind, subscription.name()).toBytes());
+    subscriber.asked.add(Request.of(kind, subscription.name(), Turn.LAST));
   }
 
   /** Sends the name's verdict if it was asked for, or is not the one last sent. */
@@ -144,16 +202,17 @@ final class ReplyWriter {
       Zone zone,
       @Nullable State before,
       boolean asked,
-      boolean marked,
+      @Nullable Turn turn,
       int depth) {
     Name name = subscription.name();
     boolean owed = asked || (before != null && before.owed());
+    boolean marked = before != null && before.marked();
     byte[] sent = before == null ? NOTHING : before.sent();
     Verdict verdict = zone.verdict(name);
     if (verdict == null) {
       State awaiting = new State(NOTHING, owed, marked, List.of());
-      subscriptions.watches.replace(subscription, before, awaiting);
-      if (!resolver.wanted(zone.apex(), name)) {
+      replace(subscription, before, awaiting);
+      if (!resolver.wanted(zone.apex(), name, turn)) {
         end(subscription, awaiting);
         refuse(name);
       } else if (sent.length > 0) {
@@ -161,27 +220,49 @@ final class ReplyWriter {
       }
       return;
     }
-    ByteWriter encoded = new ByteWriter();
-    Section.writeItem(encoded, zone.apex(), new Item(name, verdict, false));
-    byte[] hash = Arrays.copyOf(Sha256.of(encoded.toBytes()), HASH_BYTES);
-    State after = new State(hash, false, marked, servers(subscription, verdict));
-    subscriptions.watches.replace(subscription, before, after);
-    if (encoded.size() > MAX_VERDICT_BYTES) {
+    byte[] encoded = Section.encode(zone.apex(), name, verdict);
+    boolean counted = replica.format() > 1;
+    work += counted ? work(verdict, encoded) : 0;
+    byte[] hash = Section.hash(encoded);
+    boolean told =
+        counted ? canTell(verdict, encoded, format) : encoded.length <= MAX_VERDICT_BYTES;
+    State after = new State(hash, false, marked, told ? servers(subscription, verdict) : List.of());
+    replace(subscription, before, after);
+    if (!told) {
       end(subscription, after);
       refuse(name);
     } else if (owed || !Arrays.equals(hash, sent)) {
-      add(zone.apex(), new Item(name, verdict, owed), encoded.size());
+      add(zone.apex(), new Item(name, verdict, owed), encoded.length);
       // An alias's target goes along, which saves a round trip for each link of a chain.
       Name target = target(name, verdict);
       if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
         work++;
-        subscribe(target, false, depth + 1);
+        subscribe(target, false, turn, depth + 1);
       }
     }
   }
 
+  /** What a large verdict costs beyond a name's share, whether or not it is sent. */
+  static int work(@Nullable Verdict verdict, byte[] encoded) {
+    int records = verdict == null ? 0 : verdict.records().size() + verdict.glue().size();
+    return encoded.length / BYTES_A_NAME + records / RECORDS_A_NAME;
+  }
+
+  static boolean canTell(Verdict verdict, byte[] encoded, int readersFormat) {
+    return encoded.length <= MAX_VERDICT_BYTES
+        && (readersFormat > 1 || Section.suitsFormat1(verdict));
+  }
+
+  /** A new hash goes with an item, whose section stores the digest. */
+  private void replace(Subscription subscription, @Nullable State before, @Nullable State after) {
+    subscriptions.watches.replace(subscription, before, after);
+    subscriber
+        .served(subscription.apex())
+        .told(before == null ? NOTHING : before.sent(), after == null ? NOTHING : after.sent());
+  }
+
   private void end(Subscription subscription, State state) {
-    subscriptions.watches.replace(subscription, state, null);
+    replace(subscription, state, null);
     subscriber.change(
         subscription.apex(),
         served -> {
@@ -261,7 +342,10 @@ final class ReplyWriter {
 
   private List<Section> sections(int maxBytes) {
     Predicate<Name> settled =
-        apex -> subscriber.served(apex).marked == 0 && !subscriptions.hasUnmarked(apex);
+        apex ->
+            subscriber.served(apex).marked == 0
+                && !subscriptions.hasUnmarked(apex)
+                && !subscriber.isSweeping(apex);
     subscriber.due.stream()
         .filter(settled)
         .limit(Math.clamp((maxBytes - bytes) / SEAL_BYTES, 1, MAX_WORK))
@@ -299,13 +383,15 @@ final class ReplyWriter {
     Head head = zone.head();
     return soa == null
         ? null
-        : new Section.Seal(
-            soa,
-            head.epoch(),
-            head.sequence(),
-            served.staleAfterMs,
-            served.confirmedAt,
-            served.names == 0);
+        : served.seal(
+            new Section.Seal(
+                soa,
+                head.epoch(),
+                head.sequence(),
+                served.staleAfterMs,
+                served.confirmedAt,
+                served.names == 0,
+                null));
   }
 
   private Subscription subscription(Name apex, Name name) {

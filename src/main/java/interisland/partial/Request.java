@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One entry of a letter on the REQUEST channel.
+ * One entry of a request message. Format 1 has no {@link Kind#RESEND}, and no turn but the last.
  *
  * @param apex for {@link Kind#FORGET}, the zone whose verdict is no longer wanted; else the root
  */
-record Request(Kind kind, Name name, Name apex) {
-  static final int FORMAT = 1;
+record Request(Kind kind, Name name, Name apex, Turn turn) {
+  private static final int NEWEST_FORMAT = 2;
+  private static final int KIND_BITS = 2;
+  private static final int KIND_MASK = (1 << KIND_BITS) - 1;
 
   /** What is wanted. The order is part of the link format. */
   enum Kind {
@@ -21,23 +23,37 @@ record Request(Kind kind, Name name, Name apex) {
     ASK,
     FORGET,
     /** Subscribe to the name. An origin tells itself so when a name moves to another zone. */
-    FOLLOW
+    FOLLOW,
+    /** The name is an apex. Send every subscribed name of its zone afresh. */
+    RESEND
   }
 
-  static Request of(Kind kind, Name name) {
-    return new Request(kind, name, Name.ROOT);
+  static Request of(Kind kind, Name name, Turn turn) {
+    return new Request(kind, name, Name.ROOT, turn);
+  }
+
+  Request withoutTurn() {
+    return new Request(kind, name, apex, Turn.LAST);
   }
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   static Request read(ByteReader in) {
-    Kind kind = Kind.values()[in.count(Kind.values().length - 1)];
+    int first = in.u8();
+    int level = (first >> KIND_BITS) - 1;
+    if (level >= Turn.LEVELS) {
+      throw new MalformedException("a request has an unknown turn");
+    }
+    Kind kind = Kind.values()[first & KIND_MASK];
+    Turn turn = level < 0 ? Turn.LAST : new Turn(level, in.count(Turn.HEAVIEST));
     Name name = Name.fromWire(in.sized());
-    return new Request(kind, name, kind == Kind.FORGET ? Name.fromWire(in.sized()) : Name.ROOT);
+    Name apex = kind == Kind.FORGET ? Name.fromWire(in.sized()) : Name.ROOT;
+    return new Request(kind, name, apex, turn);
   }
 
   static List<Request> readLetter(byte[] letter) {
     ByteReader in = new ByteReader(letter);
-    if (in.u8() != FORMAT) {
+    int format = in.u8();
+    if (format < 1 || format > NEWEST_FORMAT) {
       throw new MalformedException("a request is in an unknown format");
     }
     List<Request> requests = new ArrayList<>();
@@ -49,7 +65,13 @@ record Request(Kind kind, Name name, Name apex) {
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().varint(kind.ordinal()).sized(name.wire());
+    ByteWriter out = new ByteWriter();
+    if (turn.equals(Turn.LAST)) {
+      out.u8(kind.ordinal());
+    } else {
+      out.u8(kind.ordinal() | (turn.level() + 1) << KIND_BITS).varint(turn.weight());
+    }
+    out.sized(name.wire());
     return (kind == Kind.FORGET ? out.sized(apex.wire()) : out).toBytes();
   }
 }

@@ -3,14 +3,18 @@ package interisland.partial;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
+import interisland.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
 import org.xbill.DNS.Type;
 
 /**
@@ -26,7 +30,9 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
   private static final int SEALED = 2;
   private static final int GONE = 4;
   private static final int LAST = 8;
+  private static final int CHECKED = 16;
   private static final int ASKED = 0x80;
+  private static final int HASH_BYTES = 16;
 
   /**
    * One name's news.
@@ -44,11 +50,23 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
    *
    * @param confirmedAt as in the origin's own {@link ZoneInfo}
    * @param last no name is subscribed any more, so the origin stops telling of this zone
+   * @param digest of the names that the replica must now hold; null in format 1
    */
-  record Seal(Rr soa, long epoch, long sequence, long staleAfterMs, long confirmedAt, boolean last)
+  record Seal(
+      Rr soa,
+      long epoch,
+      long sequence,
+      long staleAfterMs,
+      long confirmedAt,
+      boolean last,
+      @Nullable Long digest)
       implements End {
     Head head() {
-      return new Head(epoch, sequence, new byte[0], new byte[0]);
+      return Section.head(epoch, sequence);
+    }
+
+    Seal withDigest(long sum) {
+      return new Seal(soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum);
     }
 
     boolean isBehind(Head head) {
@@ -69,7 +87,15 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
       if (soa.type() != Type.SOA || !soa.owner().equals(apex)) {
         throw new MalformedException("a reply seals " + apex + " without its SOA");
       }
-      end = new Seal(soa, in.varint(), in.varint(), in.varint(), in.u64(), (flags & LAST) != 0);
+      end =
+          new Seal(
+              soa,
+              in.varint(),
+              in.varint(),
+              in.varint(),
+              in.u64(),
+              (flags & LAST) != 0,
+              (flags & CHECKED) != 0 ? in.u64() : null);
     }
     return new Section(apex, (flags & FRESH) != 0, items, end);
   }
@@ -79,18 +105,64 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
         switch (end) {
           case null -> 0;
           case Gone _ -> GONE;
-          case Seal seal -> SEALED | (seal.last ? LAST : 0);
+          case Seal seal -> SEALED | (seal.last ? LAST : 0) | (seal.digest != null ? CHECKED : 0);
         };
     out.sized(apex.wire()).u8(ending | (fresh ? FRESH : 0)).varint(items.size());
     items.forEach(item -> writeItem(out, apex, item));
     if (end instanceof Seal seal) {
       writeRecord(out, apex, apex, seal.soa);
       out.varint(seal.epoch).varint(seal.sequence).varint(seal.staleAfterMs).u64(seal.confirmedAt);
+      if (seal.digest != null) {
+        out.u64(seal.digest);
+      }
     }
   }
 
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    write(out);
+    return out.toBytes();
+  }
+
+  static Head head(long epoch, long sequence) {
+    return new Head(epoch, sequence, new byte[0], new byte[0]);
+  }
+
+  /** A name's item as it is hashed. */
+  static byte[] encode(Name apex, Name name, @Nullable Verdict verdict) {
+    ByteWriter out = new ByteWriter();
+    writeItem(out, apex, new Item(name, verdict, false));
+    return out.toBytes();
+  }
+
+  static byte[] hash(byte[] encoded) {
+    return Arrays.copyOf(Sha256.of(encoded), HASH_BYTES);
+  }
+
+  /** What a hash adds to a replica's digest. An empty one, of no verdict, adds nothing. */
+  static long digest(byte[] hash) {
+    return hash.length == 0 ? 0 : new ByteReader(hash).u64();
+  }
+
+  static long digest(Name apex, Name name, @Nullable Verdict verdict) {
+    return verdict == null ? 0 : digest(Sha256.of(encode(apex, name, verdict)));
+  }
+
+  /** Whether format 1's reader takes the verdict. It discards a whole reply for one record. */
+  static boolean suitsFormat1(@Nullable Verdict verdict) {
+    if (verdict == null) {
+      return true;
+    }
+    return Stream.concat(verdict.records().stream(), verdict.glue().stream())
+        .allMatch(
+            record ->
+                org.xbill.DNS.Record.newRecord(
+                        record.owner().toDnsjava(), record.type(), DClass.IN, 0, record.data())
+                    != null);
+  }
+
   @SuppressWarnings("EnumOrdinal") // the order of the kinds is the format
-  static void writeItem(ByteWriter out, Name apex, Item item) {
+  private static void writeItem(ByteWriter out, Name apex, Item item) {
     Verdict verdict = item.verdict;
     writeName(out, apex, item.name);
     out.u8((item.asked ? ASKED : 0) | (verdict == null ? 0 : verdict.kind().ordinal() + 1));
@@ -132,9 +204,26 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
     int length = in.count(Name.MAX_BYTES);
     Name owner = length == 0 ? usualOwner : readName(in, apex, length - 1);
     Rr record = new Rr(owner, in.count(0xffff), in.count(Integer.MAX_VALUE), in.sized());
-    // Lookups trust the data of a held record, so it must parse.
-    var _ = record.toDnsjava();
+    checkNames(record);
     return record;
+  }
+
+  /** Lookups follow and compress the names in these types, and copy all other data unread. */
+  private static void checkNames(Rr record) {
+    byte[] data = record.data();
+    int end =
+        switch (record.type()) {
+          case Type.CNAME, Type.DNAME, Type.NS, Type.PTR -> Name.lengthAt(data, 0);
+          case Type.MX -> 2 + Name.lengthAt(data, 2);
+          case Type.SOA -> {
+            int second = Name.lengthAt(data, 0);
+            yield second + Name.lengthAt(data, second) + 5 * Integer.BYTES;
+          }
+          default -> Math.min(data.length, 0xffff);
+        };
+    if (end != data.length) {
+      throw new MalformedException("a reply has a bad record at " + record.owner());
+    }
   }
 
   private static void writeName(ByteWriter out, Name apex, Name name) {

@@ -22,6 +22,34 @@ final class Served {
 
   long confirmedAt;
 
+  /** Whether the island was told of every name since the digest was 0, and can check it. */
+  boolean checked;
+
+  /** The sum of {@link Section#digest} over the verdicts last sent. */
+  private long digest;
+
+  /** Counts seals, for the leader. It is not stored. */
+  long seals;
+
+  void startAfresh() {
+    fresh = true;
+    checked = true;
+    digest = 0;
+  }
+
+  /** Notes that a verdict with one hash was sent in place of another. */
+  void told(byte[] before, byte[] after) {
+    digest += Section.digest(after) - Section.digest(before);
+  }
+
+  /** Notes a seal, and adds the digest to it. */
+  Section.Seal seal(Section.Seal seal) {
+    seals++;
+    staleAfterMs = seal.staleAfterMs();
+    confirmedAt = seal.confirmedAt();
+    return checked ? seal.withDigest(digest) : seal;
+  }
+
   static Served read(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     Served served = new Served();
@@ -31,11 +59,14 @@ final class Served {
     served.due = in.u8() != 0;
     served.staleAfterMs = in.varint();
     served.confirmedAt = in.u64();
+    served.checked = in.remaining() > 0;
+    served.digest = served.checked ? in.u64() : 0;
     return served;
   }
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(names).varint(marked);
-    return out.u8(fresh ? 1 : 0).u8(due ? 1 : 0).varint(staleAfterMs).u64(confirmedAt).toBytes();
+    out.u8(fresh ? 1 : 0).u8(due ? 1 : 0).varint(staleAfterMs).u64(confirmedAt);
+    return (checked ? out.u64(digest) : out).toBytes();
   }
 }

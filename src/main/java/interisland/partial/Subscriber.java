@@ -13,23 +13,39 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An island that asks this one for names. The state loop owns it. */
 final class Subscriber {
   final String island;
-  final StoredQueue asked;
+  final TurnQueue asked;
   final StoredQueue marked;
+
+  /** Requests and marks of a zone that was being swept. */
+  final TurnQueue heldUp;
+
+  final StoredQueue heldUpMarks;
+
+  /** The zones whose {@link Served#checked} is not set. */
+  final NavigableSet<Name> unchecked = new TreeSet<>();
 
   /** The zones whose {@link Served#due} is set. */
   final NavigableSet<Name> due = new TreeSet<>();
 
   private final Store store;
   private final NavigableMap<Name, Served> zones = new TreeMap<>();
+  private @Nullable Sweep sweep;
+  private byte @Nullable [] leavingFrom;
 
   Subscriber(Store store, String island) {
     this.store = store;
     this.island = island;
-    asked = new StoredQueue(store, Table.ASKED.key(island).toBytes());
+    asked = new TurnQueue(store, island, Table.ASKED_BY_TURN, Table.ASKED);
+    heldUp = new TurnQueue(store, island, Table.HELD_UP, null);
+    heldUpMarks = new StoredQueue(store, Table.HELD_UP_MARKS.key(island).toBytes());
+    byte[] swept = store.get(Table.SWEEPS.key(island).toBytes());
+    sweep = swept == null ? null : Sweep.read(swept);
+    leavingFrom = store.get(Table.LEAVING.key(island).toBytes());
     marked = new StoredQueue(store, Table.MARKED.key(island).toBytes());
     byte[] prefix = Table.SERVED.key(island).toBytes();
     Page.walk(
@@ -42,7 +58,68 @@ final class Subscriber {
           if (served.due) {
             due.add(apex);
           }
+          if (!served.checked) {
+            unchecked.add(apex);
+          }
         });
+  }
+
+  @Nullable Sweep sweep() {
+    return sweep;
+  }
+
+  boolean isSweeping(Name apex) {
+    return sweep != null && sweep.apex.equals(apex);
+  }
+
+  void setSweep(@Nullable Sweep next) {
+    if (next != null) {
+      store.put(Table.SWEEPS.key(island).toBytes(), next.toBytes());
+    } else if (sweep != null) {
+      store.delete(Table.SWEEPS.key(island).toBytes());
+    }
+    sweep = next;
+  }
+
+  /**
+   * Whether it has old watches still. They are not marked, and it is told nothing until they go.
+   */
+  boolean isLeaving() {
+    return leavingFrom != null;
+  }
+
+  void leaveMore(Watches watches) {
+    if (leavingFrom != null) {
+      leaveFrom(watches.removeSome(island, leavingFrom));
+    }
+  }
+
+  private void leaveFrom(byte @Nullable [] key) {
+    leavingFrom = key;
+    if (key == null) {
+      store.delete(Table.LEAVING.key(island).toBytes());
+    } else {
+      store.put(Table.LEAVING.key(island).toBytes(), key);
+    }
+  }
+
+  /** Whether a request or a mark can be dealt with now. */
+  boolean hasWork() {
+    return !asked.isEmpty()
+        || !marked.isEmpty()
+        || (sweep == null && !(heldUp.isEmpty() && heldUpMarks.isEmpty()));
+  }
+
+  /** Null if none can be served now. */
+  @Nullable Request takeRequest() {
+    boolean older = sweep == null && heldUp.nextLevel() <= asked.nextLevel();
+    TurnQueue queue = older ? heldUp : asked;
+    return queue.isEmpty() ? null : queue.take();
+  }
+
+  byte @Nullable [] takeMark() {
+    StoredQueue queue = marked.isEmpty() && sweep == null ? heldUpMarks : marked;
+    return queue.isEmpty() ? null : queue.take();
   }
 
   Map<Name, Served> zones() {
@@ -57,6 +134,7 @@ final class Subscriber {
       due.add(apex);
     }
     change.accept(served);
+    var _ = served.checked ? unchecked.remove(apex) : unchecked.add(apex);
     store.put(key(apex), served.toBytes());
   }
 
@@ -77,6 +155,7 @@ final class Subscriber {
     due.remove(apex);
     if (served.names == 0) {
       zones.remove(apex);
+      unchecked.remove(apex);
       store.delete(key(apex));
     } else {
       store.put(key(apex), served.toBytes());
@@ -84,6 +163,13 @@ final class Subscriber {
   }
 
   void clear() {
+    if (!zones.isEmpty()) {
+      leaveFrom(Watches.ALL);
+    }
+    setSweep(null);
+    heldUp.clear();
+    heldUpMarks.clear();
+    unchecked.clear();
     asked.clear();
     marked.clear();
     due.clear();

@@ -54,7 +54,7 @@ final class Subscriptions implements Ledger.Listener {
   private int marksLeft;
 
   /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
-  private boolean anyUnmarked;
+  private final Set<Name> unmarkedZones = new TreeSet<>();
 
   Subscriptions(Replica replica) {
     this.replica = replica;
@@ -65,7 +65,12 @@ final class Subscriptions implements Ledger.Listener {
   void reload() {
     subscribers.clear();
     watched.clear();
-    anyUnmarked = hasRows(UNMARKED);
+    unmarkedZones.clear();
+    for (byte[] key = firstUnmarked(UNMARKED); key != null; ) {
+      Name apex = Name.fromWire(key, UNMARKED.length);
+      unmarkedZones.add(apex);
+      key = firstUnmarked(Store.after(unmarked(apex).toBytes()));
+    }
     Page.walk(
         store,
         Table.SUBSCRIBERS.key().toBytes(),
@@ -114,11 +119,11 @@ final class Subscriptions implements Ledger.Listener {
   void forget(String island) {
     Subscriber subscriber = subscribers.get(island);
     if (subscriber != null) {
-      for (Name apex : subscriber.zones().keySet()) {
-        watches.removeAll(island, apex);
-        unwatch(subscriber, apex);
-      }
+      subscriber.zones().keySet().forEach(apex -> unwatch(subscriber, apex));
       subscriber.clear();
+      while (replica.format() == 1 && subscriber.isLeaving()) {
+        subscriber.leaveMore(watches);
+      }
     }
   }
 
@@ -215,7 +220,7 @@ final class Subscriptions implements Ledger.Listener {
       // Ranges with one end merge, so a change that repeats does not pile up.
       Name apex = Name.fromWire(rest, Table.read(rest).position());
       byte[] key = unmarked(apex).raw(range.to()).toBytes();
-      anyUnmarked = true;
+      unmarkedZones.add(apex);
       byte[] earlier = store.get(key);
       if (earlier == null || Arrays.compareUnsigned(rest, earlier) < 0) {
         store.put(key, rest);
@@ -223,12 +228,15 @@ final class Subscriptions implements Ledger.Listener {
     }
   }
 
-  private void mark(Subscription subscription) {
+  void mark(Subscription subscription) {
+    Subscriber subscriber = subscriber(subscription.island());
+    if (subscriber.isLeaving()) {
+      return;
+    }
     State state = requireNonNull(watches.get(subscription));
     if (!state.marked()) {
       watches.replace(
           subscription, state, new State(state.sent(), state.owed(), true, state.servers()));
-      Subscriber subscriber = subscriber(subscription.island());
       ByteWriter entry = new ByteWriter().raw(subscription.apex().wire());
       subscriber.marked.add(entry.raw(subscription.name().wire()).toBytes());
       subscriber.change(subscription.apex(), served -> served.marked++);
@@ -238,16 +246,24 @@ final class Subscriptions implements Ledger.Listener {
   /** Marks some more of the ranges that were too long for their commits. */
   void markMore() {
     marksLeft = MARKS_AT_ONCE;
+    Set<Name> looked = new TreeSet<>();
     for (Page.Row row : Page.read(store, UNMARKED, Store.after(UNMARKED), MARKS_AT_ONCE).rows()) {
       if (marksLeft == 0) {
         break;
       }
       byte[] key = row.key();
       int end = UNMARKED.length + Name.lengthAt(key, UNMARKED.length);
+      looked.add(Name.fromWire(key, UNMARKED.length));
       store.delete(key);
       mark(new Range(row.value(), Arrays.copyOfRange(key, end, key.length)));
     }
-    anyUnmarked = hasRows(UNMARKED);
+    looked.stream()
+        .filter(apex -> !hasRows(unmarked(apex).toBytes()))
+        .forEach(unmarkedZones::remove);
+  }
+
+  private byte @Nullable [] firstUnmarked(byte[] from) {
+    return Page.read(store, from, Store.after(UNMARKED), 0).next();
   }
 
   /** Whether any island holds or awaits this name. */
@@ -255,12 +271,13 @@ final class Subscriptions implements Ledger.Listener {
     return hasRows(Watches.at(apex, name).from());
   }
 
-  boolean hasUnmarked() {
-    return anyUnmarked;
+  /** The zones that have ranges still to be marked. */
+  Set<Name> unmarkedZones() {
+    return unmarkedZones;
   }
 
   boolean hasUnmarked(Name apex) {
-    return anyUnmarked && hasRows(unmarked(apex).toBytes());
+    return unmarkedZones.contains(apex);
   }
 
   private boolean hasRows(byte[] prefix) {

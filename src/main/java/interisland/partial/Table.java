@@ -8,9 +8,9 @@ import interisland.store.Keyspace;
 enum Table {
   /** Asking: origin, to nothing. The origins ever asked. */
   ORIGINS,
-  /** Asking: origin and name, to the time it was requested, or 0 while it is queued. */
+  /** Asking: origin and name, to an {@link Origin.Wanted}. */
   OUTSTANDING,
-  /** Asking: a queue of unsent requests for each origin. */
+  /** Asking: a queue, for each origin, of unsent requests whose turn is the last. */
   UNSENT,
   /** Asking: how many names were ever requested. */
   SENT_COUNT,
@@ -34,12 +34,36 @@ enum Table {
   WATCHES,
   /** Origin: the end of a range of watches that is still to be marked, to its start. */
   UNMARKED,
-  /** Origin: a queue of requests for each island. */
+  /** Origin: a queue, for each island, of requests whose turn is the last. */
   ASKED,
   /** Origin: a queue of marked subscriptions for each island. */
   MARKED,
   /** Asking: see {@link NameCount}. */
-  NAME_COUNT;
+  NAME_COUNT,
+  /** Asking: a queue of unsent requests for each origin and level. */
+  UNSENT_BY_TURN,
+  /** Asking: origin, to its {@link Backlog}. */
+  BACKLOG,
+  /** Asking: a queue, for each origin, of ranges of names for {@link AskingAgain}. */
+  TO_ASK_AGAIN,
+  /**
+   * Asking: a queue, for each origin, of ends whose staged sections are shown but not yet noted.
+   */
+  ENDED,
+  /** Asking: apex, to the digest of its held names. */
+  DIGESTS,
+  /** Asking: origin and apex; see {@link Repairs}. */
+  REPAIRS,
+  /** Origin: a queue of requests for each island and level. */
+  ASKED_BY_TURN,
+  /** Origin: island, to its {@link Sweep}. */
+  SWEEPS,
+  /** Origin: a queue, for each island and level, of requests that wait for a sweep's end. */
+  HELD_UP,
+  /** Origin: a queue, for each island, of marked subscriptions that wait for a sweep's end. */
+  HELD_UP_MARKS,
+  /** Origin: island, to the key from which its old watches are still to be removed. */
+  LEAVING;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

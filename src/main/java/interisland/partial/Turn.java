@@ -20,7 +20,10 @@ public record Turn(int level, int weight) {
   public static final Turn LAST = new Turn(LEVELS - 1, HEAVIEST);
 
   /** For a name that is needed again, by a requester who is not known. */
-  public static final Turn MIDDLE = of(100, 100);
+  public static final Turn MIDDLE = new Turn(FIRST + 7, HEAVIEST);
+
+  /** For a name that an operator orders. */
+  public static final Turn ORDERED = new Turn(MIDDLE.level, 0);
 
   /** The turn of a new ticket, whose address already has these pending, and had these lately. */
   public static Turn of(long pending, long recent) {

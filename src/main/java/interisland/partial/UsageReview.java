@@ -27,18 +27,18 @@ final class UsageReview {
   UsageReview(Replica replica, Usage usage) {
     this.replica = replica;
     this.usage = usage;
-    startedAt = replica.clock().now();
+    startedAt = replica.clock().elapsed();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // tomorrow's review makes up for a lost one
   void step() {
-    long now = replica.clock().now();
+    long now = replica.clock().elapsed();
     ReplicatedLog.Role role = replica.log().role();
     if (role == ReplicatedLog.Role.CATCHING_UP) {
       return;
     }
     if (marks == null) {
-      if (Math.abs(now - startedAt) < Holdings.DAY_MS) {
+      if (now - startedAt < Holdings.DAY_MS) {
         return;
       }
       startedAt = now;

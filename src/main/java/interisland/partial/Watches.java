@@ -27,10 +27,15 @@ final class Watches {
    * @param marked it is in its island's queue, as its verdict may have changed
    * @param servers the other names that it watches
    */
-  record State(byte[] sent, boolean owed, boolean marked, List<Name> servers) {}
+  record State(byte[] sent, boolean owed, boolean marked, List<Name> servers) {
+    static final byte[] NOTHING = new byte[0];
+  }
 
   /** Keys from the first up to, and not including, the second. */
   record Range(byte[] from, byte[] to) {}
+
+  static final byte[] ALL = Table.WATCHES.key().toBytes();
+  private static final int ROWS_AT_ONCE = 2000;
 
   private final Store store;
 
@@ -89,15 +94,15 @@ final class Watches {
     store.put(key, out.toBytes());
   }
 
-  void removeAll(String island, Name apex) {
-    Page.walk(
-        store,
-        prefix(apex, apex).toBytes(),
-        row -> {
-          if (subscription(row).island.equals(island)) {
-            store.delete(row.key());
-          }
-        });
+  /** Removes an island's watches among some rows from a key on. Returns where to go on, or null. */
+  byte @Nullable [] removeSome(String island, byte[] from) {
+    Page page = Page.read(store, from, Store.after(ALL), ROWS_AT_ONCE);
+    for (Row row : page.rows()) {
+      if (subscription(row).island.equals(island)) {
+        store.delete(row.key());
+      }
+    }
+    return page.next();
   }
 
   private static byte[] key(Subscription subscription, Name watched) {

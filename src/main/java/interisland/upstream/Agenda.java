@@ -69,6 +69,14 @@ public final class Agenda {
     }
   }
 
+  /** Forgets a name that waits. A job that is under way decides for itself. */
+  public void remove(Name name) {
+    Slot old = waiting.remove(name);
+    if (old != null) {
+      queue.remove(old);
+    }
+  }
+
   /** Starts what is due. Call it often. */
   @SuppressWarnings("FutureReturnValueIgnored") // a job never fails
   public void run() {

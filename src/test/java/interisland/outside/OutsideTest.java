@@ -9,6 +9,7 @@ import interisland.federation.Party;
 import interisland.health.Alarms;
 import interisland.lookup.Answer.Status;
 import interisland.lookup.Lookup;
+import interisland.partial.Turn;
 import interisland.ticket.Island;
 import interisland.upstream.DnsClient;
 import interisland.upstream.ScriptedDialer;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -206,6 +208,8 @@ class OutsideTest {
   @Test
   void pastTheLimitTicketsAreAnsweredRefused() {
     open(1);
+    earth.replica.await(
+        earth.replica.state.propose(new OutsideCommand.Preload(List.of(Name.of("www.earth.")))));
     fetch(mars, "www.earth.");
     for (Island island : List.of(earth, mars)) {
       String ticket = island.ask("other.earth.");
@@ -216,6 +220,40 @@ class OutsideTest {
     open(2);
     fetch(mars, "other.earth.");
     assertThat(mars.records("other.earth.")).hasSize(1);
+  }
+
+  @Test
+  void oneHostsJunkGivesWayToOtherHostsNames(@TempDir Path folder) {
+    want("www.earth.", 0);
+    IntStream.range(0, 1000).forEach(i -> want("junk" + i + ".earth.", i));
+    world.scheduler.runFor(15_000);
+    earth.replica.restart(folder);
+    want("other.earth.", 3);
+    want("slow.earth.", 3);
+    IntStream.range(1000, 2000).forEach(i -> want("junk" + i + ".earth.", i));
+    world.scheduler.runFor(15_000);
+
+    assertThat(List.of("www.earth.", "other.earth.", "slow.earth."))
+        .allMatch(name -> mars.records(name).size() == 1);
+    assertThat(outside.standings().getFirst().names()).isEqualTo(100);
+    assertThat(mars.zone("earth").names())
+        .containsExactlyInAnyOrderElementsOf(earth.zone("earth").names());
+    assertThat(mars.partials.names()).as("no name is still awaited").isEqualTo(100);
+  }
+
+  private void want(String name, int earlierTickets) {
+    Turn turn = Turn.of(0, earlierTickets);
+    mars.replica.entry(() -> mars.partials.want(Name.of(name), Type.A, false, turn));
+  }
+
+  @Test
+  void theTicketOfANameThatNeverResolvesEndsThoughNoOtherIsAskedFor() {
+    broken.add("never.earth.");
+    String ticket = mars.ask("never.earth.");
+    world.settle();
+    world.skippedMs += 3 * DAY_MS;
+    world.settle();
+    assertThat(mars.slip(ticket).homeless()).isTrue();
   }
 
   @Test

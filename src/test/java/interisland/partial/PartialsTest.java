@@ -236,7 +236,7 @@ class PartialsTest {
     Zone model = Island.build("out.earth.", 5, "x.out.earth. 60 IN A 192.0.2.8");
     Zone like = earth.zone("earth.");
     List<Name> wanted = new ArrayList<>();
-    earth.partials.resolveWith((zone, missing) -> wanted.add(missing));
+    earth.partials.resolveWith((zone, missing, turn) -> wanted.add(missing));
     earth.replica.entry(() -> earth.zones.installPartial(apex, like.info(), like.head()));
     String id = mars.ask("x.out.earth");
     world.settle();

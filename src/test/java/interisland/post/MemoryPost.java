@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A post for tests of its users: letters cross after a delay, and wait while a link is closed. */
@@ -26,6 +27,12 @@ public final class MemoryPost implements Post {
 
     /** Whether an unreadable letter is discarded, as the real post does, or fails the test. */
     public boolean discards;
+
+    /** Which letters never arrive. */
+    public Predicate<Letter> lost = _ -> false;
+
+    /** If above 0, the rate of each island's link. */
+    public long bytesPerSecond;
 
     /** What becomes of each letter that is sent. */
     public UnaryOperator<Letter> damage = letter -> letter;
@@ -64,6 +71,7 @@ public final class MemoryPost implements Post {
   private final LocalReplica replica;
   private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
   private final List<Waiting> queued = new ArrayList<>();
+  private long busyUntilNanos;
 
   private MemoryPost(Network network, LocalReplica replica) {
     this.network = network;
@@ -115,13 +123,25 @@ public final class MemoryPost implements Post {
     assertThat(bytes.length).isLessThanOrEqualTo(MAX_LETTER_BYTES);
     Letter letter = network.damage.apply(new Letter(replica.state.island(), to, channel, bytes));
     network.sent.add(letter);
-    long dueNanos = replica.state.loop().nanos() + network.delayMs * 1_000_000;
-    queued.add(new Waiting(Math.max(dueNanos, network.notBeforeNanos), letter));
+    long leavesNanos = replica.state.loop().nanos();
+    if (network.bytesPerSecond > 0) {
+      leavesNanos = Math.max(leavesNanos, busyUntilNanos);
+      leavesNanos += bytes.length * 1_000_000_000L / network.bytesPerSecond;
+      busyUntilNanos = leavesNanos;
+    }
+    long dueNanos = leavesNanos + network.delayMs * 1_000_000;
+    if (!network.lost.test(letter)) {
+      queued.add(new Waiting(Math.max(dueNanos, network.notBeforeNanos), letter));
+    }
   }
 
   @Override
   public long room(String to, Channel channel) {
-    return network.open.test(replica.state.island(), to) ? MAX_LETTER_BYTES / 2 : 0;
+    if (!network.open.test(replica.state.island(), to)
+        || busyUntilNanos > replica.state.loop().nanos() + 500_000_000) {
+      return 0;
+    }
+    return network.bytesPerSecond > 0 ? network.bytesPerSecond / 2 : MAX_LETTER_BYTES / 2;
   }
 
   @Override

@@ -145,7 +145,7 @@ final class Requests {
       if (piece[0] == LAST_PIECE) {
         letters.remove(stream);
         if (stream.channel == REQUEST) {
-          readLetter(stream, theirEpoch, new ByteReader(letter.toBytes()));
+          readLetter(stream, theirEpoch, letter.toBytes());
         } else {
           for (Name name : AnsweredNames.in(letter.toBytes())) {
             unusedReplies.merge(
@@ -158,15 +158,8 @@ final class Requests {
     }
   }
 
-  private void readLetter(Stream stream, long theirEpoch, ByteReader letter) {
-    letter.u8();
-    while (letter.remaining() > 0) {
-      boolean forget = letter.varint() == 1;
-      Name name = Name.fromWire(letter.sized());
-      if (forget) {
-        letter.sized();
-        continue;
-      }
+  private void readLetter(Stream stream, long theirEpoch, byte[] letter) {
+    for (Name name : AnsweredNames.askedIn(letter)) {
       names++;
       if (asked.add(new Asked(stream, name))) {
         continue;

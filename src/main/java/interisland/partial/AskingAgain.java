@@ -1,0 +1,109 @@
+package interisland.partial;
+
+import interisland.codec.Cbor;
+import interisland.dns.Name;
+import interisland.partial.Holdings.Holding;
+import interisland.partial.Origin.Wanted;
+import interisland.post.Post;
+import interisland.state.Replica;
+import interisland.store.Page;
+import interisland.store.Store;
+
+/**
+ * Goes through an origin's names, a slice at a time, and asks for each again. For the state loop.
+ */
+final class AskingAgain {
+  private static final int NAMES_AT_ONCE = 1000;
+
+  /** Which names. The constants' names are part of the disk format. */
+  enum Scope {
+    /** Outstanding names, after their queue was emptied. */
+    OUTSTANDING,
+    /** Outstanding names, of which the unsent are still queued. */
+    SENT,
+    HELD,
+    /** Held names, unless the origin can check them. */
+    UNCHECKED
+  }
+
+  private record Review(Scope scope, byte[] prefix, byte[] from) {
+    boolean isOfHeldNames() {
+      return scope == Scope.HELD || scope == Scope.UNCHECKED;
+    }
+  }
+
+  private final Replica replica;
+  private final Post post;
+
+  AskingAgain(Replica replica, Post post) {
+    this.replica = replica;
+    this.post = post;
+  }
+
+  void begin(Origin origin, Scope scope) {
+    boolean held = scope == Scope.HELD || scope == Scope.UNCHECKED;
+    begin(origin, scope, held ? Holdings.PREFIX : Table.OUTSTANDING.key(origin.island).toBytes());
+  }
+
+  void beginHeldIn(Origin origin, Name apex) {
+    begin(origin, Scope.HELD, Holdings.prefix(apex));
+  }
+
+  private void begin(Origin origin, Scope scope, byte[] prefix) {
+    byte[] review = Cbor.encode(new Review(scope, prefix, prefix));
+    if (replica.format() == 1) {
+      Page.walk(replica.store(), prefix, row -> ask(origin, scope, prefix, row));
+    } else if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
+      origin.reviews.add(review);
+    }
+  }
+
+  /** Whether requests must wait: one sent now would be taken for lost, and sent twice (P7). */
+  boolean holdsUpRequests(Origin origin) {
+    return !origin.reviews.isEmpty() && !first(origin).isOfHeldNames();
+  }
+
+  /** Held names are queued no faster than they leave, as each then counts twice to the limit. */
+  boolean isDue(Origin origin) {
+    return holdsUpRequests(origin)
+        || (!origin.reviews.isEmpty()
+            && origin.unsent.size() < NAMES_AT_ONCE
+            && post.room(origin.island, Post.Channel.REQUEST) > 0);
+  }
+
+  void step(Origin origin) {
+    if (origin.reviews.isEmpty()) {
+      return;
+    }
+    Review review = first(origin);
+    byte[] next = null;
+    if (review.scope != Scope.UNCHECKED || post.format(origin.island) == 1) {
+      Page page =
+          Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
+      page.rows().forEach(row -> ask(origin, review.scope, review.prefix, row));
+      next = page.next();
+    }
+    if (next == null) {
+      origin.reviews.dropFirst();
+    } else {
+      origin.reviews.replaceFirst(Cbor.encode(new Review(review.scope, review.prefix, next)));
+    }
+  }
+
+  private static void ask(Origin origin, Scope scope, byte[] prefix, Page.Row row) {
+    if (scope == Scope.OUTSTANDING || scope == Scope.SENT) {
+      Wanted wanted = Wanted.read(row.value());
+      boolean queued = scope == Scope.SENT && wanted.sentAt() == 0;
+      origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted, queued);
+    } else {
+      Holding holding = Holding.of(row);
+      if (holding.origin().equals(origin.island) || prefix.length > Holdings.PREFIX.length) {
+        origin.ask(holding.held().name(), Turn.LAST, false);
+      }
+    }
+  }
+
+  private static Review first(Origin origin) {
+    return Cbor.decode(origin.reviews.first(), Review.class);
+  }
+}
