@@ -34,7 +34,7 @@ class ArchitectureTest {
 
   /** The classes inside core packages that own a socket, a thread or a source of randomness. */
   private static final String ADAPTERS =
-      ".*\\.(FencePort|JdkCurves|PeerAddresses|RelayProcess|UdpWire|SocketDialer|OffHeap|SecretHash)(\\$.*)?";
+      ".*\\.(FencePort|JdkCurves|PeerAddresses|RelayProcess|RelayReport|UdpWire|SocketDialer|OffHeap|SecretHash)(\\$.*)?";
 
   private static final DescribedPredicate<JavaClass> IN_A_CORE =
       resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));

@@ -2,7 +2,6 @@ package interisland.admin;
 
 import interisland.consensus.ClusterStatus;
 import interisland.consensus.ReplicatedLog;
-import interisland.directory.Directory;
 import interisland.gateway.Gateway;
 import interisland.gateway.Island;
 import interisland.health.Alarms;
@@ -11,8 +10,8 @@ import interisland.health.Conditions;
 import interisland.health.Health;
 import interisland.health.Refusal;
 import interisland.http.Call;
-import interisland.post.PostOffice;
 import interisland.post.PostStatus;
+import interisland.time.Loop;
 import interisland.time.MissionClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +46,7 @@ public final class HealthWatch {
   private long answeredMs = startedMs;
   private long ledMs = startedMs;
 
-  // The polling thread owns these.
-  private @Nullable Reach reach;
-  private long watchedSince;
+  /** The polling thread owns it. */
   private Health logged = new Health("", "", List.of());
 
   public HealthWatch(Gateway gateway) {
@@ -58,8 +54,8 @@ public final class HealthWatch {
     island = gateway.identity().island();
     node = gateway.identity().self().name();
     alarms = gateway.island().state().alarms();
-    cluster = new Conditions(alarms);
-    links = new Conditions(alarms);
+    cluster = new Conditions(alarms, 1);
+    links = new Conditions(alarms, LinkHealth.LOOKS);
   }
 
   public synchronized Health health() {
@@ -132,29 +128,19 @@ public final class HealthWatch {
   private void judgeLinks() {
     Island parts = gateway.island();
     MissionClock clock = parts.state().clock();
-    if (gateway.cluster().role() == ReplicatedLog.Role.CATCHING_UP) {
-      links.set(List.of());
-      return;
-    }
-    watchedSince = watchedSince == 0 ? clock.now() : watchedSince;
     if (gateway.cluster().role() != ReplicatedLog.Role.LEADER) {
       links.set(List.of());
       return;
     }
-    Directory directory = parts.directory();
-    if (reach == null
-        || !reach.routes.equals(directory.routes())
-        || !reach.federation.equals(directory.federation())) {
-      reach = new Reach(island, directory.federation(), directory.routes());
-    }
+    Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
     try {
+      CompletableFuture<Island> here = CompletableFuture.completedFuture(parts);
+      Loop loop = parts.state().loop();
+      var pulses = here.thenApplyAsync(each -> each.feeds().pulses(), loop);
       PostStatus post =
-          Call.await(
-              CompletableFuture.completedFuture(parts.post())
-                  .thenComposeAsync(PostOffice::status, parts.state().loop()),
-              PATIENCE);
+          Call.await(here.thenComposeAsync(each -> each.post().status(), loop), PATIENCE);
       long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
-      links.set(reach.alarms(post, clock.now(), watchedSince, margin));
+      links.set(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
     } catch (Refusal busy) {
       LOG.debug("the links were not judged", busy);
     }

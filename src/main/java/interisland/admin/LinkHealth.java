@@ -10,6 +10,11 @@ import java.util.List;
 
 /** What a gateway or a relay reports of its own links. */
 public final class LinkHealth {
+  /**
+   * An alarm about a link waits for this many looks, a second apart: a clock may just have moved.
+   */
+  public static final int LOOKS = 5;
+
   private LinkHealth() {}
 
   /** A neighbour that has no contact left is the plan's trouble, and not the link's. */

@@ -2,13 +2,16 @@ package interisland.admin;
 
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.feed.Feeds;
 import interisland.health.Alarms.Alarm;
 import interisland.plan.Route;
 import interisland.plan.Routes;
 import interisland.post.PostStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,58 +20,60 @@ import java.util.stream.Collectors;
 
 /** Judges by one plan whether an island can reach the others, and hears them. Immutable. */
 final class Reach {
-  /** An upstream sends a heartbeat at least this often while its link is open. */
+  /** An origin sends a heartbeat at least this often while its link is open. */
   private static final long QUIET_MS = Duration.ofMinutes(5).toMillis();
 
-  final Routes routes;
-  final Federation federation;
-  private final String self;
-  private final List<String> others;
+  /** A hub's feeds take turns. */
+  private static final long HUB_QUIET_MS = Duration.ofHours(2).toMillis();
 
-  /** The islands that feeds come from. Only they are sure to speak unasked. */
-  private final List<String> upstreams;
+  private final String self;
+  private final Routes routes;
+  private final List<String> others;
 
   Reach(String self, Federation federation, Routes routes) {
     this.self = self;
-    this.federation = federation;
     this.routes = routes;
-    Set<String> islands =
+    others =
         federation.parties().stream()
-            .filter(party -> party.kind() == Party.Kind.ISLAND)
+            .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
             .map(Party::name)
-            .collect(Collectors.toSet());
-    others = islands.stream().filter(name -> !name.equals(self)).sorted().toList();
-    upstreams =
-        others.stream()
-            .flatMap(origin -> routes.upstream(origin, self, islands::contains).stream())
-            .distinct()
+            .sorted()
             .toList();
   }
 
-  /**
-   * @param watchedSince stands in for the last word of an island that was never heard
-   * @param marginMs how late a heartbeat may be
-   */
-  List<Alarm> alarms(PostStatus post, long now, long watchedSince, long marginMs) {
+  /** The margin is how late a heartbeat may be. */
+  List<Alarm> alarms(PostStatus post, List<Feeds.Pulse> pulses, long now, long marginMs) {
     List<Alarm> found =
         new ArrayList<>(LinkHealth.silent(self, post.neighbours(), routes.plan(), now));
+    Set<String> judged = new HashSet<>();
+    found.forEach(alarm -> judged.add(alarm.subject()));
     List<String> cutOff = others.stream().filter(island -> !isConnected(island, now)).toList();
     if (!cutOff.isEmpty()) {
       found.add(LinkHealth.planEnded(self, cutOff));
+      judged.addAll(cutOff);
     }
     Map<String, Long> heard = new HashMap<>();
     post.destinations().forEach(each -> heard.put(each.island(), each.heardAt()));
-    for (String island : upstreams) {
-      if (cutOff.contains(island) || found.stream().anyMatch(a -> a.subject().equals(island))) {
-        continue;
+    // Each upstream is judged by one feed: its own, or else the liveliest that it passes on.
+    Comparator<Feeds.Pulse> order =
+        Comparator.comparing(Reach::isPassedOn).thenComparingLong(pulse -> -pulse.time());
+    for (Feeds.Pulse pulse : pulses.stream().sorted(order).toList()) {
+      if (judged.add(pulse.upstream())) {
+        long heardAt = Math.max(pulse.time(), heard.getOrDefault(pulse.upstream(), 0L));
+        long nextBeat = heardAt + (isPassedOn(pulse) ? HUB_QUIET_MS : QUIET_MS) + marginMs;
+        if (nextBeat < now) {
+          routes
+              .route(pulse.origin(), self, nextBeat)
+              .filter(route -> route.arrivalMs() + marginMs < now)
+              .ifPresent(route -> found.add(silent(pulse.origin(), heardAt, route)));
+        }
       }
-      long heardAt = heard.getOrDefault(island, 0L);
-      routes
-          .route(island, self, (heardAt == 0 ? watchedSince : heardAt) + QUIET_MS + marginMs)
-          .filter(route -> route.arrivalMs() + marginMs < now)
-          .ifPresent(route -> found.add(silent(island, heardAt, route)));
     }
     return found;
+  }
+
+  private static boolean isPassedOn(Feeds.Pulse pulse) {
+    return !pulse.origin().equals(pulse.upstream());
   }
 
   /** Most links run both ways, which saves a search from each island. */

@@ -35,6 +35,7 @@ final class Commands {
           FeedCommands.Trace.class,
           FeedCommands.Refill.class,
           FeedCommands.Adopt.class,
+          FeedCommands.ServeStale.class,
           ZoneCommands.Rewind.class,
           FeedCommands.Dismiss.class,
           FeedCommands.TicketLimit.class,

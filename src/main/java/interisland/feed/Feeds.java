@@ -16,6 +16,7 @@ import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +187,23 @@ public final class Feeds implements Subject<FeedCommand> {
 
   private Founding founding() {
     return new Founding(context, registry(), serving, replicas, reporter);
+  }
+
+  /** An origin, the island that its feed comes from, and the time in its last heartbeat. */
+  public record Pulse(String origin, String upstream, long time) {}
+
+  /** The origins that are followed and have been heard. Unlike the status, this walks no zones. */
+  public List<Pulse> pulses() {
+    return registry().feeds.values().stream()
+        .filter(feed -> !feed.own && registry().topology().isIsland(feed.origin))
+        .filter(feed -> feed.state.beat.time() > 0)
+        .map(
+            feed ->
+                new Pulse(
+                    feed.origin,
+                    Objects.requireNonNullElse(feed.state.upstream, feed.origin),
+                    feed.state.beat.time()))
+        .toList();
   }
 
   public FeedStatus status() {

@@ -1,26 +1,38 @@
 package interisland.health;
 
 import interisland.health.Alarms.Alarm;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Alarms that one judge works out afresh each time it looks. One thread at a time may use it. */
 public final class Conditions {
-  private final Alarms alarms;
-  private List<Alarm> raised = List.of();
+  private record Key(String kind, String subject) {}
 
-  public Conditions(Alarms alarms) {
+  private final Alarms alarms;
+  private final int looks;
+  private Map<Key, Integer> seen = Map.of();
+
+  /** An alarm is raised once it has been found at so many looks in a row. */
+  public Conditions(Alarms alarms, int looks) {
     this.alarms = alarms;
+    this.looks = looks;
   }
 
-  /** Raises these, and clears the others that it had raised. */
+  /** Takes what one look has found, and clears the rest. */
   public void set(List<Alarm> found) {
-    for (Alarm old : raised) {
-      if (found.stream()
-          .noneMatch(now -> now.kind().equals(old.kind()) && now.subject().equals(old.subject()))) {
-        alarms.clear(old.kind(), old.subject());
+    Map<Key, Integer> next = new HashMap<>();
+    for (Alarm alarm : found) {
+      Key key = new Key(alarm.kind(), alarm.subject());
+      int times = Math.min(looks, seen.getOrDefault(key, 0) + 1);
+      next.put(key, times);
+      if (times == looks) {
+        alarms.raise(alarm.kind(), alarm.subject(), alarm.cause());
       }
     }
-    found.forEach(alarm -> alarms.raise(alarm.kind(), alarm.subject(), alarm.cause()));
-    raised = found;
+    seen.keySet().stream()
+        .filter(key -> !next.containsKey(key))
+        .forEach(key -> alarms.clear(key.kind, key.subject));
+    seen = next;
   }
 }

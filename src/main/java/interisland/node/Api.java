@@ -26,10 +26,18 @@ import java.util.Optional;
 
 /** Puts a gateway's groups of HTTP routes together. */
 final class Api {
+  private static final int WAITS = 75;
+  private static final int WAIT_MS = 20;
+
   private Api() {}
 
+  /** Starting the server takes CPU from the first DNS answer, so it waits a little for that. */
   static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health)
-      throws IOException {
+      throws IOException, InterruptedException {
+    for (int waits = 0; waits < WAITS && !gateway.fence().mayAnswer(); waits++) {
+      Thread.sleep(WAIT_MS);
+    }
+    Thread.sleep(WAIT_MS);
     GatewayConfig.Tls tls = config.httpTls().orElse(null);
     return new ApiServer(
         config.http(),

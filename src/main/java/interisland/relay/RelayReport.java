@@ -37,7 +37,7 @@ final class RelayReport implements RouteGroup {
     this.relay = relay;
     this.directory = directory;
     this.node = node;
-    links = new Conditions(node.alarms());
+    links = new Conditions(node.alarms(), LinkHealth.LOOKS);
   }
 
   /** Raises and clears the links' alarms. The link loop calls it. */
@@ -92,14 +92,12 @@ final class RelayReport implements RouteGroup {
     call.requireNetwork();
     return Call.await(
         CompletableFuture.supplyAsync(
-            () -> {
-              judge();
-              return new Reading(
-                  Health.of(name, name, true, Map.of(name, node.alarms().active())),
-                  relay.parcels(),
-                  relay.link().status(),
-                  directory.status());
-            },
+            () ->
+                new Reading(
+                    Health.of(name, name, true, Map.of(name, node.alarms().active())),
+                    relay.parcels(),
+                    relay.link().status(),
+                    directory.status()),
             node.loop()));
   }
 }

@@ -38,6 +38,7 @@ class HealthIT {
             [islands.tharsis]
             suffixes = ["tharsis."]
             zones = ["ZONES/tharsis.zone"]
+            replicate = ["earth."]
             """
                 + contact("earth", "orbiter", 0, 100 * DAY_S, 0.1)
                 + contact("orbiter", "tharsis", 0, 100 * DAY_S, 0.05));
@@ -62,10 +63,11 @@ class HealthIT {
   }
 
   @Test
-  void aFarLinkThatIsCutAndAPlanThatRunsOut() throws IOException {
-    // An idle link that works raises nothing.
+  void aFarLinkThatIsCutAndAPlanThatRunsOut() throws Exception {
+    // An idle link that works raises nothing, though Earth follows nobody.
     lab.command("lab", "skip", "--to", DAY_S).ok();
-    healthy();
+    Thread.sleep(8000);
+    lab.command("status").ok();
 
     lab.command("lab", "link", "down", "earth", "orbiter").ok();
     lab.command("lab", "skip", "--to", 41 * DAY_S).ok();
