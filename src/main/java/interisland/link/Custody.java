@@ -5,6 +5,7 @@ import interisland.codec.Cbor;
 import interisland.store.Keyspace;
 import interisland.store.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,12 @@ public final class Custody {
   /** What a link starts from. */
   public record Snapshot(SortedMap<Lane, Ranges> held, List<Flight> flights, List<String> silent) {}
 
+  /** Makes parcels from references, on any thread. */
+  public interface Maker {
+    /** The same bytes each time, or null once the parcel need not go. */
+    @Nullable Parcel make(byte[] reference);
+  }
+
   private record Shelf(Lane lane, long next, Ranges held) {}
 
   /** Post has the other tables of the keyspace. */
@@ -35,10 +42,16 @@ public final class Custody {
   private static final byte[] SILENT = Keyspace.POST.key(7).toBytes();
   private static final int SHARED = 0x80;
 
+  /**
+   * The first byte of a reference. A parcel starts with its source, and no party has this number.
+   */
+  private static final byte REFERENCE = 0;
+
   private static final int MAX_SINGLE_DELETES = 256;
 
   private final Store store;
   private final long limit;
+  private final Maker maker;
   // An empty shelf stays, so that an index is never used twice and a late release is harmless.
   private final Map<Lane, Shelf> shelves = new TreeMap<>();
   private final Set<Lane> changed = new TreeSet<>();
@@ -47,6 +60,11 @@ public final class Custody {
   private long parcels;
 
   public Custody(Store store, long limit) {
+    this(store, limit, _ -> null);
+  }
+
+  public Custody(Store store, long limit, Maker maker) {
+    this.maker = maker;
     this.store = store;
     this.limit = limit;
   }
@@ -76,8 +94,17 @@ public final class Custody {
 
   /** Returns the parcel's index in its lane. */
   public long add(Lane lane, Parcel parcel) {
+    return add(lane, parcel.toBytes());
+  }
+
+  /** Holds a parcel of our own as a reference, from which it is made each time that it is read. */
+  public long addReference(Lane lane, byte[] reference) {
+    return add(lane, new ByteWriter().u8(REFERENCE).raw(reference).toBytes());
+  }
+
+  private long add(Lane lane, byte[] row) {
     Shelf shelf = shelf(lane);
-    store.put(key(PARCELS, lane).u64(shelf.next()).toBytes(), parcel.toBytes());
+    store.put(key(PARCELS, lane).u64(shelf.next()).toBytes(), row);
     shelf.held().add(shelf.next());
     shelves.put(lane, new Shelf(lane, shelf.next() + 1, shelf.held()));
     changed.add(lane);
@@ -99,7 +126,12 @@ public final class Custody {
   }
 
   byte @Nullable [] read(Lane lane, long index) {
-    return store.get(key(PARCELS, lane).u64(index).toBytes());
+    byte[] row = store.get(key(PARCELS, lane).u64(index).toBytes());
+    if (row == null || row[0] != REFERENCE) {
+      return row;
+    }
+    Parcel parcel = maker.make(Arrays.copyOfRange(row, 1, row.length));
+    return parcel == null ? null : parcel.toBytes();
   }
 
   /** The neighbours that the sender last reported silent. */

@@ -42,6 +42,7 @@ final class Inbound {
   private long unreported = Ranges.LIMIT;
   private int reportsOwed;
   private boolean asked;
+  private boolean news;
   private long askedAt;
   private long savedAllAt;
   private long reportedAt;
@@ -82,6 +83,7 @@ final class Inbound {
 
   void settled(long sequence, boolean durable, long now) {
     activeAt = now;
+    news = true;
     unsaved.remove(sequence, sequence + 1);
     reportsOwed = Math.clamp(reportsOwed + 2L, MIN_REPEATS, MAX_REPEATS);
     if (durable) {
@@ -97,13 +99,19 @@ final class Inbound {
     return reportsOwed > 0 || asked || !unsaved.isEmpty();
   }
 
+  /** Whether there is no news, and a later report is sure to repeat the last. */
+  boolean awaitsSaving() {
+    return !unsaved.isEmpty() && !news && !asked;
+  }
+
   boolean reportDue(long now, long intervalMs, boolean shortHop) {
     // A repair that came just after a report was sent before that could arrive.
     asked &= shortHop && Math.abs(askedAt - reportedAt) >= intervalMs;
     boolean saving =
         !unsaved.isEmpty()
             && (!shortHop || Math.abs(now - savedAllAt) >= SAVING_INTERVALS * intervalMs);
-    return (reportsOwed > 0 || asked || saving) && Math.abs(now - reportedAt) >= intervalMs;
+    long pause = shortHop && awaitsSaving() ? SAVING_INTERVALS * intervalMs : intervalMs;
+    return (reportsOwed > 0 || asked || saving) && Math.abs(now - reportedAt) >= pause;
   }
 
   Frame.Report report(long now, boolean shortHop) {
@@ -117,6 +125,7 @@ final class Inbound {
     int repeats = shortHop && reportsOwed <= SPARED_REPEATS ? 0 : reportsOwed - 1;
     reportsOwed = Math.max(advanced && !part.isEmpty() ? MIN_REPEATS : 0, repeats);
     asked = false;
+    news = advanced && !part.isEmpty();
     reportedAt = now;
     return new Frame.Report(
         session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);

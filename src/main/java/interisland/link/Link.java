@@ -232,7 +232,9 @@ public final class Link {
 
   private boolean arrived(Arrival arrival) {
     try {
-      var _ = Crate.of(Parcel.read(arrival.parcel()));
+      if (Crate.of(Parcel.read(arrival.parcel())).label().source() == 0) {
+        throw new MalformedException("a parcel has no source");
+      }
     } catch (MalformedException _) {
       envelopes.complain(arrival.neighbour(), "it sends malformed parcels", node.clock().now());
       return false;
@@ -315,7 +317,7 @@ public final class Link {
     }
     Frame frame = neighbour.next(window, now);
     if (frame == null) {
-      return neighbour.receiver.hasWork() ? BUSY_POLL_MS : POLL_MS;
+      return neighbour.receiver.isPressed() ? BUSY_POLL_MS : POLL_MS;
     }
     byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
     pacer.sent(window, datagram.length);

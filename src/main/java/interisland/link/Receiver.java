@@ -53,6 +53,12 @@ final class Receiver {
     return probed || sessions.values().stream().anyMatch(Inbound::owesReport);
   }
 
+  /** Whether it has work that may fall due before the next parcel is saved. */
+  boolean isPressed() {
+    return probed
+        || sessions.values().stream().anyMatch(each -> each.owesReport() && !each.awaitsSaving());
+  }
+
   @Nullable Frame next(Window window, Timing timing, long now) {
     long interval =
         Math.max(

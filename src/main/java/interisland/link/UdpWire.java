@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -137,9 +138,12 @@ public final class UdpWire implements Wire, AutoCloseable {
 
   private void receive(Loop loop, Function<byte[], Optional<String>> link) {
     ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
+    Gathering gathering = new Gathering();
     while (channel.isOpen()) {
       try {
+        long asked = System.nanoTime();
         SocketAddress from = channel.receive(buffer.clear());
+        LockSupport.parkNanos(gathering.pauseAfter(asked, System.nanoTime()));
         byte[] datagram = new byte[buffer.flip().remaining()];
         buffer.get(datagram);
         if (waiting.tryAcquire()) {

@@ -1,16 +1,20 @@
 package interisland.post;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.consensus.ReplicatedLog;
 import interisland.link.Arrival;
 import interisland.link.Link;
 import interisland.link.Parcel;
 import interisland.link.Progress;
+import interisland.link.Topology;
 import interisland.state.Replica;
 import interisland.time.Loop;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Parcels that have reached this node and are not yet in the log. Every gateway hears a ground
@@ -26,8 +30,18 @@ final class Intake implements Link.Keeper {
   private static final long FOLLOWER_PATIENCE_MS = 1000;
   private static final long POLL_MS = 100;
 
-  /** Gathers a few datagrams into each log entry. */
+  /** Of our own letters, which the command also applies: about three segments of a feed. */
+  private static final int BATCH_PIECES = 56;
+
+  /**
+   * A command costs far more than a parcel, so the next gathers for this long for each parcel of
+   * the last, and at most twice as long as that did. A flow of over 100 a second thus fills its
+   * commands, and a trickle waits little.
+   */
   private static final long GATHER_MS = 10;
+
+  private static final long MAX_URGENT_GATHER_MS = 50;
+  private static final long MAX_BULK_GATHER_MS = 300;
 
   /** After a lull, only what was sent together is gathered. */
   private static final long FIRST_GATHER_MS = 2;
@@ -45,19 +59,29 @@ final class Intake implements Link.Keeper {
   /** Each has at most one command under way. */
   private static final class Line {
     final Map<Id, Waiting> waiting = new LinkedHashMap<>();
-    boolean busy;
+    final long maxGatherMs;
+    boolean proposing;
+    long dueAt = Long.MAX_VALUE;
     long lullAt = Long.MIN_VALUE;
+    long gatherMs;
+    long proposedAt;
+
+    Line(long maxGatherMs) {
+      this.maxGatherMs = maxGatherMs;
+    }
   }
 
   private final Replica replica;
   private final Loop loop;
+  private final Supplier<Topology> topology;
   private final long proposer;
-  private final Line urgent = new Line();
-  private final Line bulk = new Line();
+  private final Line urgent = new Line(MAX_URGENT_GATHER_MS);
+  private final Line bulk = new Line(MAX_BULK_GATHER_MS);
   private final Map<String, Long> takenByOthersAt = new HashMap<>();
   private long term;
 
-  Intake(Replica replica, Loop loop, long proposer) {
+  Intake(Replica replica, Loop loop, long proposer, Supplier<Topology> topology) {
+    this.topology = topology;
     this.replica = replica;
     this.loop = loop;
     this.proposer = proposer;
@@ -70,7 +94,8 @@ final class Intake implements Link.Keeper {
       return false;
     }
     line.waiting.put(Id.of(arrival), new Waiting(arrival, millis()));
-    proposeIn(millis() >= line.lullAt ? FIRST_GATHER_MS : GATHER_MS, line);
+    line.gatherMs = millis() >= line.lullAt ? FIRST_GATHER_MS : line.gatherMs;
+    proposeIn(line.waiting.size() == BATCH_PIECES && leads() ? 0 : line.gatherMs, line);
     line.lullAt = millis() + LULL_MS;
     return true;
   }
@@ -87,7 +112,7 @@ final class Intake implements Link.Keeper {
             .propose(sent)
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null && replica.log().role() == ReplicatedLog.Role.LEADER) {
+                  if (failure != null && leads()) {
                     loop.schedule(POLL_MS, () -> report(sent));
                   }
                 });
@@ -107,43 +132,71 @@ final class Intake implements Link.Keeper {
   }
 
   private void proposeIn(long delayMs, Line line) {
-    if (!line.busy && !line.waiting.isEmpty()) {
-      line.busy = true;
-      loop.schedule(delayMs, () -> propose(line));
+    long at = millis() + delayMs;
+    if (!line.proposing && !line.waiting.isEmpty() && at < line.dueAt) {
+      line.dueAt = at;
+      loop.schedule(
+          delayMs,
+          () -> {
+            if (line.dueAt == at) {
+              line.dueAt = Long.MAX_VALUE;
+              propose(line);
+            }
+          });
     }
   }
 
   private void propose(Line line) {
-    boolean leads = replica.log().role() == ReplicatedLog.Role.LEADER;
-    long before = millis() - FOLLOWER_PATIENCE_MS;
     List<Arrival> batch =
         line.waiting.values().stream()
             .limit(BATCH)
-            .filter(
-                waiting ->
-                    leads
-                        || (waiting.since < before
-                            && takenByOthersAt.getOrDefault(waiting.arrival.neighbour(), before)
-                                <= before))
+            .filter(waiting -> leads() || isNeglected(waiting))
             .map(Waiting::arrival)
             .toList();
     if (batch.isEmpty() || replica.log().diskNearlyFull()) {
-      carryOn(POLL_MS, line);
+      line.gatherMs = POLL_MS;
+      proposeIn(POLL_MS, line);
       return;
     }
+    // In a fast lab, parcels are waited for no longer in mission time.
+    long most = Math.max(GATHER_MS, (long) (line.maxGatherMs / replica.clock().speed()));
+    most = Math.clamp(2 * (millis() - line.proposedAt), GATHER_MS, most);
+    line.gatherMs = Math.min(most, GATHER_MS * batch.size());
+    line.proposedAt = millis();
+    line.proposing = true;
     var _ =
         replica
-            .propose(new PostCommand.Receive(proposer, batch))
+            .propose(command(batch, line))
             .whenCompleteAsync(
-                (_, failure) ->
-                    carryOn(
-                        failure != null ? POLL_MS : batch.size() == BATCH ? 0 : GATHER_MS, line),
+                (_, failure) -> {
+                  line.proposing = false;
+                  boolean full = line.waiting.size() >= BATCH_PIECES;
+                  proposeIn(failure != null ? POLL_MS : full ? 0 : line.gatherMs, line);
+                },
                 loop);
   }
 
-  private void carryOn(long delayMs, Line line) {
-    line.busy = false;
-    proposeIn(delayMs, line);
+  private PostCommand command(List<Arrival> batch, Line line) {
+    if (replica.format() < 2) {
+      return new PostCommand.Receive(proposer, batch);
+    }
+    Assembly assembly = new Assembly(topology.get());
+    for (int i = 0; i < batch.size() && !assembly.hasLettersOf(BATCH_PIECES); i++) {
+      assembly.add(batch.get(i));
+    }
+    long recent = millis() - line.maxGatherMs;
+    return assembly.finish(
+        proposer, first -> requireNonNull(line.waiting.get(Id.of(first))).since > recent);
+  }
+
+  private boolean isNeglected(Waiting waiting) {
+    long before = millis() - FOLLOWER_PATIENCE_MS;
+    return waiting.since < before
+        && takenByOthersAt.getOrDefault(waiting.arrival.neighbour(), before) <= before;
+  }
+
+  private boolean leads() {
+    return replica.log().role() == ReplicatedLog.Role.LEADER;
   }
 
   private long millis() {

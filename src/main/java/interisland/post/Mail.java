@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,9 @@ final class Mail {
 
   private static final int LEAST_WORK = 256;
 
+  /** Nobody waits on one letter of a feed, so a command takes this many times more of them. */
+  private static final int FEED_DISCOUNT = 4;
+
   private static final List<Post.Channel> BY_PRIORITY =
       CHANNELS.stream().sorted(Comparator.comparingInt(Mail::priority)).toList();
 
@@ -66,6 +70,7 @@ final class Mail {
   private final Map<Post.Channel, Post.Reader> readers = new EnumMap<>(Post.Channel.class);
   private final FadingAlarms badLetters;
   private long budget;
+  private long spent;
 
   Mail(
       Replica replica,
@@ -178,7 +183,7 @@ final class Mail {
     }
     keyAlarms.opened(from);
     try {
-      receive(correspondents.change(from), Sheet.read(plain));
+      receive(correspondents.change(from), Sheet.read(plain), this::keep);
     } catch (MalformedException e) {
       badLetters.raise(from, String.valueOf(e.getMessage()), replica.clock().now());
     }
@@ -194,27 +199,60 @@ final class Mail {
     }
   }
 
-  /** Delivers a bounded number of letters, down to this channel. */
-  void deliver(Post.Channel lowest) {
+  /** Takes what was opened, and delivers a bounded number of letters, down to this channel. */
+  void deliver(List<Run> runs, Post.Channel lowest) {
     budget = Post.WORK_A_COMMAND;
+    runs.forEach(this::receive);
     List<Correspondent> ready =
         correspondents.busy().stream().filter(Correspondent::hasLetter).toList();
     for (Post.Channel channel : BY_PRIORITY.subList(0, BY_PRIORITY.indexOf(lowest) + 1)) {
       for (Correspondent each : ready) {
         Correspondent them = correspondents.change(each.island);
         while (budget > 0 && them.on(channel).hasWholeLetter()) {
-          int bytes = deliverOne(them, channel);
-          budget -= Math.max(LEAST_WORK, bytes);
+          deliverKept(them, channel);
         }
       }
     }
   }
 
   void spend(long work) {
-    budget -= replica.format() > 1 ? work : 0;
+    spent += replica.format() > 1 ? work : 0;
   }
 
-  private void receive(Correspondent them, Sheet sheet) {
+  private void receive(Run run) {
+    if (!topology.get().knows(run.from())) {
+      return; // it has left the federation since
+    }
+    keyAlarms.opened(run.from());
+    try {
+      receive(
+          correspondents.change(run.from()),
+          Sheet.read(run.sheet()),
+          (them, piece) -> take(them, run, piece));
+    } catch (MalformedException e) {
+      badLetters.raise(run.from(), String.valueOf(e.getMessage()), replica.clock().now());
+    }
+  }
+
+  /** A whole letter that is next goes straight to its reader, and never into the store. */
+  private void take(Correspondent them, Run run, Sheet.Piece joined) {
+    Correspondent.Streams streams = them.on(joined.channel());
+    long end = joined.number() + run.pieces();
+    if (budget > 0
+        && joined.last()
+        && joined.renewed() == them.incomingRenewed
+        && joined.number() == streams.delivered
+        && streams.received.count(joined.number(), end) == 0) {
+      them.owesReceipt = true;
+      streams.received.add(joined.number(), end);
+      hand(them, joined.channel(), end, joined.bytes());
+    } else {
+      run.split(joined).forEach(piece -> keep(them, piece));
+    }
+  }
+
+  private void receive(
+      Correspondent them, Sheet sheet, BiConsumer<Correspondent, Sheet.Piece> pieces) {
     if (sheet.epoch() < them.theirEpoch) {
       return;
     }
@@ -239,7 +277,7 @@ final class Mail {
       return;
     }
     switch (sheet.body()) {
-      case Sheet.Piece piece -> keep(them, piece);
+      case Sheet.Piece piece -> pieces.accept(them, piece);
       case Sheet.Cover cover -> {
         if (keep(them, cover.head())) {
           enclosures.covered(them, cover);
@@ -323,7 +361,7 @@ final class Mail {
     announceRestart(them);
   }
 
-  private int deliverOne(Correspondent them, Post.Channel channel) {
+  private void deliverKept(Correspondent them, Post.Channel channel) {
     Correspondent.Streams streams = them.on(channel);
     Ranges.Run pieces = new Ranges.Run(streams.delivered, streams.ends.first() + 1);
     boolean tooLong = pieces.to() - pieces.from() > MAX_LETTER_PIECES;
@@ -332,15 +370,22 @@ final class Mail {
       letter.raw(requireNonNull(replica.store().get(inboxKey(them, channel, number))));
     }
     Custody.deleteRun(replica.store(), number -> inboxKey(them, channel, number), pieces);
-    streams.ends.remove(0, pieces.to());
-    streams.delivered = pieces.to();
-    streams.awaited.removeIf(rest -> rest.number() < pieces.to());
+    hand(them, channel, pieces.to(), tooLong ? null : letter.toBytes());
+  }
+
+  /** Delivers the letter that ends before this piece. Null stands for one that is too long. */
+  private void hand(Correspondent them, Post.Channel channel, long end, byte @Nullable [] letter) {
+    Correspondent.Streams streams = them.on(channel);
+    streams.ends.remove(0, end);
+    streams.delivered = end;
+    streams.awaited.removeIf(rest -> rest.number() < end);
     Post.Reader reader = readers.get(channel);
+    spent = Math.max(LEAST_WORK, letter == null ? 0 : letter.length);
     try {
-      if (tooLong || reader == null) {
-        throw new MalformedException(tooLong ? "it is too long" : "nothing here reads them");
+      if (letter == null || reader == null) {
+        throw new MalformedException(letter == null ? "it is too long" : "nothing here reads them");
       }
-      reader.read(them.island, letter.toBytes());
+      reader.read(them.island, letter);
     } catch (UncheckedIOException e) {
       throw e; // our own disk: other nodes will not have skipped the letter
     } catch (RuntimeException e) {
@@ -353,7 +398,8 @@ final class Mail {
         reader.discarded(them.island);
       }
     }
-    return letter.size();
+    boolean feed = channel == Post.Channel.DELTA || channel == Post.Channel.COPY;
+    budget -= feed && replica.format() > 1 ? spent / FEED_DISCOUNT : spent;
   }
 
   byte[] seal(Correspondent them, Sheet.Body body) {

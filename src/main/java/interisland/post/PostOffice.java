@@ -1,5 +1,7 @@
 package interisland.post;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.codec.Cbor;
 import interisland.consensus.ReplicatedLog;
 import interisland.federation.Federation;
@@ -45,7 +47,12 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private static final long ALARM_POLL_MS = 10_000;
   private static final byte[] SENDER = Keyspace.POST.key(6).toBytes();
 
-  private record Running(Link link, Intake intake, Loop loop) {}
+  private record Running(Link link, Intake intake, Loop loop) {
+    void settled(Arrival arrival, long proposer, boolean durable) {
+      intake.settled(arrival, proposer);
+      link.settled(arrival, durable);
+    }
+  }
 
   private final Replica replica;
   private final Supplier<Federation> federation;
@@ -56,7 +63,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   private final Correspondents correspondents;
   private final Mail mail;
   private final Circulars circulars;
-  private @Nullable Topology topology;
+  private volatile @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
   private Consumer<Parcel> noticeReader = _ -> {};
@@ -219,8 +226,10 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   @Override
   public Object apply(PostCommand command) {
     switch (command) {
-      case PostCommand.Receive receive -> take(receive);
-      case PostCommand.Deliver _ -> mail.deliver(Channel.COPY);
+      case PostCommand.Receive(long proposer, List<Arrival> arrivals) ->
+          admit(new PostCommand.Admit(proposer, List.of(), List.of(), arrivals));
+      case PostCommand.Admit admit -> admit(admit);
+      case PostCommand.Deliver _ -> mail.deliver(List.of(), Channel.COPY);
       case PostCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
       case PostCommand.Resend resend ->
           mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
@@ -296,7 +305,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
       if (running == null) {
         replica.background().execute(() -> WarmUp.run(known));
         term = surroundings.random().nextLong();
-        Intake intake = new Intake(replica, surroundings.loop(), term);
+        Intake intake = new Intake(replica, surroundings.loop(), term, this::lastTopology);
         running =
             new Running(
                 new Link(known, custody, intake, surroundings), intake, surroundings.loop());
@@ -307,16 +316,18 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     }
   }
 
-  private void take(PostCommand.Receive command) {
-    List<Boolean> kept = command.arrivals().stream().map(this::keep).toList();
-    mail.deliver(Channel.REPLY);
+  private void admit(PostCommand.Admit command) {
+    List<Boolean> kept = command.sealed().stream().map(this::keep).toList();
+    mail.deliver(command.runs(), replica.format() < 2 ? Channel.REPLY : Channel.COPY);
     Running now = running;
     if (now != null) {
       now.loop.execute(
           () -> {
+            for (PostCommand.Heard heard : command.heard()) {
+              heard.forEach(arrival -> now.settled(arrival, command.proposer(), true));
+            }
             for (int i = 0; i < kept.size(); i++) {
-              now.intake.settled(command.arrivals().get(i), command.proposer());
-              now.link.settled(command.arrivals().get(i), kept.get(i));
+              now.settled(command.sealed().get(i), command.proposer(), kept.get(i));
             }
           });
     }
@@ -367,16 +378,23 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     }
   }
 
+  /** For other threads, once the link runs. */
+  private Topology lastTopology() {
+    return requireNonNull(topology);
+  }
+
   private Topology topology() {
-    if (topology == null || !topology.isOf(federation.get(), routes.get(), keyring.get())) {
-      topology = new Topology(federation.get(), routes.get(), keyring.get());
+    Topology known = topology;
+    if (known == null || !known.isOf(federation.get(), routes.get(), keyring.get())) {
+      known = new Topology(federation.get(), routes.get(), keyring.get());
+      topology = known;
       transit.clearAlarms();
       replica.alarms().clear("unknown-party", "post");
       if (running != null) {
-        running.link.use(topology);
+        running.link.use(known);
       }
     }
-    return topology;
+    return known;
   }
 
   private PostStatus.Destination status(Correspondent them) {

@@ -19,7 +19,11 @@ final class WarmUp {
     List<Flight> flights = List.of(new Flight("", 0, 0, lane, 0, 0, 0));
 
     Stream.of(
-            new PostCommand.Receive(0, List.of(new Arrival("", 0, 0, new byte[0]))),
+            new PostCommand.Admit(
+                0,
+                List.of(new Run("", 0, new byte[0])),
+                List.of(new PostCommand.Heard("", 0, new byte[0])),
+                List.of(new Arrival("", 0, 0, new byte[0]))),
             new PostCommand.Deliver(),
             new PostCommand.Acknowledge(List.of()),
             new PostCommand.Sent(
