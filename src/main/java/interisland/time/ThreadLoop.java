@@ -1,11 +1,11 @@
 package interisland.time;
 
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A loop with a thread of its own. Whoever adds a task to an empty loop has the turn, and either
@@ -18,16 +18,30 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private static final long GRID_START = System.nanoTime();
 
-  private final ScheduledThreadPoolExecutor executor;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Its time counts from the grid's start. Those due together run in the order set. */
+  private record Timer(long due, long order, Runnable task) implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      return due != other.due ? Long.compare(due, other.due) : Long.compare(order, other.order);
+    }
+  }
+
+  private final Thread thread;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinished = new AtomicInteger();
+  private volatile boolean threadsTurn;
+  private volatile boolean closed;
+
+  // Written under the lock of the timers.
+  private final Queue<Timer> timers = new PriorityQueue<>();
+  private long timersSet;
+  private volatile long nextDue = NEVER;
 
   public ThreadLoop(String name) {
-    executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name(name).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::work);
+    thread.start();
   }
 
   @Override
@@ -46,9 +60,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // run() reports every failure
   public void schedule(long delayMs, Runnable task) {
-    executor.schedule(() -> add(task, 1), delayMs, TimeUnit.MILLISECONDS);
+    setTimer(
+        sinceStart() + TimeUnit.MILLISECONDS.toNanos(Math.min(delayMs, Integer.MAX_VALUE * 1000L)),
+        task);
   }
 
   /**
@@ -56,15 +71,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
    * of their thread. A run that is late is still followed by at least half the pause.
    */
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // run() reports every failure
   public void repeat(long pauseMs, Runnable task) {
     Runnable round =
         () -> {
           task.run();
           repeat(pauseMs, task);
         };
-    long delay = untilGrid(nanos() - GRID_START, TimeUnit.MILLISECONDS.toNanos(pauseMs));
-    executor.schedule(() -> add(round, 1), delay, TimeUnit.NANOSECONDS);
+    long now = sinceStart();
+    setTimer(now + untilGrid(now, TimeUnit.MILLISECONDS.toNanos(pauseMs)), round);
   }
 
   /** The time until the multiple of the pause that is nearest to a whole pause from now. */
@@ -72,25 +86,74 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return pause + pause / 2 - (now + pause / 2) % pause;
   }
 
+  private long sinceStart() {
+    return nanos() - GRID_START;
+  }
+
+  private void setTimer(long due, Runnable task) {
+    synchronized (timers) {
+      timers.add(new Timer(due, timersSet++, task));
+      if (due >= nextDue) {
+        return;
+      }
+      nextDue = due;
+    }
+    wake();
+  }
+
   private void add(Runnable task, int mayRun) {
-    if (executor.isShutdown()) {
+    if (closed) {
       return;
     }
     tasks.add(task);
-    if (unfinished.getAndIncrement() == 0) {
-      takeTurn(mayRun);
+    if (unfinished.getAndIncrement() > 0) {
+      return;
     }
-  }
-
-  /** The loop's thread runs one task a turn, so that timers fall due between them. */
-  private void takeTurn(int mayRun) {
     for (int i = 0; i < mayRun; i++) {
-      run(tasks.remove());
-      if (unfinished.decrementAndGet() == 0) {
+      if (!runNext()) {
         return;
       }
     }
-    executor.execute(() -> takeTurn(1));
+    threadsTurn = true;
+    wake();
+  }
+
+  private void wake() {
+    if (!Thread.currentThread().equals(thread)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Runs one task a turn, so that timers fall due between them. */
+  private void work() {
+    while (!closed) {
+      long left = nextDue - sinceStart();
+      if (left <= 0) {
+        add(takeTimer(), 0);
+      }
+      if (threadsTurn) {
+        threadsTurn = false;
+        if (runNext()) {
+          threadsTurn = true;
+        }
+      } else if (left > 0) {
+        LockSupport.parkNanos(left);
+      }
+    }
+  }
+
+  private Runnable takeTimer() {
+    synchronized (timers) {
+      Runnable task = timers.remove().task();
+      nextDue = timers.isEmpty() ? NEVER : timers.element().due();
+      return task;
+    }
+  }
+
+  /** Returns whether more tasks wait, and so the caller still has the turn. */
+  private boolean runNext() {
+    run(tasks.remove());
+    return unfinished.decrementAndGet() > 0;
   }
 
   private static void run(Runnable task) {
@@ -104,6 +167,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdownNow();
+    closed = true;
+    thread.interrupt();
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 
@@ -38,9 +39,12 @@ public final class Updater {
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
 
+  private record Showing(long position, CompletableFuture<Long> shown) {}
+
   private final Replica replica;
   private final RequestQueue queue;
   private final Views views;
+  private volatile @Nullable Showing showing;
 
   public Updater(UpdateSubject subject, Views views) {
     this.replica = subject.replica();
@@ -64,7 +68,7 @@ public final class Updater {
         stop = refusal;
         break;
       }
-      Zone recent = views.latest().zones().get(transaction.zone());
+      Zone recent = recent(transaction.zone());
       boolean large = transaction.bytes() > Pieces.BYTES;
       long own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
       large |=
@@ -122,8 +126,7 @@ public final class Updater {
     try {
       requireRoom(
           (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
-      return new LargeUpload(replica, transaction, views.latest().zones().get(transaction.zone()))
-          ::start;
+      return new LargeUpload(replica, transaction, recent(transaction.zone()))::start;
     } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
@@ -145,7 +148,7 @@ public final class Updater {
     } catch (Refusal refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    long weight = update.weight(views.latest().zones().get(update.zone()));
+    long weight = update.weight(recent(update.zone()));
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
@@ -198,8 +201,24 @@ public final class Updater {
                                 + refusal(failure).getMessage())));
   }
 
-  private CompletableFuture<View> visible() {
-    return views.readAtLeast(views.latest().position());
+  /** Null also on a node that has no view yet, where the log refuses the update. */
+  private @Nullable Zone recent(Name apex) {
+    try {
+      return views.latest().zones().get(apex);
+    } catch (Refusal starting) {
+      return null;
+    }
+  }
+
+  /** Once any read has shown a position, every later one does, so updates share a read. */
+  private CompletableFuture<Long> visible() {
+    long position = views.latest().position();
+    Showing last = showing;
+    if (last == null || last.position() != position || last.shown().isCompletedExceptionally()) {
+      last = new Showing(position, views.readAtLeast(position).thenApply(View::position));
+      showing = last;
+    }
+    return last.shown();
   }
 
   private static Refusal refusal(Throwable failure) {
