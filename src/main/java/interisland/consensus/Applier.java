@@ -3,13 +3,17 @@ package interisland.consensus;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.MalformedException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies committed entries from the log on disk, one a task, and writes checkpoints in the
@@ -19,9 +23,12 @@ final class Applier {
   /** Told on the raft loop. */
   interface Listener {
     /** A sealed checkpoint lies in scratch. */
-    void checkpointed(Checkpoint sealed, LogCost sinceLast);
+    void checkpointed(Checkpoint sealed, long logBytes);
 
     void checkpointFailed(RuntimeException cause);
+
+    /** The leader's effects after a position are wanted; see {@link Return}. */
+    void wantsEffects(long after);
 
     /** Applying has stopped, and needs a {@link #load}. */
     void failed(LogStore source, RuntimeException cause);
@@ -30,11 +37,12 @@ final class Applier {
   /** While work goes on, checkpoints that are not asked for take at most a tenth of the time. */
   private static final int REST_PER_CHECKPOINT = 9;
 
-  /** A burst is over once applying takes less than a twentieth of this time. */
-  private static final long LULL_MS = 200;
+  private static final long LULL_MS = 2000;
 
-  private static final long LULL_WORK_NANOS = LULL_MS * 1_000_000 / 20;
+  /** In a lull a checkpoint is due at this share of the usual work. */
+  private static final int LULL_DIVISOR = 4;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long RULING_MS = 100;
@@ -48,18 +56,23 @@ final class Applier {
   private final ReplicatedState state;
   private final Proposer proposer;
   private final FailedEntries failures;
+  private final EffectLog effects;
+  private final Stretches stretches;
   private final Listener listener;
   private final AtomicBoolean stepDue = new AtomicBoolean();
   private volatile @Nullable LogStore newestLog;
   private volatile long committed;
   private volatile long applied;
-  private volatile boolean held;
-  private final AtomicLong nanosSinceCheckpoint = new AtomicLong();
+  private volatile boolean returned;
   private volatile @Nullable Checkpoint newestCheckpoint;
 
   private @Nullable LogStore log;
   private boolean sound;
   private long bytesSinceCheckpoint;
+  private long savedReplayNanos;
+  private @Nullable Return returning;
+  private boolean watchingForLull;
+  private boolean lull;
   private long checkpointed;
   private long wanted;
   private long restUntilNanos;
@@ -84,6 +97,8 @@ final class Applier {
     this.proposer = proposer;
     this.failures = failures;
     this.listener = listener;
+    effects = new EffectLog(data.effects(), around);
+    stretches = new Stretches(state, effects);
     restUntilNanos = around.state().nanos();
   }
 
@@ -103,7 +118,6 @@ final class Applier {
   void load(LogStore source, Checkpoint checkpoint, PinnedCheckpoint pin) {
     newestLog = source;
     committed = 0;
-    held = false;
     published(checkpoint);
     around
         .state()
@@ -122,15 +136,34 @@ final class Applier {
     newestLog = null;
   }
 
-  /**
-   * From the raft loop: stops or resumes a replay that a checkpoint on its way would overtake, and
-   * that would only slow its coming. A {@link #load} resumes too.
-   */
-  void hold(boolean hold) {
-    if (held != hold) {
-      held = hold;
-      wake();
+  /** Any thread may read them. */
+  EffectLog effects() {
+    return effects;
+  }
+
+  /** Whether the node has yet to end its {@link Return}. Any thread may call. */
+  boolean isReturning() {
+    return !returned;
+  }
+
+  /** From the raft loop: tells the {@link Return} something, if it is under way. */
+  void onReturn(Consumer<Return> news) {
+    if (!returned) {
+      around
+          .state()
+          .execute(
+              () -> {
+                if (returning != null) {
+                  news.accept(returning);
+                  wake();
+                }
+              });
     }
+  }
+
+  /** From the raft loop. */
+  void received(long after, byte[] frames) {
+    onReturn(way -> way.received(after, Effects.parse(state.cluster(), frames)));
   }
 
   /** From the raft loop. */
@@ -144,17 +177,6 @@ final class Applier {
       committed = position;
       wake();
     }
-  }
-
-  /**
-   * From the raft loop: what no checkpoint holds yet, if writing one is quicker than replaying it
-   * cold.
-   */
-  CheckpointShelf.@Nullable Stretch unsaved() {
-    long nanos = nanosSinceCheckpoint.get();
-    return nanos < policy.applyMs() * 1_000_000 / 4
-        ? null
-        : new CheckpointShelf.Stretch(applied, new LogCost(0, nanos));
   }
 
   /** Has a checkpoint written at or past a position. Any thread may call. */
@@ -174,7 +196,7 @@ final class Applier {
     checkpointed = checkpoint.position();
     if (!sound || applied < checkpoint.position()) {
       try {
-        guarded(source, () -> restore(checkpoint));
+        guarded(source, () -> take(source, checkpoint));
       } catch (RuntimeException e) {
         // A folder that lost the node's trust is set aside, pinned or not. The next load restores.
         if (source.equals(newestLog)) {
@@ -189,9 +211,58 @@ final class Applier {
     state.restore(checkpoint);
     applied = checkpoint.position();
     bytesSinceCheckpoint = 0;
-    nanosSinceCheckpoint.set(0);
+    stretches.restored();
+    savedReplayNanos = stretches.replayNanos();
     sound = true;
-    proposer.restored(state.mark().voters());
+    if (returned) {
+      proposer.restored(state.mark().voters());
+    }
+  }
+
+  /** Until the node has first returned, it goes on from a checkpoint by effects. */
+  private void take(LogStore source, Checkpoint checkpoint) {
+    try {
+      restore(checkpoint);
+      if (!returned && source.orderedSkip() <= applied) {
+        stretches.redoOwn(mark -> holds(source, mark));
+        applied = state.mark().position();
+      }
+    } catch (MalformedException e) {
+      throw new UncheckedIOException(e.getMessage(), new IOException(e));
+    }
+    if (!returned) {
+      returning = new Return(after -> around.raft().execute(() -> listener.wantsEffects(after)));
+      LOG.info("at {} by its own files", applied);
+    }
+  }
+
+  private static boolean holds(LogStore source, Mark mark) {
+    LogRecord entry = source.entry(mark.position());
+    return entry != null && entry.term() == mark.term();
+  }
+
+  /** Takes a step of the return, unless that is to apply the next entry from the log. */
+  private boolean isEntryDue(LogStore source, Return way, long limit) {
+    List<Effects> run = way.take(applied, limit);
+    if (!run.isEmpty()) {
+      guarded(source, () -> stretches.redo(run));
+      applied = state.mark().position();
+      failures.applied(applied, new ReplicatedState.Nothing());
+      wake();
+      return false;
+    }
+    way.askIfDue(applied);
+    if (way.isOver()) {
+      LOG.info("at {} by effects, with the log committed to {}", applied, limit);
+      returning = null;
+      returned = true;
+      proposer.restored(state.mark().voters());
+      // Its code is yet to be compiled, and it has lookups to answer.
+      restUntilNanos =
+          around.state().nanos() + Math.min(RETRY_NANOS, unsavedNanos() * REST_PER_CHECKPOINT);
+      watchForLull();
+    }
+    return returned || way.hasGapAfter(applied);
   }
 
   private void wake() {
@@ -204,7 +275,10 @@ final class Applier {
     stepDue.set(false);
     LogStore source = log;
     long limit = committed;
-    if (source == null || held || !sound || awaitingRuling || !source.equals(newestLog)) {
+    if (source == null || !sound || awaitingRuling || !source.equals(newestLog)) {
+      return;
+    }
+    if (returning != null && !isEntryDue(source, returning, limit)) {
       return;
     }
     if (applied < limit) {
@@ -281,9 +355,12 @@ final class Applier {
   private void passed(LogRecord entry, ReplicatedState.Outcome outcome, long start) {
     applied = entry.position();
     bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
-    nanosSinceCheckpoint.addAndGet(around.state().nanos() - start);
+    stretches.applied(around.state().nanos() - start);
+    watchForLull();
     failures.applied(applied, outcome);
-    proposer.applied(outcome, state.mark());
+    if (returned) {
+      proposer.applied(outcome, state.mark());
+    }
   }
 
   /** After any failure the state may be half changed. Only a disk's can be recovered from. */
@@ -303,17 +380,25 @@ final class Applier {
     if (writing || applied <= checkpointed) {
       return false;
     }
-    boolean large =
-        bytesSinceCheckpoint >= policy.logBytes()
-            || nanosSinceCheckpoint.get() >= policy.applyMs() * 1_000_000;
+    boolean large = bytesSinceCheckpoint >= policy.logBytes() || unsavedNanos() >= dueNanos();
     return (wanted > checkpointed && applied >= wanted)
-        || ((large || failed) && around.state().nanos() - restUntilNanos >= 0);
+        || ((large || lull || failed) && returned && around.state().nanos() - restUntilNanos >= 0);
+  }
+
+  private long unsavedNanos() {
+    return stretches.replayNanos() - savedReplayNanos;
+  }
+
+  private long dueNanos() {
+    return policy.replayMs() * 1_000_000;
   }
 
   private void checkpoint() {
     long start = around.state().nanos();
     long bytes = bytesSinceCheckpoint;
-    long nanos = nanosSinceCheckpoint.get();
+    stretches.end();
+    long nanos = stretches.replayNanos();
+    lull = false;
     Path folder = data.newScratch("checkpoint");
     Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint);
     writing = true;
@@ -324,18 +409,15 @@ final class Applier {
             () -> {
               try {
                 Checkpoint sealed = writer.get();
-                around
-                    .raft()
-                    .execute(() -> listener.checkpointed(sealed, new LogCost(bytes, nanos)));
+                around.raft().execute(() -> listener.checkpointed(sealed, bytes));
                 around
                     .state()
                     .execute(
                         () -> {
                           checkpointed = Math.max(checkpointed, sealed.position());
                           bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
-                          nanosSinceCheckpoint.updateAndGet(all -> Math.max(0, all - nanos));
+                          savedReplayNanos = Math.max(savedReplayNanos, nanos);
                           rest((around.state().nanos() - start) * REST_PER_CHECKPOINT);
-                          awaitLull(restUntilNanos);
                         });
               } catch (UncheckedIOException e) {
 
@@ -353,23 +435,26 @@ final class Applier {
             });
   }
 
-  /** Ends a rest early once a burst is over that a restart would be slow to replay. */
-  private void awaitLull(long restEnd) {
-    long before = nanosSinceCheckpoint.get();
+  /** Once a burst is over, a checkpoint spares every later start its effects. */
+  private void watchForLull() {
+    if (watchingForLull || unsavedNanos() < dueNanos() / LULL_DIVISOR) {
+      return;
+    }
+    watchingForLull = true;
+    long before = stretches.replayNanos();
     around
         .state()
         .schedule(
             LULL_MS,
             () -> {
-              if (restEnd != restUntilNanos || around.state().nanos() - restEnd >= 0) {
-                return;
-              }
-              if (before >= policy.applyMs() * 1_000_000
-                  && nanosSinceCheckpoint.get() - before < LULL_WORK_NANOS) {
+              watchingForLull = false;
+              long least = dueNanos() / LULL_DIVISOR;
+              if (writing || stretches.replayNanos() - before > least / REST_PER_CHECKPOINT) {
+                watchForLull();
+              } else if (unsavedNanos() >= least) {
+                lull = true;
                 restUntilNanos = around.state().nanos();
                 wake();
-              } else {
-                awaitLull(restEnd);
               }
             });
   }

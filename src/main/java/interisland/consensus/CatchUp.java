@@ -44,6 +44,7 @@ final class CatchUp {
     Runnable end =
         () -> {
           fetch = null;
+          nextShortcutNanos = around.raft().nanos() + SHORTCUT_REST_NANOS;
           data.discard(folder, around.background());
         };
     fetch =
@@ -51,10 +52,10 @@ final class CatchUp {
             source,
             request,
             folder,
+            data::newestCheckpoint,
             around,
             peers,
             copy -> {
-              nextShortcutNanos = around.raft().nanos() + SHORTCUT_REST_NANOS;
               installer.accept(copy, request.fresh());
               end.run();
             },
@@ -70,8 +71,8 @@ final class CatchUp {
     return fetch == null && around.raft().nanos() - nextShortcutNanos >= 0;
   }
 
-  boolean isOnTime() {
-    return fetch != null && fetch.isOnTime();
+  boolean isFetching() {
+    return fetch != null;
   }
 
   void offered(Message.Offer offer) {

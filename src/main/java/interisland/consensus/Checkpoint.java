@@ -1,7 +1,10 @@
 package interisland.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.codec.MalformedException;
 import interisland.store.Disk;
+import interisland.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record Checkpoint(Path folder, Manifest manifest) {
   static final String STORE = "store";
   private static final String MANIFEST = "manifest";
+  private static final long LARGE_BYTES = 1 << 20;
 
   /** Reads the manifest alone. */
   static Checkpoint read(Path folder) {
@@ -69,13 +73,47 @@ record Checkpoint(Path folder, Manifest manifest) {
 
   /** Reads every file, and throws {@link MalformedException} for one that has changed. */
   Checkpoint verified() {
+    manifest.files().forEach(file -> check(file, true));
+    return this;
+  }
+
+  /** The same, but of a large file with checksums of its own it checks only the size. */
+  Checkpoint glanced() {
     for (Manifest.File file : manifest.files()) {
-      if (!Files.exists(folder.resolve(file.path()))
-          || !describe(folder, file.path()).equals(file)) {
-        throw new MalformedException(folder.resolve(file.path()) + " is missing or damaged");
-      }
+      // The store would take a damaged end of its write-ahead file for a torn one.
+      check(
+          file, file.size() < LARGE_BYTES || file.path().matches(STORE + "/(.*\\.log|MANIFEST.*)"));
     }
     return this;
+  }
+
+  /** Links one of its files into another folder, if it has that very file and it is sound. */
+  boolean share(Manifest.File file, Path other) {
+    try {
+      if (file.size() < LARGE_BYTES || !manifest.files().contains(file)) {
+        return false;
+      }
+      check(file, true);
+      Path link = other.resolve(file.path());
+      Folders.create(requireNonNull(link.getParent()));
+      Files.createLink(link, folder.resolve(file.path()));
+      return true;
+    } catch (IOException | UncheckedIOException | MalformedException _) {
+      return false;
+    }
+  }
+
+  private void check(Manifest.File file, boolean contents) {
+    Path path = folder.resolve(file.path());
+    try {
+      if (!Files.exists(path)
+          || Files.size(path) != file.size()
+          || (contents && !describe(folder, file.path()).equals(file))) {
+        throw new MalformedException(path + " is missing or damaged");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Checks files that were copied into the folder, and makes them a durable checkpoint. */

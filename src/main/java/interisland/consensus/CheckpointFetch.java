@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +29,6 @@ final class CheckpointFetch {
   /** The disk works while the rest arrives, and leaves the last sync little to do. */
   private static final int SYNC_BYTES = 16 << 20;
 
-  private static final long USUAL_NANOS = 750_000_000;
-  private static final long USUAL_NANOS_PER_BYTE = 8;
   private static final int MAX_SILENT_TICKS = 20;
   private static final String SILENT = "it stopped sending";
 
@@ -39,7 +39,8 @@ final class CheckpointFetch {
   private final Peers peers;
   private final Consumer<Checkpoint> copied;
   private final Consumer<String> failed;
-  private final long startNanos;
+  private final Supplier<Checkpoint> own;
+  private final Set<Manifest.File> shared = ConcurrentHashMap.newKeySet();
   private @Nullable Manifest manifest;
   private final Set<Message.Read> awaited = new LinkedHashSet<>();
   private int nextFile;
@@ -55,6 +56,7 @@ final class CheckpointFetch {
       Member source,
       Message.Fetch request,
       Path folder,
+      Supplier<Checkpoint> own,
       Surroundings around,
       Peers peers,
       Consumer<Checkpoint> copied,
@@ -66,19 +68,8 @@ final class CheckpointFetch {
     this.folder = folder;
     this.around = around;
     this.peers = peers;
-    startNanos = around.raft().nanos();
+    this.own = own;
     peers.send(source, request);
-  }
-
-  /** About what a node that has just started needs to fetch a checkpoint and restore it. */
-  static long usualNanos(long bytes) {
-    return USUAL_NANOS + USUAL_NANOS_PER_BYTE * bytes;
-  }
-
-  /** Whether its source is still sending, and it has taken no longer than such fetches do. */
-  boolean isOnTime() {
-    long bytes = manifest == null ? 0 : manifest.bytes();
-    return silentTicks <= 1 && around.raft().nanos() - startNanos < usualNanos(bytes);
   }
 
   void offered(Message.Offer offer) {
@@ -90,7 +81,17 @@ final class CheckpointFetch {
       fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
     } else {
       silentTicks = 0;
-      advance(manifest);
+      inBackground(() -> share(offer.manifest()), () -> advance(offer.manifest()));
+    }
+  }
+
+  /** A file that this node has already is not fetched. */
+  private void share(Manifest contents) {
+    try {
+      Checkpoint had = own.get();
+      contents.files().stream().filter(file -> had.share(file, folder)).forEach(shared::add);
+    } catch (UncheckedIOException | MalformedException _) {
+      // It has no checkpoint.
     }
   }
 
@@ -131,6 +132,10 @@ final class CheckpointFetch {
 
   private void advance(Manifest contents) {
     while (nextFile < contents.files().size() && awaited.size() + working < WINDOW_CHUNKS) {
+      if (shared.contains(contents.files().get(nextFile))) {
+        nextFile++;
+        continue;
+      }
       Message.Read read = new Message.Read(request.transfer(), nextFile, nextOffset);
       awaited.add(read);
       peers.send(source, read);

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,14 +19,11 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointShelf {
   /** The entries from one checkpoint up to a position. */
-  record Stretch(long end, LogCost cost) {}
+  private record Stretch(long end, long logBytes) {}
 
   private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
 
   private static final int SLOW_PEER_FACTOR = 8;
-
-  /** A node that has just started runs code that is not yet compiled, and compiles it. */
-  private static final int COLD_SLOWDOWN = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointShelf.class);
 
@@ -37,7 +33,6 @@ final class CheckpointShelf {
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<Stretch> stretches = new ArrayDeque<>();
   private @Nullable Checkpoint newest;
-  private long expected;
 
   CheckpointShelf(DataFolder data, Surroundings around) {
     this.data = data;
@@ -58,50 +53,24 @@ final class CheckpointShelf {
             .sum();
   }
 
-  /**
-   * Whether a node that has just started had better fetch a checkpoint than apply the log from a
-   * position.
-   *
-   * @param unsaved what follows the newest checkpoint, if another is to be written first
-   */
-  boolean isShortcutFrom(long position, @Nullable Stretch unsaved) {
-    double nanos = 0;
-    long start = Long.MAX_VALUE;
-    for (Stretch stretch : Stream.concat(stretches.stream(), Stream.ofNullable(unsaved)).toList()) {
-      if (stretch.end() > Math.max(start, position)) {
-        double share = (double) (stretch.end() - position) / (stretch.end() - start);
-        nanos += Math.min(1, share) * stretch.cost().nanos();
-      }
-      start = stretch.end();
-    }
-    return newest != null
-        && nanos * COLD_SLOWDOWN > CheckpointFetch.usualNanos(newest.manifest().bytes());
+  long bytes() {
+    return newest == null ? 0 : newest.manifest().bytes();
   }
 
   /** Starts over from what a start found on disk. */
   void reset(Checkpoint found) {
     stretches.clear();
-    add(found, LogCost.NONE);
+    add(found, 0);
   }
 
-  void add(Checkpoint published, LogCost sinceLast) {
+  void add(Checkpoint published, long logBytes) {
     newest = published;
-    stretches.add(new Stretch(published.position(), sinceLast));
+    stretches.add(new Stretch(published.position(), logBytes));
     List<Waiter> due =
         waiters.stream().filter(waiter -> waiter.position() <= published.position()).toList();
     waiters.removeAll(due);
     due.forEach(waiter -> waiter.future().complete(pin(published)));
     sweep();
-  }
-
-  /** Notes that a checkpoint at or past a position has been asked for. */
-  void expect(long position) {
-    expected = position;
-  }
-
-  /** Pins the newest checkpoint, once any that is expected has come. */
-  CompletableFuture<PinnedCheckpoint> pinNewest() {
-    return pinAtLeast(expected);
   }
 
   /** Pins the newest checkpoint, once that is at or past a position. */
@@ -115,7 +84,6 @@ final class CheckpointShelf {
   }
 
   void failWaiters(Refusal why) {
-    expected = 0;
     List<Waiter> all = List.copyOf(waiters);
     waiters.clear();
     all.forEach(waiter -> waiter.future().completeExceptionally(why));
@@ -129,7 +97,7 @@ final class CheckpointShelf {
     while (stretches.size() > 1) {
       List<Stretch> kept = stretches.stream().skip(1).toList();
       long limit = kept.getFirst().end() > needed ? keptBytes * SLOW_PEER_FACTOR : keptBytes;
-      if (kept.stream().mapToLong(stretch -> stretch.cost().bytes()).sum() <= limit) {
+      if (kept.stream().mapToLong(Stretch::logBytes).sum() <= limit) {
         break;
       }
       stretches.removeFirst();

@@ -26,6 +26,7 @@ final class DataFolder {
   private final Path log;
   private final Path checkpoints;
   private final Path scratch;
+  private final Path unchecked;
   private final AtomicLong scratchNames = new AtomicLong();
 
   DataFolder(Disk disk) {
@@ -33,6 +34,11 @@ final class DataFolder {
     log = disk.root().resolve("log");
     checkpoints = disk.root().resolve("checkpoints");
     scratch = disk.root().resolve("scratch");
+    unchecked = disk.root().resolve("unchecked");
+  }
+
+  Path effects() {
+    return disk.root().resolve("effects");
   }
 
   Disk disk() {
@@ -113,6 +119,27 @@ final class DataFolder {
   /** Checks the contents for damage, but not whether they are the latest. */
   Contents open() {
     Checkpoint checkpoint = newestCheckpoint().verified();
+    checked();
+    return open(checkpoint);
+  }
+
+  /**
+   * Leaves the large files to be checked as they are read, and by a later {@link
+   * Checkpoint#verified}, unless the last run ended before that had been {@link #checked}.
+   */
+  Contents openQuickly() {
+    if (Files.exists(unchecked)) {
+      return open();
+    }
+    Folders.create(unchecked);
+    return open(newestCheckpoint().glanced());
+  }
+
+  void checked() {
+    Folders.delete(unchecked);
+  }
+
+  private Contents open(Checkpoint checkpoint) {
     LogStore opened = new LogStore(disk.open(log));
     try {
       opened.load(checkpoint.manifest().mark());
@@ -135,6 +162,8 @@ final class DataFolder {
   /** Sets aside what the folder holds, and starts it anew from a sealed checkpoint. */
   Checkpoint begin(Checkpoint sealed, long nonce) {
     distrust();
+    Folders.delete(effects());
+    checked();
     if (!isEmpty()) {
       Path aside = disk.root().resolve("set-aside");
       Folders.delete(aside);

@@ -41,6 +41,9 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
                   hello.alarms());
           case Message.Behind behind -> out.u8('B').varint(behind.base());
           case Message.Replaying replaying -> out.u8('Y').varint(replaying.applied());
+          case Message.WantEffects want ->
+              out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
+          case Message.EffectFrames some -> out.u8('f').varint(some.after()).sized(some.frames());
           case Message.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
           case Message.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
           case Message.Offer offer ->
@@ -87,6 +90,8 @@ record Envelope(long cluster, Member sender, Incarnation incarnation, Message me
               alarms(in));
       case 'B' -> new Message.Behind(in.varint());
       case 'Y' -> new Message.Replaying(in.varint());
+      case 'e' -> new Message.WantEffects(in.varint(), in.u8() != 0);
+      case 'f' -> new Message.EffectFrames(in.varint(), in.sized());
       case 'S' -> new Message.Shortcut(in.varint());
       case 'F' -> new Message.Fetch(in.u64(), in.u8() != 0);
       case 'O' -> new Message.Offer(in.u64(), Manifest.decode(in.sized()));

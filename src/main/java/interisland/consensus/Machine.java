@@ -39,6 +39,24 @@ public interface Machine {
     return checkpoint(folder, null);
   }
 
-  /** Takes on a checkpoint, at start or to catch up. The store already holds it. */
+  /**
+   * Takes on a checkpoint, at start or to catch up. The store already holds it. A large file is not
+   * checked beforehand, so throw {@link interisland.codec.MalformedException} if one is damaged.
+   */
   void restore(Path folder, long position, List<Member> voters);
+
+  /** About the size of what {@link #takeChanges} would give. */
+  long changedBytes();
+
+  /**
+   * Puts buffered state into the store, as a checkpoint does, and gives what has changed outside
+   * the store since the last call or restore. Null if that is more than a few MiB.
+   */
+  byte @Nullable [] takeChanges();
+
+  /** Makes changes that any node took, from this same state. The store has their writes too. */
+  void redo(byte[] changes);
+
+  /** Follows a series of {@link #redo}s, as the end of a restore does. */
+  void redone(long position, List<Member> voters);
 }

@@ -33,10 +33,18 @@ sealed interface Message {
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */
   record Behind(long base) implements Message {}
 
-  /** A node that has just started tells the leader how far it has got. */
+  /** Format 1 only, and not answered. */
   record Replaying(long applied) implements Message {}
 
-  /** Fetching the leader's checkpoint would be quicker than applying the log up to it. */
+  /**
+   * A returning node asks the leader for {@link Effects}. If {@code mayFetch}, the answer may be a
+   * {@link Shortcut}.
+   */
+  record WantEffects(long after, boolean mayFetch) implements Message {}
+
+  record EffectFrames(long after, byte[] frames) implements Message {}
+
+  /** Fetching the leader's checkpoint would be quicker than redoing the effects up to it. */
   record Shortcut(long checkpoint) implements Message {}
 
   /** Asks for a checkpoint; if {@code fresh}, one past an entry committed after this request. */

@@ -39,6 +39,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private static final int RETRY_TICKS = 4;
 
+  /** The files are read through this long after a start, which has other work to do first. */
+  private static final int CHECK_TICKS = 20;
+
+  private static final long MAX_EFFECT_BYTES = 1L << 30;
+
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
   private final Member self;
@@ -70,6 +75,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private long ticks;
   private long retryTick;
+  private long checkTick;
   private boolean closed;
 
   Participant(
@@ -156,7 +162,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
   CompletableFuture<PinnedCheckpoint> pin(boolean fresh) {
     if (!fresh) {
-      return shelf.pinNewest();
+      return shelf.pinAtLeast(0);
     }
     return gather
         .get()
@@ -189,6 +195,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       if (leader != null) {
         LOG.info("{} leads in term {}", leader.name(), term);
         around.state().execute(proposer::resend);
+        applier.onReturn(Return::askAgain);
       }
       report();
     }
@@ -224,7 +231,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
-  public void checkpointed(Checkpoint sealed, LogCost sinceLast) {
+  public void checkpointed(Checkpoint sealed, long logBytes) {
     if (log == null || sealed.position() <= shelf.position()) {
       data.discard(sealed.folder(), around.background());
       return;
@@ -233,10 +240,19 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         () -> {
           Checkpoint published = data.publish(sealed);
           applier.published(published);
-          shelf.add(published, sinceLast);
+          shelf.add(published, logBytes);
           Trouble.CHECKPOINT_FAILED.clear(alarms, self);
           trimLog();
         });
+  }
+
+  @Override
+  public void wantsEffects(long after) {
+    if (self.equals(leader) || format.getAsInt() < 2) {
+      applier.onReturn(Return::end);
+    } else if (leader != null) {
+      peers.send(leader, new Message.WantEffects(after, catchUp.wantsShortcut()));
+    }
   }
 
   @Override
@@ -263,7 +279,18 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       open();
     }
     catchUp.tick();
-    holdReplay();
+    if (leader != null && !catchUp.isFetching()) {
+      applier.onReturn(Return::tick);
+    }
+    applier
+        .effects()
+        .keep(
+            standing.ownDiskNearlyFull()
+                ? 0
+                : Math.clamp(shelf.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES));
+    if (ticks == checkTick && log != null) {
+      checkFiles(log);
+    }
     recover();
     if (standing.ownDiskNearlyFull()) {
       trimLog();
@@ -286,7 +313,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         return;
       }
       peers.setCluster(data.newestCheckpoint().manifest().cluster());
-      contents = data.open();
+      contents = retryTick > 0 ? data.open() : data.openQuickly();
+      checkTick = ticks + CHECK_TICKS;
     } catch (MalformedException | UncheckedIOException e) {
       awaitCheckpoint("is damaged (" + e.getMessage() + ")");
       return;
@@ -308,6 +336,22 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     Trouble.DISK_FAILED.clear(alarms, self);
     Trouble.UNTRUSTED_FOLDER.clear(alarms, self);
     startRaft();
+  }
+
+  private void checkFiles(LogStore source) {
+    var _ =
+        shelf
+            .pinAtLeast(0)
+            .thenAcceptAsync(
+                pin -> {
+                  try (pin) {
+                    var _ = new Checkpoint(pin.folder(), pin.manifest()).verified();
+                    data.checked();
+                  } catch (MalformedException | UncheckedIOException e) {
+                    around.raft().execute(() -> failed(source, e));
+                  }
+                },
+                around.background());
   }
 
   private void startRaft() {
@@ -387,10 +431,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Hello hello when !peers.confirms(hello.yours()) ->
           distrust("is older than " + from.name() + " remembers");
       case Message.Hello _ -> recover();
-      case Message.Offer offer -> {
-        catchUp.offered(offer);
-        holdReplay();
-      }
+      case Message.Offer offer -> catchUp.offered(offer);
       case Message.Chunk chunk -> catchUp.received(chunk);
       case Message.ChangeRefused refusal -> changes.refused(refusal);
       default -> {
@@ -407,12 +448,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Forward(byte[] operation) -> driver.append(operation);
       case Message.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new Message.Fetch(random.nextLong(), false));
-      case Message.Replaying(long applied) -> offerShortcut(from, applied);
+      case Message.WantEffects want -> peers.send(from, answer(want));
+      case Message.EffectFrames(long after, byte[] frames) -> applier.received(after, frames);
       case Message.Shortcut(long checkpoint)
-          when !proposer.isCurrent() && catchUp.wantsShortcut() && reached() < checkpoint -> {
-        catchUp.from(from, new Message.Fetch(random.nextLong(), false));
-        holdReplay();
-      }
+          when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
+          catchUp.from(from, new Message.Fetch(random.nextLong(), false));
       case Message.Fetch request -> sender.fetch(from, request);
       case Message.Read read -> sender.read(from, read);
       case Message.Unsound(long transfer) -> sender.unsound(from, transfer);
@@ -424,20 +464,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
   }
 
-  /** Offers the newest checkpoint, or a new one if much has been applied since. */
-  private void offerShortcut(Member to, long position) {
-    CheckpointShelf.Stretch unsaved = applier.unsaved();
-    if (shelf.isShortcutFrom(position, unsaved)) {
-      if (unsaved != null) {
-        shelf.expect(unsaved.end());
-        applier.requestCheckpoint(unsaved.end());
-      }
-      peers.send(to, new Message.Shortcut(unsaved == null ? shelf.position() : unsaved.end()));
-    }
-  }
-
-  private void holdReplay() {
-    applier.hold(!proposer.isCurrent() && catchUp.isOnTime());
+  private Message answer(Message.WantEffects want) {
+    EffectLog effects = applier.effects();
+    return want.mayFetch() && want.after() < shelf.position() && effects.isTooFarBack(want.after())
+        ? new Message.Shortcut(shelf.position())
+        : new Message.EffectFrames(want.after(), effects.read(want.after()));
   }
 
   private void trimLog() {
@@ -454,12 +485,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void report() {
-    if (leader != null
-        && !leader.equals(self)
-        && !proposer.isCurrent()
-        && catchUp.wantsShortcut()) {
-      peers.send(leader, new Message.Replaying(reached()));
-    }
     standing.report(condition, raft, term, leader, applier.applied(), format.getAsInt());
   }
 }

@@ -47,6 +47,12 @@ final class ReplicatedState {
   private @Nullable Path working;
   private long cluster;
 
+  /** Where the stretch of entries began whose effects are being noted. */
+  private long stretchFrom;
+
+  /** It holds an entry that every node must see for itself. */
+  private boolean stretchDisputed;
+
   ReplicatedState(DataFolder data, SwappableStore store, Machine machine) {
     this.data = data;
     this.store = store;
@@ -77,6 +83,52 @@ final class ReplicatedState {
     cluster = checkpoint.manifest().cluster();
     mark = checkpoint.manifest().mark();
     machine.restore(checkpoint.folder(), mark.position(), mark.voters());
+    beginStretch();
+  }
+
+  long cluster() {
+    return cluster;
+  }
+
+  long stretchFrom() {
+    return stretchFrom;
+  }
+
+  /** About the size of the stretch's effects. */
+  long stretchBytes() {
+    return store.noted().bytes() + machine.changedBytes();
+  }
+
+  /** Gives the stretch's effects, or null if it can only be applied from the log. */
+  @Nullable Effects endStretch() {
+    byte[] changes = machine.takeChanges();
+    ByteWriter writes = store.noted().all();
+    Effects effects =
+        changes == null || writes == null || stretchDisputed
+            ? null
+            : Effects.of(cluster, stretchFrom, mark, writes, changes);
+    beginStretch();
+    return effects;
+  }
+
+  /** Takes the effects that follow {@link #mark}, at which a stretch must just have ended. */
+  void redo(Effects effects) {
+    ByteReader in = effects.contents();
+    store.redo(in);
+    machine.redo(in.raw(in.remaining()));
+    mark = effects.to();
+  }
+
+  /** Must follow a series of {@link #redo}s, in the same task. */
+  void redone() {
+    machine.redone(mark.position(), mark.voters());
+    beginStretch();
+  }
+
+  private void beginStretch() {
+    store.noted().clear();
+    stretchFrom = mark.position();
+    stretchDisputed = false;
   }
 
   /** Applies the entry that follows {@link #mark}. */
@@ -105,6 +157,7 @@ final class ReplicatedState {
     if (!(Operation.decode(entry.operation()) instanceof Batch batch)) {
       return apply(entry);
     }
+    stretchDisputed = true;
     endSession(batch.member());
     store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
     pass(entry, mark.voters());
@@ -117,6 +170,7 @@ final class ReplicatedState {
   }
 
   private Outcome count(Operation.Verdict verdict) {
+    stretchDisputed = true;
     byte[] stored = store.get(tallyKey(verdict.position()));
     Tally before = stored == null ? Tally.NONE : Tally.decode(stored);
     if (before.ruling() != Tally.Ruling.WAIT) {

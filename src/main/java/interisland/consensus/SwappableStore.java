@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import interisland.codec.ByteReader;
 import interisland.health.Refusal;
 import interisland.store.Store;
 import java.nio.file.Path;
@@ -14,7 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class SwappableStore implements Store {
   private final ReadWriteLock swap = new ReentrantReadWriteLock();
+  private final NotedWrites noted = new NotedWrites();
   private volatile @Nullable Store current;
+
+  /** The writes since they were last cleared. */
+  NotedWrites noted() {
+    return noted;
+  }
+
+  /** See {@link NotedWrites#redo}. These writes are not noted again. */
+  void redo(ByteReader in) {
+    NotedWrites.redo(in, store());
+  }
 
   /** Closes the old store once its readers have left. */
   void replace(@Nullable Store next) {
@@ -58,16 +70,19 @@ final class SwappableStore implements Store {
   @Override
   public void put(byte[] key, byte[] value) {
     store().put(key, value);
+    noted.put(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
     store().delete(key);
+    noted.delete(key);
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     store().deleteRange(from, to);
+    noted.deleteRange(from, to);
   }
 
   @Override

@@ -244,14 +244,40 @@ public final class IslandState implements Machine, Replica {
 
   @Override
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
+    flush();
+    return zones.save(folder.resolve(ZONES_FILE), previous);
+  }
+
+  private void flush() {
     flushes.forEach(Runnable::run);
     store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
-    return zones.save(folder.resolve(ZONES_FILE), previous);
+  }
+
+  @Override
+  public long changedBytes() {
+    return zones.changedBytes();
+  }
+
+  @Override
+  public byte @Nullable [] takeChanges() {
+    flush();
+    return zones.takeChanges();
+  }
+
+  @Override
+  public void redo(byte[] changes) {
+    zones.redo(changes);
   }
 
   @Override
   public void restore(Path folder, long entry, List<Member> voters) {
     quarantine.restoring();
+    var _ = readMarks();
+    zones.load(folder.resolve(ZONES_FILE));
+    redone(entry, voters);
+  }
+
+  private Marks readMarks() {
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
     if (marks.format() > NEWEST_FORMAT) {
@@ -262,7 +288,12 @@ public final class IslandState implements Machine, Replica {
           Refusal.Reason.CONFLICT,
           "the data belongs to island " + marks.island() + ", not to " + island);
     }
-    zones.load(folder.resolve(ZONES_FILE));
+    return marks;
+  }
+
+  @Override
+  public void redone(long entry, List<Member> voters) {
+    Marks marks = readMarks();
     format = marks.format();
     epoch = marks.epoch();
     position = entry;

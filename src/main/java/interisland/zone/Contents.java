@@ -1,5 +1,7 @@
 package interisland.zone;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dns.Name;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -26,6 +28,7 @@ final class Contents {
   private long size;
   private long cutLengths;
   private long wildcardLengths;
+  private @Nullable WrittenEntries written;
 
   Contents(TableWriter writer, Summary summary) {
     this.writer = writer;
@@ -51,6 +54,24 @@ final class Contents {
   /** Takes back all that was written after a version was frozen. */
   void revert(Table version, Summary itsSummary) {
     writer.revert(version);
+    written = null;
+    setSummary(itsSummary);
+  }
+
+  /** Keeps the entries that are written from now on, until {@link #takeWritten}. */
+  Contents noting() {
+    written = new WrittenEntries();
+    return this;
+  }
+
+  WrittenEntries takeWritten() {
+    WrittenEntries taken = requireNonNull(written);
+    written = null;
+    return taken;
+  }
+
+  /** For entries that went straight to the writer. */
+  void setSummary(Summary itsSummary) {
     size = itsSummary.size();
     cutLengths = itsSummary.cutLengths();
     wildcardLengths = itsSummary.wildcardLengths();
@@ -115,6 +136,9 @@ final class Contents {
   /** Returns 1 if the name came into being, and -1 if it ceased to exist. */
   private int write(long hash, boolean existed, Node node) {
     writer.write(hash, node);
+    if (written != null) {
+      written.add(node);
+    }
     return Boolean.compare(node.exists(), existed);
   }
 

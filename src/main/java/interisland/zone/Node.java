@@ -187,9 +187,15 @@ public final class Node {
 
   /** Writes the entry's whole name at the start of the array, and returns its length. */
   int copyName(Name apex, byte[] into) {
-    System.arraycopy(bytes, 1, into, 0, keyLength());
-    System.arraycopy(apex.wire(), 0, into, keyLength(), apex.length());
-    return keyLength() + apex.length();
+    return copyName(bytes, 0, apex, into);
+  }
+
+  /** The same for an entry that lies at some place in an array. */
+  static int copyName(byte[] entries, int at, Name apex, byte[] into) {
+    int keyLength = entries[at] & 0xff;
+    System.arraycopy(entries, at + 1, into, 0, keyLength);
+    System.arraycopy(apex.wire(), 0, into, keyLength, apex.length());
+    return keyLength + apex.length();
   }
 
   Name name(Name apex) {

@@ -7,8 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
-import interisland.dns.Name;
-import interisland.dns.Rr;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,10 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,30 +23,19 @@ import org.jspecify.annotations.Nullable;
  * zone one that describes it and one for each shard's block, which loading only copies. A large
  * zone's shards are in an {@link OwnFile}, and so are the small zones together if they are many.
  */
-record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Loaded> zones) {
+record SavedZones(Origins origins, List<Loaded> zones) {
 
   private static final int USUAL_DESCRIPTION_BYTES = 256;
   static final int OWN_FILE_NAMES = 100_000;
   static final int OWN_FILE_ZONES = 1000;
 
-  record Loaded(
-      Name apex,
-      Contents contents,
-      ZoneInfo info,
-      Head head,
-      @Nullable Rr soa,
-      @Nullable OwnFile savedAs) {}
+  record Loaded(Description description, Contents contents, @Nullable OwnFile savedAs) {}
 
   static void write(TableZones zones, Path file, @Nullable Path previous) {
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
         Frames.Writer out = new Frames.Writer(channel)) {
       List<TableZone> all = zones.zones();
-      ByteWriter top = new ByteWriter().varint(zones.claims().size());
-      for (Claim claim : zones.claims()) {
-        top.sized(claim.suffix().wire()).text(claim.island()).u8(claim.listed() ? 1 : 0);
-      }
-      top.varint(zones.confirmations().size());
-      new TreeMap<>(zones.confirmations()).forEach((origin, time) -> top.text(origin).u64(time));
+      ByteWriter top = Origins.of(zones).write(new ByteWriter());
       List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
       if (small.size() >= OWN_FILE_ZONES) {
         all = all.stream().filter(SavedZones::isLarge).toList();
@@ -141,14 +125,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     try (InputStream stream = Files.newInputStream(file)) {
       Frames.Reader frames = new Frames.Reader(stream, file);
       ByteReader top = frames.next();
-      List<Claim> claims = new ArrayList<>();
-      for (long left = top.varint(); left > 0; left--) {
-        claims.add(new Claim(Name.fromWire(top.sized()), top.text(), top.u8() == 1));
-      }
-      Map<String, Long> confirmations = new HashMap<>();
-      for (long left = top.varint(); left > 0; left--) {
-        confirmations.put(top.text(), top.u64());
-      }
+      Origins origins = Origins.read(top);
       List<Loaded> zones = new ArrayList<>();
       for (long left = top.varint(); left > 0; left--) {
         zones.add(readZone(frames, null));
@@ -167,7 +144,7 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
       if (frames.stream.read() >= 0) {
         throw new MalformedException(file + " goes on after its last zone");
       }
-      return new SavedZones(claims, confirmations, zones);
+      return new SavedZones(origins, zones);
     } catch (EOFException e) {
       throw new MalformedException(file + " ends early", e);
     } catch (IOException e) {
@@ -176,33 +153,13 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
   }
 
   private static ByteWriter describe(TableZone zone) {
-    ZoneInfo info = zone.info();
-    Head head = zone.head();
-    Contents.Summary summary = zone.summary();
-    ByteWriter out = new ByteWriter(USUAL_DESCRIPTION_BYTES).sized(zone.apex().wire());
-    out.text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
-    out.u8((info.behind() ? 1 : 0) | (info.barred() ? 2 : 0));
-    out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
-    out.u8(summary.whole() ? 1 : 0).u64(summary.size());
-    out.u64(summary.cutLengths()).u64(summary.wildcardLengths());
-    Rr soa = zone.soa();
-    out.u8(soa == null ? 0 : 1);
-    if (soa != null) {
-      soa.write(out);
-    }
-    return out;
+    return Description.of(zone).write(new ByteWriter(USUAL_DESCRIPTION_BYTES));
   }
 
   private static Loaded readZone(Frames.Reader frames, @Nullable OwnFile shared)
       throws IOException {
     ByteReader in = frames.next();
-    Name apex = Name.fromWire(in.sized());
-    ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), false);
-    int flags = in.u8();
-    ZoneInfo info = shown.withWithheld((flags & 1) != 0).withBarred((flags & 2) != 0);
-    Head head = new Head(in.u64(), in.u64(), in.sized(), in.sized());
-    Contents.Summary summary = new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64());
-    Rr soa = in.u8() == 1 ? Rr.read(in) : null;
+    Description zone = Description.read(in);
     long count = in.varint();
     OwnFile own = in.remaining() > 0 ? new OwnFile(in.text(), count) : null;
     List<Shard> shards = new ArrayList<>();
@@ -211,9 +168,8 @@ record SavedZones(List<Claim> claims, Map<String, Long> confirmations, List<Load
     } else {
       own.read(frames.file, apart -> shards.addAll(readShards(apart, count)));
     }
-    TableWriter writer = new TableWriter(apex, shards, ShardImage.Room.BUSY);
-    return new Loaded(
-        apex, new Contents(writer, summary), info, head, soa, own == null ? shared : own);
+    TableWriter writer = new TableWriter(zone.apex(), shards, ShardImage.Room.BUSY);
+    return new Loaded(zone, new Contents(writer, zone.summary()), own == null ? shared : own);
   }
 
   private static List<Shard> readShards(Frames.Reader frames, long count) throws IOException {

@@ -6,6 +6,7 @@ import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -86,6 +87,19 @@ record Table(Name apex, Layout layout, long version) {
   /** The order depends on the names alone, so it is the same on every node. */
   Iterable<Name> names(Predicate<Node> wanted) {
     return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
+  }
+
+  /** The memory that it takes. */
+  long bytes() {
+    return layout.shards().stream().mapToLong(Shard::capacity).sum();
+  }
+
+  void forEach(Consumer<Node> visitor) {
+    try {
+      layout.shards().forEach(shard -> shard.forEach(version, visitor));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
   }
 
   /** A compact image of each shard, made as it is asked for. */

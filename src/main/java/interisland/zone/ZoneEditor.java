@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * readers of earlier snapshots never see it. Records of whole zones change only through the ledger.
  */
 public interface ZoneEditor {
+  /** The most that {@link #takeChanges} gives. */
+  int MAX_CHANGE_BYTES = 3 << 20;
+
   /** A whole zone under construction, which nothing sees until it is installed. Any one thread. */
   interface Builder {
     /** Adds a record, the SOA included, in any order. A repeat is ignored. */
@@ -73,6 +76,15 @@ public interface ZoneEditor {
    * contents change, but a revision may be closed. Call it ten times a second.
    */
   void tidy();
+
+  /** About the size of what has changed since the last {@link #takeChanges} or {@link #load}. */
+  long changedBytes();
+
+  /** Gives those changes, or null if they are too large, and starts again. */
+  byte @Nullable [] takeChanges();
+
+  /** Makes another editor's changes, which began from the same zones. They are not noted again. */
+  void redo(byte[] changes);
 
   /**
    * Captures the present state quickly. The task, on any thread, writes it durably to a new file,

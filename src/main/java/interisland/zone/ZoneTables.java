@@ -59,6 +59,7 @@ public final class ZoneTables implements ZoneEditor {
   private NameTrie<TableZone> zones = new NameTrie<>();
   private NameTrie<Claim> claims = new NameTrie<>();
   private Map<String, Long> confirmations = new HashMap<>();
+  private ZoneChanges changes = new ZoneChanges();
   private boolean confirmationsShared;
   private Consumer<Name> listener = _ -> {};
   private @Nullable TableZones snapshot;
@@ -100,7 +101,8 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   private Revision revise(Held zone) {
-    zone.revision = new Revision(zone.unrevised(), zone.head, requireNonNull(zone.soa), scratch);
+    zone.revision =
+        new Revision(zone.unrevised().noting(), zone.head, requireNonNull(zone.soa), scratch);
     return zone.revision;
   }
 
@@ -112,6 +114,7 @@ public final class ZoneTables implements ZoneEditor {
     revision.close();
     Held zone = requireNonNull(held.get(revision.apex()));
     zone.revision = null;
+    changes.written(revision.apex(), zone.contents.takeWritten());
     zone.soa = soa;
     zone.head = head;
     changed.merge(revision.apex(), zone.info.withheld(), Boolean::logicalOr);
@@ -129,6 +132,7 @@ public final class ZoneTables implements ZoneEditor {
     if (old != null) {
       old.unrevised().writer().retire();
       untidy.remove(apex);
+      changes.changed(apex);
       changed.put(apex, true);
       snapshot = null;
     }
@@ -136,12 +140,16 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void put(Name apex, Name owner, List<Rr> records) {
-    change(apex).unrevised().put(owner, Records.pack(records), scratch);
+    Contents contents = change(apex).unrevised().noting();
+    contents.put(owner, Records.pack(records), scratch);
+    changes.written(apex, contents.takeWritten());
   }
 
   @Override
   public void hold(Name apex, Name name, @Nullable Verdict verdict) {
-    change(apex).unrevised().hold(name, verdict);
+    Contents contents = change(apex).unrevised().noting();
+    contents.hold(name, verdict);
+    changes.written(apex, contents.takeWritten());
   }
 
   @Override
@@ -174,6 +182,7 @@ public final class ZoneTables implements ZoneEditor {
     for (Claim claim : list) {
       claims = claims.with(claim.suffix(), claim);
     }
+    changes.originsChanged();
     snapshot = null;
   }
 
@@ -184,7 +193,51 @@ public final class ZoneTables implements ZoneEditor {
       confirmationsShared = false;
     }
     confirmations.put(origin, time);
+    changes.originsChanged();
     snapshot = null;
+  }
+
+  @Override
+  public long changedBytes() {
+    return changes.bytes();
+  }
+
+  @Override
+  public byte @Nullable [] takeChanges() {
+    byte[] encoded = changes.encode(freeze());
+    changes = new ZoneChanges();
+    return encoded;
+  }
+
+  @Override
+  public void redo(byte[] encoded) {
+    ZoneChanges.redo(
+        encoded,
+        new ZoneChanges.Target() {
+          @Override
+          public void setOrigins(Origins origins) {
+            take(origins);
+          }
+
+          @Override
+          public void remove(Name apex) {
+            ZoneTables.this.remove(apex);
+          }
+
+          @Override
+          public TableWriter describe(Description next, boolean replaced) {
+            if (replaced) {
+              add(next, Contents.empty(next.apex(), next.summary().whole(), ShardImage.Room.BUSY));
+            }
+            Held zone = change(next.apex());
+            zone.unrevised().setSummary(next.summary());
+            zone.info = next.info();
+            zone.head = next.head();
+            zone.soa = next.soa();
+            return zone.contents.writer();
+          }
+        });
+    changes = new ZoneChanges();
   }
 
   @Override
@@ -198,14 +251,14 @@ public final class ZoneTables implements ZoneEditor {
     SavedZones saved = SavedZones.read(file);
     List.copyOf(held.keySet()).forEach(this::remove);
     for (SavedZones.Loaded zone : saved.zones()) {
-      add(zone.apex(), new Held(zone.contents(), zone.info(), zone.head(), zone.soa()));
+      add(zone.description(), zone.contents());
     }
-    setClaims(saved.claims());
-    confirmations = new HashMap<>(saved.confirmations());
+    take(saved.origins());
+    changes = new ZoneChanges();
     freeze();
     for (SavedZones.Loaded zone : saved.zones()) {
-      requireNonNull(zones.get(zone.apex().wire(), 0, zone.apex().length())).savedAs =
-          zone.savedAs();
+      Name apex = zone.description().apex();
+      requireNonNull(zones.get(apex.wire(), 0, apex.length())).savedAs = zone.savedAs();
     }
   }
 
@@ -230,8 +283,8 @@ public final class ZoneTables implements ZoneEditor {
   private TableZones freeze() {
     if (snapshot == null) {
       // Removing one by one costs nothing for the room that a large batch left in the set.
-      for (var changes = changed.entrySet().iterator(); changes.hasNext(); changes.remove()) {
-        Map.Entry<Name, Boolean> change = changes.next();
+      for (var rest = changed.entrySet().iterator(); rest.hasNext(); rest.remove()) {
+        Map.Entry<Name, Boolean> change = rest.next();
         Name apex = change.getKey();
         if (change.getValue()) {
           listener.accept(apex);
@@ -248,9 +301,19 @@ public final class ZoneTables implements ZoneEditor {
     return snapshot;
   }
 
+  private void take(Origins origins) {
+    setClaims(origins.claims());
+    confirmations = origins.confirmations();
+  }
+
+  private void add(Description zone, Contents contents) {
+    add(zone.apex(), new Held(contents, zone.info(), zone.head(), zone.soa()));
+  }
+
   private void add(Name apex, Held zone) {
     remove(apex);
     held.put(apex, zone);
+    changes.replaced(zone.contents.writer().latest());
     change(apex);
   }
 
@@ -260,6 +323,7 @@ public final class ZoneTables implements ZoneEditor {
       throw new IllegalArgumentException("no zone " + apex + " is held");
     }
     changed.put(apex, true);
+    changes.changed(apex);
     snapshot = null;
     return zone;
   }

@@ -51,6 +51,8 @@ final class ChainMachine implements Machine {
   /** The commands that this process has applied itself. */
   long work;
 
+  private long changedBytes;
+
   ChainMachine(Store store, Witness witness) {
     this.store = store;
     this.witness = witness;
@@ -86,6 +88,7 @@ final class ChainMachine implements Machine {
     hash = (hash * 31 + number) * 31 + time + command.length;
     count++;
     work++;
+    changedBytes += command.length;
     store.put(Keyspace.GATEWAY.key(1).u64(number).toBytes(), new byte[0]);
     if (failsOn.test(number)) {
       throw new IllegalStateException("command " + number + " is half applied");
@@ -112,6 +115,34 @@ final class ChainMachine implements Machine {
         throw new UncheckedIOException(e);
       }
     };
+  }
+
+  @Override
+  public long changedBytes() {
+    return changedBytes;
+  }
+
+  @Override
+  public byte @Nullable [] takeChanges() {
+    byte[] saved = new ByteWriter().u64(hash).u64(count).toBytes();
+    store.put(HASH, saved);
+    boolean large = changedBytes > 1 << 20;
+    changedBytes = 0;
+    return large ? null : saved;
+  }
+
+  @Override
+  public void redo(byte[] changes) {
+    assertThat(store.get(HASH)).isEqualTo(changes);
+    ByteReader in = new ByteReader(changes);
+    hash = in.u64();
+    count = in.u64();
+  }
+
+  @Override
+  public void redone(long at, List<Member> voters) {
+    position = at;
+    witness.state(at, hash, voters);
   }
 
   @Override

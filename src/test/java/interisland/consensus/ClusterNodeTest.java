@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterNodeTest {
@@ -199,77 +198,6 @@ class ClusterNodeTest {
     assertThat(follower.machine.restores).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 1", "100000, 1", "10000000, 2"})
-  void aReturningNodeFetchesACheckpointIfThatIsQuicker(long commandNanos, int restores) {
-    SimulatedIsland roomy =
-        new SimulatedIsland(1, 3, new CheckpointPolicy(16 << 10, 1000, 1 << 20));
-    roomy.commandNanos = commandNanos;
-    Node follower = roomy.followers().getFirst();
-    follower.kill();
-    roomy.write(roomy.leader(), 1000);
-    follower.start();
-    // It has the whole log long before it could have applied it.
-    roomy.await("the first restore", () -> follower.machine.restores == 1, 1000);
-    follower.state.pause();
-    roomy.run(2000);
-    follower.state.resume();
-    roomy.assertConverges();
-    assertThat(follower.machine.restores).isEqualTo(restores);
-  }
-
-  @Test
-  void aReturningNodeDoesNotReplayWhileACheckpointIsOnItsWay() {
-    SimulatedIsland slow = slowToApply();
-    Node follower = slow.followers().getFirst();
-    missThousandCommands(slow, follower, () -> {});
-    slow.run(100);
-    assertThat(follower.machine.work).isZero();
-    follower.background.resume();
-    slow.await("its joining", follower::serves, 2000);
-    assertThat(follower.machine.restores).isEqualTo(2);
-    assertThat(follower.machine.work).isLessThan(100);
-  }
-
-  @Test
-  void aReturningNodeReplaysAfterAllIfTheCheckpointIsLate() {
-    SimulatedIsland slow = slowToApply();
-    Node follower = slow.followers().getFirst();
-    missThousandCommands(slow, follower, () -> {});
-    slow.await("its joining", follower::serves, 1500);
-    assertThat(follower.machine.restores).isEqualTo(1);
-  }
-
-  @Test
-  void aReturningNodeIsOfferedACheckpointThatIsYetToBeWritten() {
-    SimulatedIsland slow = slowToApply();
-    Node leader = slow.leader();
-    Node follower = slow.followers().getFirst();
-    missThousandCommands(slow, follower, leader.background::pause);
-    leader.background.resume();
-    follower.background.resume();
-    slow.await("its joining", follower::serves, 2000);
-    assertThat(follower.machine.restores).isEqualTo(2);
-    assertThat(follower.machine.work).isZero();
-  }
-
-  @Test
-  void aReturningNodeTakesOneShortcutThoughTheLeaderGoesOn() {
-    SimulatedIsland slow = slowToApply();
-    Node follower = slow.followers().getFirst();
-    missThousandCommands(slow, follower, () -> {});
-    follower.state.pause();
-    follower.background.resume();
-    slow.run(1000);
-    List<Path> fetched = new DataFolder(follower.disk).checkpoints();
-    slow.write(slow.leader(), 1000);
-    slow.run(2000);
-    assertThat(new DataFolder(follower.disk).checkpoints()).isEqualTo(fetched);
-    follower.state.resume();
-    slow.assertConverges();
-    assertThat(follower.machine.restores).isEqualTo(2);
-  }
-
   @Test
   void aCheckpointStaysUntilItsRestoreEnds() {
     Path first = overtakeRestore(folder -> assertThat(folder).isDirectory());
@@ -302,25 +230,6 @@ class ClusterNodeTest {
         };
     island.assertConverges();
     return first;
-  }
-
-  private static SimulatedIsland slowToApply() {
-    SimulatedIsland slow = new SimulatedIsland(1, 3, new CheckpointPolicy(16 << 10, 1000, 1 << 20));
-    slow.commandNanos = 10_000_000;
-    return slow;
-  }
-
-  /** Leaves the follower with the whole log, none of it applied, and its background paused. */
-  private static void missThousandCommands(SimulatedIsland slow, Node follower, Runnable first) {
-    follower.kill();
-    first.run();
-    slow.write(slow.leader(), 1000);
-    follower.start();
-    follower.background.pause();
-    slow.await("the first restore", () -> follower.machine.restores == 1, 1000);
-    follower.state.pause();
-    slow.await("the log", () -> follower.log.status().committed() > 1000, 1000);
-    follower.state.resume();
   }
 
   @Test

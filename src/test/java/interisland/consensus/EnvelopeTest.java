@@ -56,6 +56,8 @@ class EnvelopeTest {
           new Message.Offer(4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
           new Message.Chunk(new Message.Read(1, 2, 3), new byte[] {4}),
           new Message.Replaying(5),
+          new Message.WantEffects(5, true),
+          new Message.EffectFrames(5, new byte[] {1, 2}),
           new Message.Shortcut(6),
           new Message.Unsound(1),
           new Message.RollCall(-7),

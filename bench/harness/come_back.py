@@ -1,0 +1,181 @@
+"""The steps of bench/come-back."""
+
+import re
+import shutil
+import time
+from argparse import Namespace
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.lab import BLACKOUT_S, CONTACT, UNTHROTTLED_BITS_PER_S, WINDOW_S, Lab, listed
+from harness.load import ATTEMPTS, Figures, Load, Tally, threads_for, workload_options
+from harness.machine import Layout, Server, await_true, format_cpus, note
+from harness.workload import ON_DEMAND_ZONE, Workload
+
+WARM_UP_S = 8
+FLOOD_AWAY_S = 15
+BETWEEN_S = 3
+PATIENCE_S = 300
+
+SCENARIO = """\
+[islands.earth]
+nodes = 1
+suffixes = ["earth.", "{on_demand_zone}"]
+zones = {earth_zones}
+
+[islands.tharsis]
+nodes = 3
+suffixes = ["tharsis."]
+zones = {tharsis_zones}
+replicate = ["earth."]
+cpus = {cpus}
+"""
+
+
+def ballast(workload: Workload, names: int) -> Path:
+    def lines() -> Iterator[str]:
+        yield "$ORIGIN ballast.tharsis.\n@ 300 SOA ns admin 1 3600 600 2419200 300\n@ 300 NS ns"
+        for number in range(names):
+            yield f"host-{number} 300 TXT {number * 0x9E3779B97F4A7C15 % 2**128:040x}"
+
+    return workload.derived_text(f"ballast-{names}.zone", lines)
+
+
+def scenario(options: Namespace, workload: Workload, layout: Layout) -> str:
+    return SCENARIO.format(
+        on_demand_zone=ON_DEMAND_ZONE,
+        earth_zones=listed([workload.earth, workload.on_demand()]),
+        tharsis_zones=listed([workload.tharsis, ballast(workload, options.ballast)]),
+        cpus=listed(layout.nodes, format_cpus),
+    ) + CONTACT.format(
+        near="earth",
+        far="tharsis",
+        start=BLACKOUT_S,
+        end=BLACKOUT_S + WINDOW_S,
+        rate=options.link_rate or UNTHROTTLED_BITS_PER_S,
+        delay=1,
+        loss=options.loss,
+        burst=options.burst,
+    )
+
+
+def written_bytes(server: Server) -> int:
+    """What it has made dirty in the page cache, even if that was deleted before it was written."""
+    text = Path(f"/proc/{server.pid}/io").read_text()
+    return int(re.findall(r"^write_bytes: (\d+)", text, re.M)[0])
+
+
+class Trial:
+    def __init__(self, options: Namespace, workload: Workload, layout: Layout, lab: Lab) -> None:
+        self.options, self.workload, self.layout, self.lab = options, workload, layout, lab
+
+    def lookups(self) -> Load:
+        return Load(
+            self.layout.load,
+            **workload_options(self.workload, self.options.uniform),
+            target=[server.dns for server in self.lab.servers()],
+            rate=self.options.rate,
+            threads=threads_for(self.options.rate),
+            attempts=ATTEMPTS,
+            miss_sources=self.workload.hosts,
+        )
+
+    def misses(self, seed: int, **pace: int) -> Load:
+        return Load(
+            self.layout.rest,
+            target=[server.dns for server in self.lab.servers()],
+            zone=self.workload.on_demand(),
+            lookups=self.workload.misses(),
+            misses=self.workload.misses(),
+            miss_share=1,
+            miss_sources=self.workload.hosts,
+            seed=self.workload.seed + seed,
+            **pace,
+        )
+
+    def issue_tickets(self) -> None:
+        leader, wanted = self.lab.with_role("leader"), self.options.tickets
+        with self.misses(1, outstanding=4000, patience_ms=2000) as load:
+            load.start()
+            while self.lab.status(leader)["tickets_open"] < wanted:
+                time.sleep(1)
+
+    def first_answer(self, dead: Server) -> float:
+        server = self.lab.restart(dead)
+        await_true(f"{server.name} to answer", server.serial, PATIENCE_S)
+        return round(server.age_seconds(), 2)
+
+    def away(self, seconds: float, emptied: bool = False) -> float:
+        victim = self.lab.with_role("follower")
+        victim.kill()
+        time.sleep(seconds)
+        if emptied:
+            shutil.rmtree(self.lab.folder / victim.name / "data")
+        took = self.first_answer(victim)
+        note(f"{victim.name} was away for {seconds} s, and answered {took} s after its start")
+        time.sleep(BETWEEN_S)
+        return took
+
+    def whole_island(self) -> float:
+        """Until any node answers. The page cache survives, as it would not in a power cut."""
+        servers = self.lab.servers()
+        for server in servers:
+            server.kill()
+        with ThreadPoolExecutor() as pool:
+            return min(pool.map(self.first_answer, servers))
+
+    def drain(self, load: Load) -> Figures:
+        self.lab.skip_to(BLACKOUT_S)
+        leader, first = self.lab.with_role("leader"), self.workload.first_serial
+        await_true("the drain", lambda: leader.serial() > first, PATIENCE_S)
+        before = written_bytes(leader)
+        time.sleep(BETWEEN_S)
+        returns = []
+        for seconds in self.options.away:
+            took = self.away(seconds)
+            returns.append([seconds, took, leader.serial() < self.workload.last_serial])
+        edits = self._edits_up_to(leader.serial())
+        figures = {
+            "away_s_return_s_still_draining": returns,
+            "written_per_edit": round((written_bytes(leader) - before) / edits),
+            "drained_share": round(
+                (leader.serial() - first) / (self.workload.last_serial - first), 2
+            ),
+            "peak_mib": [server.peak_mib() for server in self.lab.servers()],
+        }
+        timed = int(load.elapsed())
+        figures["whole_island_s"] = self.whole_island()
+        last = self.workload.last_serial
+        await_true("the drain's end", lambda: leader.serial() == last, PATIENCE_S)
+        figures["empty_disk_s"] = self.away(1, emptied=True)
+        whole = load.stop(WARM_UP_S)
+        seen = Tally(whole.seconds[:timed], WARM_UP_S, whole.replies_dropped).figures()
+        shown = ("worst_window_p99_ms", "longest_silence_ms", "generator_kept_up")
+        checked = {"wrong_answers": whole.count("wrong"), "older_serials": whole.count("older")}
+        return figures | {key: seen[key] for key in shown} | checked
+
+    def _edits_up_to(self, serial: int) -> int:
+        with self.workload.edits.open() as lines:
+            wanted = zip(range(serial - self.workload.first_serial), lines)
+            return sum(line.count(" IN ") for _, line in wanted)
+
+
+def run(options: Namespace, workload: Workload, home: Path) -> Figures:
+    layout = Layout.of(options.cpus, options.cores, threads_for(options.rate))
+    with Lab(options, workload, layout, home, scenario) as lab:
+        trial = Trial(options, workload, layout, lab)
+        note("posting the backlog at Earth")
+        lab.post(workload.edits)
+        if options.tickets:
+            trial.issue_tickets()
+        figures: Figures = {"idle_s": trial.away(1)}
+        with trial.lookups() as load:
+            load.start()
+            load.sleep_until(WARM_UP_S)
+            if options.misses:
+                with trial.misses(2, rate=options.misses, attempts=ATTEMPTS) as flood:
+                    flood.start()
+                    time.sleep(BETWEEN_S)
+                    figures["flood_s"] = trial.away(FLOOD_AWAY_S)
+            return figures | trial.drain(load)

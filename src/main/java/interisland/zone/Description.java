@@ -1,0 +1,40 @@
+package interisland.zone;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import org.jspecify.annotations.Nullable;
+
+/** All of one version of a zone but its entries, as it is saved. */
+record Description(
+    Name apex, ZoneInfo info, Head head, Contents.Summary summary, @Nullable Rr soa) {
+  static Description of(TableZone zone) {
+    return new Description(zone.apex(), zone.info(), zone.head(), zone.summary(), zone.soa());
+  }
+
+  static Description read(ByteReader in) {
+    Name apex = Name.fromWire(in.sized());
+    ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), false);
+    int flags = in.u8();
+    return new Description(
+        apex,
+        shown.withWithheld((flags & 1) != 0).withBarred((flags & 2) != 0),
+        new Head(in.u64(), in.u64(), in.sized(), in.sized()),
+        new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64()),
+        in.u8() == 1 ? Rr.read(in) : null);
+  }
+
+  ByteWriter write(ByteWriter out) {
+    out.sized(apex.wire()).text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
+    out.u8((info.behind() ? 1 : 0) | (info.barred() ? 2 : 0));
+    out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
+    out.u8(summary.whole() ? 1 : 0).u64(summary.size());
+    out.u64(summary.cutLengths()).u64(summary.wildcardLengths());
+    out.u8(soa == null ? 0 : 1);
+    if (soa != null) {
+      soa.write(out);
+    }
+    return out;
+  }
+}

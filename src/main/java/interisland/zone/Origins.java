@@ -1,0 +1,38 @@
+package interisland.zone;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
+record Origins(List<Claim> claims, Map<String, Long> confirmations) {
+  static Origins of(TableZones zones) {
+    return new Origins(zones.claims(), zones.confirmations());
+  }
+
+  static Origins read(ByteReader in) {
+    Origins origins = new Origins(new ArrayList<>(), new HashMap<>());
+    for (long left = in.varint(); left > 0; left--) {
+      origins.claims.add(new Claim(Name.fromWire(in.sized()), in.text(), in.u8() == 1));
+    }
+    for (long left = in.varint(); left > 0; left--) {
+      origins.confirmations.put(in.text(), in.u64());
+    }
+    return origins;
+  }
+
+  ByteWriter write(ByteWriter out) {
+    out.varint(claims.size());
+    for (Claim claim : claims) {
+      out.sized(claim.suffix().wire()).text(claim.island()).u8(claim.listed() ? 1 : 0);
+    }
+    out.varint(confirmations.size());
+    new TreeMap<>(confirmations).forEach((origin, time) -> out.text(origin).u64(time));
+    return out;
+  }
+}

@@ -1,0 +1,72 @@
+package interisland.zone;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+
+/**
+ * Entries as they were written to one table, in order, each after its length. Past {@link
+ * ZoneEditor#MAX_CHANGE_BYTES} they are only counted. One thread owns it.
+ */
+final class WrittenEntries {
+  /** The memory of this many names is fetched at once, so that their cache misses overlap. */
+  private static final int AHEAD = 32;
+
+  private ByteWriter kept = new ByteWriter(0);
+  private long bytes;
+
+  long bytes() {
+    return bytes;
+  }
+
+  void add(Node entry) {
+    if (hasRoom(entry.recordsTo() + 1)) {
+      kept.sized(entry.bytes(), 0, entry.recordsTo());
+    }
+  }
+
+  void addAll(WrittenEntries later) {
+    if (hasRoom(later.bytes)) {
+      kept.raw(later.kept.array(), 0, later.kept.size());
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.sized(kept.array(), 0, kept.size());
+  }
+
+  /** Writes into a table the entries that {@link #write} put at this place in the bytes. */
+  static void redo(byte[] bytes, ByteReader in, TableWriter writer) {
+    int end = in.count(in.remaining()) + in.position();
+    Name apex = writer.latest().apex();
+    int[] starts = new int[AHEAD];
+    int[] sizes = new int[AHEAD];
+    long[] hashes = new long[AHEAD];
+    byte[] name = new byte[Name.MAX_BYTES];
+    Node node = new Node();
+    while (in.position() < end) {
+      int count = 0;
+      for (; count < AHEAD && in.position() < end; count++) {
+        sizes[count] = in.count(in.remaining());
+        starts[count] = in.skip(sizes[count]);
+        hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], apex, name));
+      }
+      writer.fetch(hashes, count);
+      for (int i = 0; i < count; i++) {
+        int length = Node.copyName(bytes, starts[i], apex, name);
+        writer.latest().seek(name, 0, length, hashes[i], node);
+        System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
+        node.parse();
+        writer.write(hashes[i], node);
+      }
+    }
+  }
+
+  private boolean hasRoom(long more) {
+    bytes += more;
+    if (bytes > ZoneEditor.MAX_CHANGE_BYTES && kept.size() > 0) {
+      kept = new ByteWriter(0);
+    }
+    return bytes <= ZoneEditor.MAX_CHANGE_BYTES;
+  }
+}

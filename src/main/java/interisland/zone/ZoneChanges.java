@@ -1,0 +1,118 @@
+package interisland.zone;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.dns.Name;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has changed in an island's zones since some moment, in a form that is far quicker to apply
+ * than the commands that caused it. The state loop owns it.
+ *
+ * <p>It is written as a flag and the {@link Origins} if they changed, and then for each zone a
+ * kind: removed, with its apex; or edited or replaced, with its {@link Description} and {@link
+ * WrittenEntries}.
+ */
+final class ZoneChanges {
+  /** Takes on changes that were written. */
+  interface Target {
+    void setOrigins(Origins origins);
+
+    void remove(Name apex);
+
+    /** Gives the zone its description, and no entries if it is replaced. Returns its table. */
+    TableWriter describe(Description zone, boolean replaced);
+  }
+
+  private static final int REMOVED = 0;
+  private static final int EDITED = 1;
+  private static final int REPLACED = 2;
+  private static final int USUAL_DESCRIPTION_BYTES = 224;
+
+  private static final class Touched {
+    boolean replaced;
+    @Nullable WrittenEntries entries;
+  }
+
+  private final Map<Name, Touched> zones = new LinkedHashMap<>();
+  private boolean origins;
+  private long bytes;
+
+  /** About their size. */
+  long bytes() {
+    return bytes;
+  }
+
+  void originsChanged() {
+    origins = true;
+  }
+
+  /** The zone's description changed, or it was removed. */
+  void changed(Name apex) {
+    var _ = touch(apex, 0);
+  }
+
+  void replaced(Table table) {
+    touch(table.apex(), table.bytes()).replaced = true;
+  }
+
+  void written(Name apex, WrittenEntries entries) {
+    Touched zone = touch(apex, entries.bytes());
+    if (zone.entries == null) {
+      zone.entries = entries;
+    } else {
+      zone.entries.addAll(entries);
+    }
+  }
+
+  /** Null if they are too large. */
+  byte @Nullable [] encode(TableZones now) {
+    if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
+      return null;
+    }
+    ByteWriter out = new ByteWriter((int) bytes + USUAL_DESCRIPTION_BYTES).u8(origins ? 1 : 0);
+    if (origins) {
+      Origins.of(now).write(out);
+    }
+    zones.forEach((apex, touched) -> write(apex, touched, (TableZone) now.get(apex), out));
+    return out.toBytes();
+  }
+
+  static void redo(byte[] encoded, Target target) {
+    ByteReader in = new ByteReader(encoded);
+    if (in.u8() == 1) {
+      target.setOrigins(Origins.read(in));
+    }
+    while (in.remaining() > 0) {
+      int kind = in.u8();
+      if (kind == REMOVED) {
+        target.remove(Name.fromWire(in.sized()));
+      } else {
+        WrittenEntries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED));
+      }
+    }
+  }
+
+  private static void write(Name apex, Touched touched, @Nullable TableZone zone, ByteWriter out) {
+    if (zone == null) {
+      out.u8(REMOVED).sized(apex.wire());
+      return;
+    }
+    WrittenEntries entries =
+        touched.replaced || touched.entries == null ? new WrittenEntries() : touched.entries;
+    if (touched.replaced) {
+      zone.table().forEach(entries::add);
+    }
+    entries.write(Description.of(zone).write(out.u8(touched.replaced ? REPLACED : EDITED)));
+  }
+
+  private Touched touch(Name apex, long moreBytes) {
+    bytes += moreBytes + (zones.containsKey(apex) ? 0 : USUAL_DESCRIPTION_BYTES);
+    if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
+      zones.clear();
+    }
+    return zones.computeIfAbsent(apex, _ -> new Touched());
+  }
+}
