@@ -514,6 +514,14 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/clocks/accept:
+    post:
+      summary: Take the clocks of most gateways as right
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "The island's time.", content: {application/json: {schema: {type: object, properties: {time: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/primaries:
     get:
       summary: List the zones that follow a primary

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -153,9 +154,11 @@ final class Convergence {
         if (zone.whole()) {
           records.addAll(zone.at(name));
         } else if (!name.equals(zone.apex())) {
-          Question question = new Question(name, Type.A, false);
-          answers.judge(
-              machine, before, question, Reply.of(Hosts.lookUp(machine, zones, question)));
+          for (int type : types(zone, name)) {
+            Question question = new Question(name, type, false);
+            answers.judge(
+                machine, before, question, Reply.of(Hosts.lookUp(machine, zones, question)));
+          }
         }
       }
       if (zone.whole() && !records.equals(model.zone(zone.apex()).head().records())) {
@@ -163,5 +166,16 @@ final class Convergence {
             Invariant.P1_ONE_COMPLETE_SERIAL, zone.apex() + " differs on " + machine);
       }
     }
+  }
+
+  /** Those that either side has at a name, but for a parent's side of a cut. */
+  private List<Integer> types(Zone held, Name name) {
+    Stream<Rr> either =
+        Stream.concat(held.at(name).stream(), model.zone(held.apex()).head().at(name).stream());
+    return Stream.concat(Stream.of(Type.A), either.map(Rr::type))
+        .filter(type -> type != Type.DS && type != Type.NS)
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

@@ -28,6 +28,7 @@ final class Faults {
     ISOLATION,
     NOISY_NETWORK,
     CLOCK_JUMP,
+    ISLAND_CLOCK_JUMP,
     OLD_DISK,
     EMPTY_DISK,
     DAMAGED_DISK,
@@ -46,6 +47,15 @@ final class Faults {
   }
 
   private static final long ROOMY_BYTES = 1L << 40;
+
+  private static final List<Long> CLOCK_JUMPS =
+      List.of(
+          World.SECOND,
+          World.MINUTE,
+          World.HOUR,
+          20 * World.HOUR,
+          90 * World.DAY,
+          4000 * World.DAY);
 
   /** Longer than an order to change members lives. */
   private static final long ORDER_MS = 40_000;
@@ -76,7 +86,7 @@ final class Faults {
       kinds.removeAll(
           random.nextBoolean()
               ? List.of(Kind.RESTORE)
-              : List.of(Kind.CLOCK_JUMP, Kind.KEY_ROTATION));
+              : List.of(Kind.CLOCK_JUMP, Kind.ISLAND_CLOCK_JUMP, Kind.KEY_ROTATION));
     }
   }
 
@@ -157,7 +167,8 @@ final class Faults {
                   site.setNoise(
                       random.nextDouble(0.2), random.nextDouble(0.05), random.nextInt(2000)),
               () -> site.setNoise(0, 0, 0));
-      case CLOCK_JUMP -> jumpClock(machine);
+      case CLOCK_JUMP -> jumpClocks(List.of(machine));
+      case ISLAND_CLOCK_JUMP -> jumpClocks(List.copyOf(site.machines()));
       case OLD_DISK, EMPTY_DISK, DAMAGED_DISK -> forget(kind, machine);
       case FULL_DISK -> {
         MemoryDisk disk = machine.disk;
@@ -209,8 +220,8 @@ final class Faults {
         });
   }
 
-  private void jumpClock(Machine machine) {
-    long size = workload.pick(List.of(World.SECOND, World.MINUTE, World.HOUR, 20 * World.HOUR));
+  private void jumpClocks(List<Machine> machines) {
+    long size = workload.pick(CLOCK_JUMPS);
     long error = random.nextLong(-size, size);
     mostClockErrorMs = Math.max(mostClockErrorMs, Math.abs(error));
     if (!world.relays().isEmpty() && random.nextInt(4) == 0) {
@@ -218,8 +229,10 @@ final class Faults {
       relay.clockErrorMs = error;
       undo(relay + "'s clock was off by " + error, () -> relay.clockErrorMs = 0);
     } else {
-      machine.clockErrorMs = error;
-      undo(machine + "'s clock was off by " + error, () -> machine.clockErrorMs = 0);
+      machines.forEach(machine -> machine.clockErrorMs = error);
+      undo(
+          "the clocks of " + machines + " were off by " + error,
+          () -> machines.forEach(machine -> machine.clockErrorMs = 0));
     }
   }
 

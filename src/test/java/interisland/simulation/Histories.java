@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.health.Refusal;
 import interisland.ledger.Ledger;
 import interisland.ledger.Step;
@@ -62,6 +63,23 @@ final class Histories {
                 Invariant.P3_SAVED_STAYS_SAVED,
                 () -> machine + " gave no reason for " + result);
             whenSaved.run();
+          }
+        });
+  }
+
+  /**
+   * Puts these records in the place of all that their owners have. The origin may refuse them, but
+   * what it accepts it must deliver.
+   */
+  void offer(Machine machine, ZoneModel zone, List<Rr> records) {
+    int number = written.size();
+    written.add(Workload.replacement(zone, number, records));
+    referee.expect(
+        machine,
+        machine.gateway().updater().apply(List.of(written.getLast())),
+        result -> {
+          if (result.refusal() == null) {
+            acknowledge(machine, zone, number, result);
           }
         });
   }

@@ -98,7 +98,7 @@ final class Hosts {
   }
 
   /** An answer is followed at once by the same question to another machine, so many times. */
-  private void ask(Machine machine, Question question, int again) {
+  void ask(Machine machine, Question question, int again) {
     Consumer<Reply> then =
         _ -> {
           Machine next = workload.pick(site.machines());

@@ -29,6 +29,9 @@ final class Trial {
   /** Multiples of this go on to a year's {@link Exile}. */
   static final int EXILE_EVERY = 50;
 
+  /** Five seeds in so many go on to {@link Extremes}. */
+  private static final int EXTREMES_EVERY = 25;
+
   final Layout layout;
   final World world;
   final Referee referee;
@@ -39,7 +42,7 @@ final class Trial {
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
   private final List<Agreement> agreements = new ArrayList<>();
   private final RandomGenerator random;
-  private final boolean exiles;
+  private final long seed;
   private int bulkLeft;
   private boolean loaded;
 
@@ -52,7 +55,7 @@ final class Trial {
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
     operator = new Operator(this);
-    exiles = seed % EXILE_EVERY == 0;
+    this.seed = seed;
     bulkLeft = layout.bulky ? 2 : 0;
     for (Site site : world.sites()) {
       Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
@@ -90,8 +93,14 @@ final class Trial {
       load(random.nextInt(4000, 10_000), true);
       faults.heal();
       referee.note("the faults have ended");
-      if (exiles) {
+      if (seed % EXILE_EVERY == 0) {
         new Exile(this).play();
+      }
+      switch (Math.floorMod(seed, EXTREMES_EVERY)) {
+        case 1, 2, 3 -> new Extremes(this).oddRecords();
+        case 4 -> new Extremes(this).largeNames();
+        case 5 -> new Extremes(this).hotWildcard();
+        default -> {}
       }
       new Convergence(this).await(() -> {});
       agreements.forEach(Agreement::compareStores);

@@ -78,7 +78,7 @@ final class Workload {
   /** The number of the transaction that added these records. */
   static int number(Collection<Rr> added) {
     return added.stream()
-        .filter(record -> record.type() == Type.TXT)
+        .filter(record -> record.type() == Type.TXT && record.owner().toString().startsWith(MARK))
         .mapToInt(record -> ByteBuffer.wrap(record.data()).getInt(1))
         .findFirst()
         .orElse(-1);
@@ -126,12 +126,7 @@ final class Workload {
           deletes.addAll(zone.head().at(record.owner()));
           adds.add(record);
         };
-    replace.accept(
-        new Rr(
-            below(MARK, zone.apex),
-            Type.TXT,
-            TTL,
-            ByteBuffer.allocate(5).put((byte) 4).putInt(number).array()));
+    replace.accept(mark(zone, number));
     for (int edits = 1 + random.nextInt(4); edits > 0; edits--) {
       int kind = random.nextInt(12);
       Name owner = below(kind < 8 ? pick(HOSTS) : kind < 11 ? pick(ALIASES) : "cut", zone.apex);
@@ -157,6 +152,24 @@ final class Workload {
               zone.firstSoa, zone.head().serial + random.nextInt(1 << 20, Integer.MAX_VALUE)));
     }
     return new Transaction(zone.apex, deletes, adds);
+  }
+
+  /** Replaces what the records' owners have of their types. */
+  static Transaction replacement(ZoneModel zone, int number, List<Rr> records) {
+    List<Rr> adds = new ArrayList<>(records);
+    adds.add(mark(zone, number));
+    List<Rr> deletes =
+        adds.stream()
+            .flatMap(
+                add -> zone.head().at(add.owner()).stream().filter(old -> old.type() == add.type()))
+            .distinct()
+            .toList();
+    return new Transaction(zone.apex, deletes, adds);
+  }
+
+  private static Rr mark(ZoneModel zone, int number) {
+    byte[] text = ByteBuffer.allocate(5).put((byte) 4).putInt(number).array();
+    return new Rr(below(MARK, zone.apex), Type.TXT, TTL, text);
   }
 
   /** Every alias that a name may ever have. A transaction deletes all, as it may be overtaken. */

@@ -356,7 +356,7 @@ class WorldTest {
     assertThat(world.runUntil(alarmed, 20_000)).isTrue();
   }
 
-  private static Blueprint islands(int nodes, boolean whole) {
+  static Blueprint islands(int nodes, boolean whole) {
     Zone zone =
         ZoneFiles.parse(
             "earth. 300 IN SOA ns.earth. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.earth.\n",
@@ -381,7 +381,7 @@ class WorldTest {
                 true));
   }
 
-  private static Blueprint byRelay(int nodes, boolean whole) {
+  static Blueprint byRelay(int nodes, boolean whole) {
     return islands(nodes, whole)
         .relay("orbiter")
         .link("earth", "orbiter", Hours.ALWAYS, 64_000, LIGHT_MS, Noise.NONE)
@@ -392,7 +392,7 @@ class WorldTest {
     return new World(blueprint, 1).start();
   }
 
-  private static Machine first(World world, String island) {
+  static Machine first(World world, String island) {
     return world.site(island).machines().getFirst();
   }
 

@@ -1,0 +1,152 @@
+package interisland.simulation;
+
+import interisland.dns.Name;
+import interisland.dns.RandomRecords;
+import interisland.dns.Rr;
+import interisland.ticket.Question;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.xbill.DNS.Type;
+
+/** Unusual input after a trial's faults: odd records, sizes near the limits, and a hot wildcard. */
+final class Extremes {
+  /** These change what other names answer, or sign the zone, which the model leaves to others. */
+  private static final Set<Integer> STRUCTURAL =
+      Set.of(Type.SOA, Type.NS, Type.CNAME, Type.DNAME, Type.DS, Type.RRSIG, Type.DNSKEY);
+
+  private static final int PRIVATE_TYPE = 65280;
+  private static final int NAMES_UNDER_WILDCARD = 600;
+  private static final long CHURN_MS = 300;
+  private static final long PATIENCE_MS = 100_000;
+
+  private final Trial trial;
+  private final World world;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final ZoneModel zone;
+
+  Extremes(Trial trial) {
+    this.trial = trial;
+    world = trial.world;
+    workload = trial.layout.workload;
+    random = world.random;
+    zone = workload.pick(trial.layout.model.zones);
+  }
+
+  /** Records of every type, a third of them cut short, each beside a change to an address. */
+  void oddRecords() {
+    converge();
+    List<Name> owners = IntStream.range(0, 12).mapToObj(i -> name("t" + i)).toList();
+    owners.forEach(this::askEverywhere);
+    RandomRecords records = new RandomRecords(random);
+    for (int i = 0; i < 60; i++) {
+      Rr drawn = records.next(workload.pick(owners), Workload.TTL);
+      int length = drawn.data().length;
+      byte[] data =
+          Arrays.copyOf(drawn.data(), random.nextInt(3) > 0 ? length : random.nextInt(length + 1));
+      if (!STRUCTURAL.contains(drawn.type())) {
+        Name host = workload.host(zone.apex);
+        offer(
+            List.of(
+                new Rr(drawn.owner(), drawn.type(), Workload.TTL, data), blob(host, Type.A, 4)));
+        askEverywhere(host);
+        world.run(random.nextInt(100));
+      }
+    }
+  }
+
+  /** Names just under the limit of a verdict, and an apex that has two, asked for together. */
+  void largeNames() {
+    converge();
+    offer(blobs(name("large"), random.nextInt(1, 9)));
+    offer(blobs(zone.apex, 8));
+    trial.layout.model.zones.stream()
+        .filter(parent -> parent.apex.equals(zone.apex.parent()))
+        .forEach(parent -> offer(parent, delegation()));
+    world.run(1000);
+    world.space.cutOff(zone.origin, true);
+    askEverywhere(name("large"));
+    askEverywhere(zone.apex);
+    world.run(1000);
+    world.space.cutOff(zone.origin, false);
+  }
+
+  /** A wildcard changes faster than a link can carry every name under it, and a host misses. */
+  void hotWildcard() {
+    converge();
+    churn();
+    IntStream.range(0, NAMES_UNDER_WILDCARD).forEach(i -> askEverywhere(name("n" + i + ".hot")));
+    converge();
+    for (int i = 0; i < 10; i++) {
+      churn();
+    }
+    askEverywhere(name("bystander"));
+    long end = world.millis() + PATIENCE_MS;
+    Optional<String> waiting;
+    do {
+      churn();
+      world.sites().forEach(site -> trial.hosts(site).holders.collect(site.voters().getFirst()));
+      waiting =
+          world.sites().stream()
+              .flatMap(site -> trial.hosts(site).holders.anyWaiting().stream())
+              .findFirst();
+    } while (waiting.isPresent() && world.millis() < end);
+    if (waiting.isPresent()) {
+      throw new Violation(
+          Invariant.P6_TICKET_ANSWERED_ONCE, "a hot wildcard starves " + waiting.get());
+    }
+  }
+
+  private void churn() {
+    offer(List.of(blob(name("*.hot"), PRIVATE_TYPE, 500)));
+    world.run(CHURN_MS);
+  }
+
+  private List<Rr> delegation() {
+    List<Rr> records = new ArrayList<>();
+    records.add(new Rr(zone.apex, Type.NS, Workload.TTL, Name.of("ns.nowhere.").wire()));
+    for (int count = random.nextBoolean() ? 1 : 8; count > 0; count--) {
+      Rr digest = blob(zone.apex, Type.DS, 60_000);
+      Arrays.fill(digest.data(), 2, 4, (byte) 253); // a private algorithm, of any length
+      records.add(digest);
+    }
+    return records;
+  }
+
+  private List<Rr> blobs(Name owner, int count) {
+    return IntStream.range(0, count).mapToObj(i -> blob(owner, PRIVATE_TYPE + i, 60_000)).toList();
+  }
+
+  private Rr blob(Name owner, int type, int bytes) {
+    byte[] data = new byte[bytes];
+    random.nextBytes(data);
+    return new Rr(owner, type, Workload.TTL, data);
+  }
+
+  private void offer(List<Rr> records) {
+    offer(zone, records);
+  }
+
+  private void offer(ZoneModel to, List<Rr> records) {
+    trial.histories.offer(workload.pick(world.site(to.origin).voters()), to, records);
+  }
+
+  private void askEverywhere(Name name) {
+    for (Site site : world.sites()) {
+      trial.hosts(site).ask(workload.pick(site.voters()), new Question(name, Type.A, false), 0);
+    }
+  }
+
+  private void converge() {
+    new Convergence(trial).await(() -> {});
+  }
+
+  private Name name(String labels) {
+    return Workload.below(labels, zone.apex);
+  }
+}
