@@ -1,0 +1,34 @@
+# A miss and the host's search list
+
+## The problem
+
+A miss is SERVFAIL. glibc then tries the next search domain, so with `search earth mars` the name `db` was `db.mars` at first and
+`db.earth` after the reply. One name led to two machines.
+
+## Every reply that we could think of
+
+A mock server, in a network namespace, gave one kind of reply for all names under `earth`, and an address for `db.mars` and
+`*.apps.mars`. Clients: glibc 2.36, musl 1.2.3, and systemd-resolved 252, both asked directly (as nss-resolve does) and through its stub.
+Case A is `db` with `search earth mars`. Case B is `mail.earth` with `search apps.mars`. The table lists the cases that gave the wrong machine.
+
+| reply | glibc | musl | resolved | glibc through its stub |
+|---|---|---|---|---|
+| SERVFAIL | A, B | | A | A, B |
+| REFUSED, NOTIMP, FORMERR, NOTAUTH, YXDOMAIN | B | | A | B |
+| NXDOMAIN | A, B | A | A | A, B |
+| NODATA | A, B | | | A, B |
+| silence | B | | no result in 8 s | B |
+| TC, and then TCP closed | B | | A | B |
+| NOERROR with neither AA nor RA | B | | | A, B |
+| a CNAME that leads nowhere | | | | A, B |
+| NOERROR with a record of another type | | | | A, B |
+
+## The choice
+
+No reply is safe everywhere. We had hoped for REFUSED, which does end glibc's walk through the list. But glibc goes on to the list after any
+failure of a dotted name, and resolved tries the next domain after any error code. REFUSED also means "ask another node" here.
+The last two rows come nearest. Both are lies: programs get "no such name", which is final, so mail would bounce where it should wait.
+
+So the reply stays SERVFAIL, and `docs/hosts.md` gives a set-up that is safe: one search domain, held whole and with no wildcard, or none.
+With `search mars`, `search .` or a final dot, all four clients gave a temporary failure for a miss, and never another machine.
+`search mars earth` was right too, but the documented rule does not depend on an order that DHCP and VPNs rearrange.
