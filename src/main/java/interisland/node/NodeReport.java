@@ -1,5 +1,7 @@
 package interisland.node;
 
+import java.util.TreeMap;
+import org.xbill.DNS.Rcode;
 import interisland.admin.HealthWatch;
 import interisland.admin.LinkHealth;
 import interisland.consensus.ClusterStatus;
@@ -44,6 +46,11 @@ final class NodeReport implements StatusRoutes.Extras {
   @Override
   public Map<String, ?> status(boolean operator) {
     Map<String, Object> parts = new LinkedHashMap<>();
+    if (operator) {
+      Counters counters = gateway.answerer().counters();
+      long now = gateway.island().state().loop().nanos();
+      parts.put("busiest", new TreeMap<>(Map.of("requesters", counters.requesters.top(now), "missed_names", counters.missed.top(now))));
+    }
     parts.put("cluster", gateway.cluster().status());
     traffic()
         .ifPresent(
@@ -56,11 +63,19 @@ final class NodeReport implements StatusRoutes.Extras {
 
   @Override
   public void metrics(Metrics metrics) {
+    Counters counters = gateway.answerer().counters();
+    for (int rcode = 0; rcode < Counters.RCODES; rcode++) {
+      if (rcode <= Rcode.REFUSED || counters.replies(rcode) > 0) {
+        metrics.counter("dns_responses", "Replies to lookups by response code.", counters.replies(rcode), "rcode", Rcode.string(rcode));
+      }
+    }
+    metrics.histogram("dns_lookup_duration", "UDP queries, from being read.", counters.lookups);
+    metrics.histogram("dns_ticket_duration", "Misses, until their tickets.", counters.tickets);
     for (Counters.Event event : Counters.Event.values()) {
       metrics.counter(
           "dns_events",
           "DNS requests by outcome, batches and TCP connections.",
-          gateway.answerer().counters().get(event),
+          counters.get(event),
           "event",
           event.name().toLowerCase(Locale.ROOT));
     }

@@ -1,5 +1,6 @@
 package interisland.server;
 
+import interisland.dns.Name;
 import interisland.access.Access;
 import interisland.access.Exchange;
 import interisland.fence.Fence;
@@ -49,8 +50,18 @@ public final class Answerer {
     this.clock = clock;
     this.used = used;
     this.respondent = newRespondent();
-    this.misses = new Misses(desk, loop, newRespondent());
+    this.misses = new Misses((requester, name, type, confirm) -> counted(name, desk.issue(requester, name, type, confirm)), loop, newRespondent());
     this.forwarding = new Forwarding(fence, loop, clock, misses, counters, respondent);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // it only counts
+  private <T> CompletableFuture<T> counted(Name name, CompletableFuture<T> ticket) {
+    long began = loop.nanos();
+    counters.missed.add(name, 1, began);
+    if (!ticket.isDone()) {
+      ticket.thenRun(() -> counters.tickets.add(loop.nanos() - began, 1));
+    }
+    return ticket;
   }
 
   public Counters counters() {

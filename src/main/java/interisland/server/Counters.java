@@ -1,5 +1,9 @@
 package interisland.server;
 
+import java.net.InetAddress;
+import interisland.dns.Name;
+import interisland.health.Latencies;
+import interisland.health.Busiest;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -35,6 +39,22 @@ public final class Counters {
     TCP_DROPPED
   }
 
+  /** The response codes that fit in a header. */
+  public static final int RCODES = 16;
+
+  /** UDP queries, from being read until their batch is answered. */
+  public final Latencies lookups = new Latencies();
+
+  /** Misses that had to wait for their tickets. */
+  public final Latencies tickets = new Latencies();
+
+  /** Estimated from one sender of each batch. */
+  public final Busiest<InetAddress> requesters = new Busiest<>(InetAddress::getHostAddress);
+
+  public final Busiest<Name> missed = new Busiest<>(Name::toString);
+
+  private final LongAdder[] rcodes =
+      Stream.generate(LongAdder::new).limit(RCODES).toArray(LongAdder[]::new);
   private final LongAdder[] counts =
       Stream.generate(LongAdder::new).limit(Event.values().length).toArray(LongAdder[]::new);
 
@@ -46,5 +66,14 @@ public final class Counters {
   @SuppressWarnings("EnumOrdinal")
   public long get(Event event) {
     return counts[event.ordinal()].sum();
+  }
+
+  void addReplies(int rcode, int count) {
+    rcodes[rcode].add(count);
+  }
+
+  /** How many replies to lookups had this response code. */
+  public long replies(int rcode) {
+    return rcodes[rcode].sum();
   }
 }

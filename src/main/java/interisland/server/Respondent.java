@@ -22,6 +22,8 @@ final class Respondent {
   /** The commonest event is added up here, and handed over once a batch. */
   private int answered;
 
+  private final int[] rcodes = new int[Counters.RCODES];
+
   Respondent(Responder responder, Counters counters) {
     this.responder = responder;
     this.counters = counters;
@@ -98,13 +100,25 @@ final class Respondent {
         query, Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, "internal error; see the node's log");
   }
 
+  /** Counts the last reply as sent. */
+  void sent() {
+    rcodes[responder.bytes()[3] & 0xf]++;
+  }
+
   void flushCounts() {
+    for (int rcode = 0; rcode < rcodes.length; rcode++) {
+      if (rcodes[rcode] != 0) {
+        counters.addReplies(rcode, rcodes[rcode]);
+        rcodes[rcode] = 0;
+      }
+    }
     counters.add(Counters.Event.ANSWERED, answered);
     answered = 0;
   }
 
   /** A copy of the last reply. */
   byte[] take() {
+    sent();
     flushCounts();
     return responder.toBytes();
   }
