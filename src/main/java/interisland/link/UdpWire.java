@@ -95,6 +95,9 @@ public final class UdpWire implements Wire, AutoCloseable {
     InetSocketAddress other = unlisted.get(party);
     if (other != null && chosen.getOrDefault(party, 0) < listed(party).size()) {
       send(party, other, datagram);
+    } else if (other != null) {
+      // Probes are answers too, and after a cut nothing else would bring the turn back.
+      listed(party).forEach(address -> send(party, address, datagram));
     }
   }
 

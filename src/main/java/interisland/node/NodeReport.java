@@ -1,7 +1,5 @@
 package interisland.node;
 
-import java.util.TreeMap;
-import org.xbill.DNS.Rcode;
 import interisland.admin.HealthWatch;
 import interisland.admin.LinkHealth;
 import interisland.consensus.ClusterStatus;
@@ -22,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.xbill.DNS.Rcode;
 
 /** What a gateway's log, DNS port, links and feeds add to its status and its metrics. */
 final class NodeReport implements StatusRoutes.Extras {
@@ -49,7 +49,14 @@ final class NodeReport implements StatusRoutes.Extras {
     if (operator) {
       Counters counters = gateway.answerer().counters();
       long now = gateway.island().state().loop().nanos();
-      parts.put("busiest", new TreeMap<>(Map.of("requesters", counters.requesters.top(now), "missed_names", counters.missed.top(now))));
+      parts.put(
+          "busiest",
+          new TreeMap<>(
+              Map.of(
+                  "requesters",
+                  counters.requesters.top(now),
+                  "missed_names",
+                  counters.missed.top(now))));
     }
     parts.put("cluster", gateway.cluster().status());
     traffic()
@@ -66,7 +73,12 @@ final class NodeReport implements StatusRoutes.Extras {
     Counters counters = gateway.answerer().counters();
     for (int rcode = 0; rcode < Counters.RCODES; rcode++) {
       if (rcode <= Rcode.REFUSED || counters.replies(rcode) > 0) {
-        metrics.counter("dns_responses", "Replies to lookups by response code.", counters.replies(rcode), "rcode", Rcode.string(rcode));
+        metrics.counter(
+            "dns_responses",
+            "Replies to lookups by response code.",
+            counters.replies(rcode),
+            "rcode",
+            Rcode.string(rcode));
       }
     }
     metrics.histogram("dns_lookup_duration", "UDP queries, from being read.", counters.lookups);

@@ -1,8 +1,8 @@
 package interisland.server;
 
-import interisland.dns.Name;
 import interisland.access.Access;
 import interisland.access.Exchange;
+import interisland.dns.Name;
 import interisland.fence.Fence;
 import interisland.lookup.Query;
 import interisland.lookup.Responder;
@@ -50,7 +50,12 @@ public final class Answerer {
     this.clock = clock;
     this.used = used;
     this.respondent = newRespondent();
-    this.misses = new Misses((requester, name, type, confirm) -> counted(name, desk.issue(requester, name, type, confirm)), loop, newRespondent());
+    this.misses =
+        new Misses(
+            (requester, name, type, confirm) ->
+                counted(name, desk.issue(requester, name, type, confirm)),
+            loop,
+            newRespondent());
     this.forwarding = new Forwarding(fence, loop, clock, misses, counters, respondent);
   }
 

@@ -1,9 +1,9 @@
 package interisland.server;
 
-import java.net.InetAddress;
 import interisland.dns.Name;
-import interisland.health.Latencies;
 import interisland.health.Busiest;
+import interisland.health.Latencies;
+import java.net.InetAddress;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
