@@ -7,6 +7,7 @@ import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
 import interisland.state.Replica;
 import interisland.state.Views;
+import interisland.time.Gathering;
 import interisland.time.Loop;
 import interisland.zone.Zones;
 import java.io.UncheckedIOException;
@@ -32,6 +33,9 @@ public final class BatchingDesk implements TicketDesk {
 
   private static final int MAX_UNFOLDED_PER_ADDRESS = Journal.MAX_UNFOLDED / 4;
 
+  /** With the lookup's own wait and a sync, it must stay under the 20 ms of a client's retry. */
+  private static final int MAX_PAUSE_MS = Integer.getInteger("trial.pause", 12);
+
   private final Tickets tickets;
   private final Replica replica;
   private final Journal journal;
@@ -44,12 +48,14 @@ public final class BatchingDesk implements TicketDesk {
 
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicBoolean scheduled = new AtomicBoolean();
+  private volatile long lastCameAt;
 
   // The ticket loop owns these.
   private final Turns<Host, Miss> turns = new Turns<>(MAX_UNFOLDED_PER_ADDRESS);
   private final Repeats repeats;
   private final LogIssuer log;
-  private final Pace pace;
+  private final Gathering gathering;
+  private long rounds;
 
   public BatchingDesk(Tickets tickets, Journal journal, Views views) {
     this.tickets = tickets;
@@ -59,7 +65,8 @@ public final class BatchingDesk implements TicketDesk {
     loop = journal.loop;
     repeats = tickets.repeats;
     log = new LogIssuer(tickets, journal, this::leave);
-    pace = new Pace(loop.nanos());
+    gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
+    journal.beforeSyncing(this::round);
   }
 
   @Override
@@ -85,6 +92,7 @@ public final class BatchingDesk implements TicketDesk {
       result.completeExceptionally(
           new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
     } else {
+      lastCameAt = loop.nanos();
       arrived.add(miss);
       wake();
     }
@@ -104,6 +112,11 @@ public final class BatchingDesk implements TicketDesk {
 
   private void step() {
     scheduled.set(false);
+    round();
+  }
+
+  /** Takes a batch, if there is one, and begins a pause. */
+  private void round() {
     for (Miss next; (next = arrived.poll()) != null; ) {
       turns.add(next.host(), next);
     }
@@ -111,18 +124,21 @@ public final class BatchingDesk implements TicketDesk {
       return;
     }
     Round round = new Round();
-    int taken = 0;
-    for (; taken < Batch.MAX_COUNT && turns.hasNext(); taken++) {
+    for (int taken = 0; taken < Batch.MAX_COUNT && turns.hasNext(); taken++) {
       round.take(turns.take());
     }
     round.append();
     log.propose();
-    int pauseMs = pace.pauseMs(taken, loop.nanos());
-    if (turns.hasNext()) {
-      wake();
-    } else if (pauseMs > 0 && scheduled.compareAndSet(false, true)) {
-      loop.schedule(pauseMs, this::step);
-    }
+    long pauseMs = gathering.pauseMs(lastCameAt, loop.nanos());
+    long begun = ++rounds;
+    scheduled.set(true);
+    loop.schedule(
+        turns.hasNext() ? 0 : pauseMs,
+        () -> {
+          if (rounds == begun) {
+            step();
+          }
+        });
   }
 
   /** One batch, judged by one state of the island. */

@@ -99,6 +99,8 @@ public final class Journal {
   private boolean pausing;
   private boolean draining;
   private boolean failing;
+  private boolean syncDue;
+  private Runnable joiner = () -> {};
 
   /** This node takes nothing more for this era or an earlier one. */
   private long sealed;
@@ -144,12 +146,24 @@ public final class Journal {
     return own.count;
   }
 
-  /** Its futures end on the ticket loop, and not before this returns. */
+  /** The task may {@link #append}, so that a sync that is due anyway takes its batch too. */
+  void beforeSyncing(Runnable task) {
+    joiner = task;
+  }
+
+  /**
+   * Its futures end on the ticket loop, and not before this returns. It cannot be durable until a
+   * peer replies, so its sync waits for that, and takes in the batch that the peer may bring.
+   */
   Held append(Era era, int count, byte[] applications) {
     Batch batch = new Batch(era.epoch(), era.number(), ports.run, ++lastSeq, count, applications);
     tell(era, Kind.APPEND, batch);
     Held held = hold(own, batch);
-    syncSoon(held, self);
+    held.sender = self;
+    unsynced.add(held);
+    if (era.majority() == 1) {
+      syncSoon();
+    }
     fold(own);
     return held;
   }
@@ -186,6 +200,7 @@ public final class Journal {
       Held held = message.issuer() == ports.run ? own.held.get(message.seq()) : null;
       if (held != null) {
         acknowledged(held, message.sender());
+        syncSoon();
       }
       return;
     }
@@ -200,7 +215,13 @@ public final class Journal {
       return;
     }
     if (batch != null && takes(era, issuer, batch)) {
-      syncSoon(hold(issuer, batch), message.sender());
+      Held held = hold(issuer, batch);
+      if (held.sender == null) {
+        held.sender = message.sender();
+        unsynced.add(held);
+        joiner.run();
+        syncSoon();
+      }
     } else if (message.kind() == Kind.HURRY && own.held.isEmpty()) {
       tell(era, Kind.APPEND, null);
     } else if (message.kind() == Kind.HURRY) {
@@ -218,17 +239,15 @@ public final class Journal {
   }
 
   /** All that arrives before the loop gets to it shares one sync. */
-  private void syncSoon(Held held, Member sender) {
-    if (held.sender == null) {
-      held.sender = sender;
-      if (unsynced.isEmpty()) {
-        loop.execute(this::sync);
-      }
-      unsynced.add(held);
+  private void syncSoon() {
+    if (!syncDue && !unsynced.isEmpty()) {
+      syncDue = true;
+      loop.execute(this::sync);
     }
   }
 
   private void sync() {
+    syncDue = false;
     List<Held> group = unsynced.stream().filter(held -> !held.released.isDone()).toList();
     unsynced.clear();
     if (files == null || (group.isEmpty() && !failing)) {
@@ -414,7 +433,7 @@ public final class Journal {
   private void tick() {
     if (files == null) {
       open();
-    } else if (failing) {
+    } else if (failing || !unsynced.isEmpty()) {
       sync();
     }
     long now = loop.nanos();
