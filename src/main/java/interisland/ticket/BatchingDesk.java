@@ -34,7 +34,7 @@ public final class BatchingDesk implements TicketDesk {
   private static final int MAX_UNFOLDED_PER_ADDRESS = Journal.MAX_UNFOLDED / 4;
 
   /** With the lookup's own wait and a sync, it must stay under the 20 ms of a client's retry. */
-  private static final int MAX_PAUSE_MS = Integer.getInteger("trial.pause", 12);
+  private static final int MAX_PAUSE_MS = 12;
 
   private final Tickets tickets;
   private final Replica replica;

@@ -6,14 +6,17 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.codec.ByteWriter;
+import interisland.codec.Json;
 import interisland.codec.Sha256;
+import interisland.dns.Name;
 import interisland.config.NodeConfig;
 import interisland.lab.Shell;
 import interisland.site.PrivateFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 class PeerSecretsIT {
   @Test
@@ -73,16 +77,22 @@ class PeerSecretsIT {
       byte[] old =
           NodeConfig.read(drill.config("tharsis-1")).gateway().orElseThrow().islandSecret();
       Cipher thief = Cipher.getInstance("AES/ECB/NoPadding");
+      String backup =
+          drill.lab().command("backup", drill.file("b.zip"), "--island=tharsis", "--json").ok();
+      byte[] epoch =
+          new ByteWriter().u64(Json.MAPPER.readTree(backup).required("epoch").asLong()).toBytes();
+      byte[] founding = Sha256.of("tickets".getBytes(UTF_8), old);
       thief.init(
-          Cipher.DECRYPT_MODE,
-          new SecretKeySpec(Sha256.of(Sha256.of("tickets".getBytes(UTF_8), old)), "AES"));
+          Cipher.DECRYPT_MODE, new SecretKeySpec(Sha256.of(Sha256.of(founding), epoch), "AES"));
       AtomicLong count = new AtomicLong();
       Callable<Boolean> opensNextTicket =
           () -> {
             String name = "n" + count.incrementAndGet() + ".library.earth.";
             String id = drill.lookUp("tharsis-1", name).required("ticket").asString();
-            return ByteBuffer.wrap(thief.doFinal(HexFormat.of().parseHex(id))).getLong(Long.BYTES)
-                == count.get();
+            ByteWriter asked = new ByteWriter().raw(founding).sized(new byte[] {127, 0, 0, 1});
+            asked.sized(Name.of(name).wire()).varint(Type.A).u8(0);
+            byte[] block = thief.doFinal(HexFormat.of().parseHex(id));
+            return Arrays.equals(block, 0, 14, Sha256.of(asked.toBytes()), 0, 14);
           };
       assertThat(opensNextTicket.call()).isTrue();
 
