@@ -20,9 +20,18 @@ import java.util.function.Predicate;
  */
 public final class Routes {
   static final long SLOT_MS = 4000;
-  private static final int MAX_CACHED_SEARCHES = 64;
+  private static final int MAX_CACHED_SEARCHES = 128;
 
-  private record Search(String from, long time, long bytes, Set<String> avoid, Set<Leg> barred) {}
+  private record Search(
+      String from, long time, long bytes, Set<String> avoid, Set<Leg> barred, boolean fewestHops) {
+    Search at(long other) {
+      return new Search(from, other, bytes, avoid, barred, fewestHops);
+    }
+
+    Search byFewestHops() {
+      return new Search(from, time, bytes, avoid, barred, true);
+    }
+  }
 
   private final Plan plan;
   private final Map<Search, Tree> searches = new ConcurrentHashMap<>();
@@ -57,15 +66,23 @@ public final class Routes {
   private Optional<Route> route(
       String from, String to, long time, long bytes, Set<String> avoid, Set<Leg> barred) {
     long elapsed = Math.floorMod(time, SLOT_MS);
-    Tree shared = search(new Search(from, time - elapsed, bytes, avoid, barred));
+    Search search = new Search(from, time - elapsed, bytes, avoid, barred, false);
+    Tree shared = search(search);
     if (shared.arrival(to) == Tree.NEVER || from.equals(to)) {
       return Optional.empty();
     }
     Optional<Route> route = follow(shared.path(to), time, bytes);
-    if (route.isPresent() && route.get().arrivalMs() <= shared.arrival(to) + SLOT_MS) {
+    if (route.isEmpty() || route.get().arrivalMs() > shared.arrival(to) + SLOT_MS) {
+      search = search.at(time);
+      route = follow(search(search).path(to), time, bytes);
+    }
+    if (route.isEmpty() || route.get().hops().size() <= 2) {
       return route;
     }
-    return follow(search(new Search(from, time, bytes, avoid, barred)).path(to), time, bytes);
+    // Arrivals are written into replicated state, so they are always those of the plain search.
+    long arrival = route.get().arrivalMs();
+    Optional<Route> shorter = follow(search(search.byFewestHops()).path(to), time, bytes);
+    return shorter.isPresent() && shorter.get().arrivalMs() == arrival ? shorter : route;
   }
 
   /** When a small message that is ready at this time arrives. */
@@ -102,7 +119,9 @@ public final class Routes {
     Tree tree =
         feedTrees.computeIfAbsent(
             origin,
-            _ -> new Tree(plan, origin, 0, (direction, time) -> time + direction.typicalMs()));
+            _ ->
+                new Tree(
+                    plan, origin, 0, false, (direction, time) -> time + direction.typicalMs()));
     return tree.path(party).reversed().stream()
         .map(direction -> direction.from)
         .filter(candidate -> candidate.equals(origin) || canServe.test(candidate))
@@ -119,7 +138,7 @@ public final class Routes {
                 ? Tree.NEVER
                 : direction.carry(time, search.bytes).map(Hop::arrivalMs).orElse(Tree.NEVER);
     return searches.computeIfAbsent(
-        search, _ -> new Tree(plan, search.from, search.time, crossing));
+        search, _ -> new Tree(plan, search.from, search.time, search.fewestHops, crossing));
   }
 
   private static Optional<Route> follow(List<Direction> path, long time, long bytes) {

@@ -30,6 +30,7 @@ final class Tree {
           .thenComparing(Reach::party);
 
   private final Plan plan;
+  private final boolean fewestHops;
   private final Crossing crossing;
   private final Map<String, Reach> best = new HashMap<>();
 
@@ -38,7 +39,11 @@ final class Tree {
 
   private final PriorityQueue<Reach> queue = new PriorityQueue<>(ORDER);
 
-  Tree(Plan plan, String root, long start, Crossing crossing) {
+  /**
+   * With {@code fewestHops}, a way may reach a party late, if it catches the same contact onward.
+   */
+  Tree(Plan plan, String root, long start, boolean fewestHops, Crossing crossing) {
+    this.fewestHops = fewestHops;
     this.plan = plan;
     this.crossing = crossing;
     queue.add(new Reach(root, start, 0, null, null));
@@ -61,10 +66,9 @@ final class Tree {
     return best.get(party);
   }
 
-  /** A later way still counts if it has fewer hops: it may catch the same contact onward. */
   private boolean isShorter(String party, int hops) {
     Reach known = shortest.get(party);
-    return known == null || hops < known.hops;
+    return known == null || (fewestHops && hops < known.hops);
   }
 
   private void leave(Reach here) {
