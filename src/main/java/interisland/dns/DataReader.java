@@ -81,7 +81,7 @@ final class DataReader {
 
   /** A name without pointers. The function says how many of its first bytes keep their case. */
   byte[] name(ToIntFunction<byte[]> kept) {
-    ByteWriter name = new ByteWriter();
+    ByteWriter name = new ByteWriter(end - at + 1);
     int next = at;
     int limit = end;
     int after = -1;

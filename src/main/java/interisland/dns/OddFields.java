@@ -236,7 +236,7 @@ final class OddFields {
       out.raw(address, prefix / 8, 16 - prefix / 8);
     }
     if (prefix > 0) {
-      out.raw(in.nextName());
+      Field.NAME.parse().accept(in, out);
     }
   }
 

@@ -45,6 +45,7 @@ public final class Rdata {
   private static final Map<Integer, Integer> ZONEMD_BYTES = Map.of(1, 48, 2, 64);
   private static final int PRIVATE_BY_NAME = 253;
   private static final int PRIVATE_BY_OID = 254;
+  private static final int USUAL_BYTES = 48;
   private static final int SIGNER_AT = 18;
 
   static {
@@ -126,8 +127,8 @@ public final class Rdata {
   }
 
   /**
-   * Reads text, or throws {@link MalformedException}. The form {@code \# length digits} may give
-   * data that is not sound, so that such a record can be named for deletion.
+   * Reads text into canonical form, or throws {@link MalformedException}. The data may have a {@link
+   * #fault}, so that a stored record that has one can be named for deletion.
    */
   public static byte[] parse(int type, List<String> words, org.xbill.DNS.@Nullable Name origin) {
     Words in = new Words(words, origin);
@@ -143,17 +144,12 @@ public final class Rdata {
       if (format == null) {
         throw new MalformedException("write it as \\# and its length and hexadecimal digits");
       }
-      ByteWriter out = new ByteWriter();
+      ByteWriter out = new ByteWriter(USUAL_BYTES);
       format.parse().accept(in, out);
       if (in.more()) {
         throw new MalformedException(in.next() + " follows its last field");
       }
-      if (type == Type.A || type == Type.AAAA) {
-        return out.toBytes();
-      }
-      DataReader written = new DataReader(out.toBytes());
-      var _ = show(type, format, written);
-      return written.canonical();
+      return out.toBytes();
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new MalformedException(String.valueOf(e.getMessage()));
     }

@@ -15,6 +15,9 @@ final class Rewrite {
               + "|space|upper|xdigit):]|\\[(?![:.=])|[^]\\[])*+)]|\\\\.|\\{(?!\\d)|[^\\[{\\\\]",
           Pattern.DOTALL);
 
+  private static final String PART = "((?:\\\\.|(?!\\1)[^\\\\])*+)\\1";
+  private static final Pattern RULE =
+      Pattern.compile("([^\\d\\\\i])" + PART + PART + "i*", Pattern.DOTALL);
   private static final Pattern RANGE = Pattern.compile("(.)-(.)(-.)?", Pattern.DOTALL);
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
   private static final String MALFORMED = "its regular expression is malformed";
@@ -26,9 +29,7 @@ final class Rewrite {
     if (rule.isEmpty()) {
       return;
     }
-    String part = "((?:\\\\.|(?!\\1)[^\\\\])*+)\\1";
-    Matcher parts =
-        Pattern.compile("([^\\d\\\\i])" + part + part + "i*", Pattern.DOTALL).matcher(rule);
+    Matcher parts = RULE.matcher(rule);
     require(
         parts.matches() && rule.indexOf(0) < 0, "its rule must be like !expression!replacement!");
     int groups = groups(parts.group(2));
@@ -51,11 +52,11 @@ final class Rewrite {
       require(repeatable || !repeat, MALFORMED);
       require(!text.equals("|") || !(last.equals("|") || last.equals("(")), MALFORMED);
       require(!text.equals(")") || !last.equals("|"), MALFORMED);
-      require(!text.matches("\\\\\\d") || text.charAt(1) - '0' <= groups, MALFORMED);
+      require(text.charAt(0) != '\\' || Character.digit(text.charAt(1), 10) <= groups, MALFORMED);
       checkBounds(step);
       groups += text.equals("(") ? 1 : 0;
       open += text.equals("(") ? 1 : text.equals(")") && open > 0 ? -1 : 0;
-      repeatable = !repeat && !text.matches("[(|^$]");
+      repeatable = !repeat && !"(|^$".contains(text);
       last = text;
     }
     require(open == 0 && !last.equals("|"), MALFORMED);

@@ -124,8 +124,8 @@ public final class Words {
     return (int) number(next(), most);
   }
 
-  byte[] nextName() {
-    return name(next(), origin).toWire();
+  org.xbill.DNS.Name nextName() {
+    return name(next(), origin);
   }
 
   /** The remaining words as one, for digits that may have blanks among them. */

@@ -1,4 +1,5 @@
 package interisland.gateway;
+import interisland.zone.Admission;
 
 import static java.util.Objects.requireNonNull;
 
@@ -153,6 +154,12 @@ public record Restoration(
     boolean waits =
         zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN && !serials.containsKey(zone.apex());
     int next = serials.getOrDefault(zone.apex(), serial(zone) + (waits ? 0 : leap));
+    if (next != serial(zone)) {
+      Admission.checkUnsigned(
+          zone,
+          "give --serial %s=%s, and then `zone load` it signed with a serial above any that was served. Until then clients may see its serial go back"
+              .formatted(zone.apex(), Integer.toUnsignedString(serial(zone))));
+    }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
     return new Renewed(zone.apex(), serial(zone), next);
   }

@@ -1,4 +1,6 @@
 package interisland.zonefile;
+import java.util.concurrent.atomic.AtomicBoolean;
+import interisland.dns.Rdata;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -115,12 +117,15 @@ public final class ZoneFiles {
     try {
       return builder.finish();
     } catch (Refusal refusal) {
-      // The builder keeps no places, so read again for the last record of the faulty name.
+      // The builder keeps no places, so read again for the bad record, or its name's last.
       AtomicReference<String> place = new AtomicReference<>(label);
+      AtomicBoolean exact = new AtomicBoolean();
       reading.accept(
           (record, file, line) -> {
-            if (record.owner().equals(builder.faultyOwner())) {
+            if (record.owner().equals(builder.faultyOwner()) && !exact.get()) {
               place.set(file + ":" + line);
+              String fault = Rdata.fault(record.type(), record.data());
+              exact.set(fault != null && refusal.getMessage().endsWith(fault));
             }
           });
       throw new Refusal(refusal.reason(), place.get() + ": " + refusal.getMessage());

@@ -1,4 +1,5 @@
 package interisland.dns;
+import interisland.zone.Admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,7 +96,7 @@ class RdataTest {
             "63 bytes for a label")
         .forEach(
             (typed, cause) ->
-                assertThatThrownBy(() -> RecordText.parse("x. 1 " + typed))
+                assertThatThrownBy(() -> Admission.checkData(RecordText.parse("x. 1 " + typed)))
                     .hasMessageContaining(cause));
   }
 }
