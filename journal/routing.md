@@ -35,3 +35,10 @@ parent is sometimes not the quickest at that hour; bundles to it still take the 
 
 A blackout could have been a second list that every reader of the plan must remember to consult.
 It is cut out of the contacts instead (`Contact.without`), which needed only a time at which repeats stop.
+
+## Fewest hops
+
+Searching parties has a blind spot: it keeps only the earliest way to a relay, so four hops beat two that reach the relay later and catch the
+same contact onward. Keeping later ways with fewer hops mends that. Used alone (e7cfafc),
+it could move an arrival within its slot, and nodes of two versions would then write different times into one ticket. So the plain search still gives the
+arrival. For a route of three hops or more a second search runs, and its route is taken only if it arrives at the same moment.

@@ -9,8 +9,8 @@ split entries and handle directives, and dnsjava reads names, TTLs and data. Its
 Ours loads 3.1 million records in 5.1 s, and parses a single record in 0.9 µs.
 
 Tests found that dnsjava 3.7.1 prints TXT strings without quotes when it can, and IPv6 addresses in
-full, so a record would not come back over HTTP as it was sent; `DataText` prints those types. It also folds
-the case of SVCB targets in canonical form, which would break their signatures.
+full, so a record would not come back over HTTP as it was sent. It also folds
+the case of SVCB targets in canonical form, which would break their signatures. More such faults led to [our own table](record-data.md).
 
 ## Lenient transactions
 
