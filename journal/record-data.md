@@ -18,7 +18,7 @@ real servers showed three kinds of fault:
 | register our own classes with `Type.register` | Not built. It is global to the process, so the tests' clients would share our faults. |
 | our own table of fields | Built. A field parses and shows; showing also validates, spells out compressed names and gives the canonical form. |
 
-It is about 1,300 lines, against the wish that the source not grow. dnsjava still frames messages and checks TSIG. `Messages` hides each
+It is about 1,500 lines, against the wish that the source not grow. dnsjava still frames messages and checks TSIG. `Messages` hides each
 record's type from it behind a private one, which moves no offset, and puts our data back afterwards.
 
 ## Two sets of rules
@@ -31,8 +31,9 @@ stored bytes and nothing stored is rewritten, so keeping more case changes no fo
 ## How the rules were found
 
 From the RFCs, and then by trial: 1,000 records of each of about 80 types, most with damaged bytes. What was admitted went to
-`named-compilezone` as typed text, as our text and as digits, and by transfer to BIND 9.18, Knot 3.2 and NSD 4.6. That found two things:
-BIND prints a SIG's unknown type as a bare number, and Knot refuses an empty NULL. NAPTR expressions are checked by a grammar that
+`named-compilezone` as typed text, as our text and as digits, and by transfer to BIND 9.18, Knot 3.2 and NSD 4.6. That found three things:
+BIND prints a SIG's unknown type as a bare number, Knot refuses an empty NULL, and BIND refuses two RESINFOs at a name, which showed only once the
+trial put several records at one name. NAPTR expressions are checked by a grammar that
 is meant to be a little stricter than BIND's; only trial says that it is.
 
 An IXFR that adds a DNAME is refused, and the AXFR that follows is judged whole. Judging it in place needed a second copy of `Change`'s logic.

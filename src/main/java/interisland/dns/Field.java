@@ -64,15 +64,20 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
 
   /** In the types whose names DNSSEC puts in lower case (RFC 4034, 6.2, and RFC 6840, 5.1). */
   static final Field NAME =
-      new Field((in, out) -> out.raw(in.nextName().toWireCanonical()), in -> Name.adopt(in.name(_ -> 0)).toString());
+      new Field(
+          (in, out) -> out.raw(in.nextName().toWireCanonical()),
+          in -> Name.adopt(in.name(_ -> 0)).toString());
 
   /** In all other types, where a signature covers the name's case. */
-  static final Field CASED_NAME = new Field((in, out) -> out.raw(in.nextName().toWire()), in -> name(in.name(wire -> wire.length)));
+  static final Field CASED_NAME =
+      new Field(
+          (in, out) -> out.raw(in.nextName().toWire()), in -> name(in.name(wire -> wire.length)));
 
   /** A PTR's target. People read a DNS-SD instance's label (RFC 6763), so that keeps its case. */
-  static final Field POINTER = new Field(
-(in, out) -> out.raw(new DataReader(in.nextName().toWire()).name(Field::instanceBytes)),
-in -> name(in.name(Field::instanceBytes)));
+  static final Field POINTER =
+      new Field(
+          (in, out) -> out.raw(new DataReader(in.nextName().toWire()).name(Field::instanceBytes)),
+          in -> name(in.name(Field::instanceBytes)));
 
   static final Field STRING =
       new Field(

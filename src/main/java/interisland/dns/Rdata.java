@@ -127,8 +127,8 @@ public final class Rdata {
   }
 
   /**
-   * Reads text into canonical form, or throws {@link MalformedException}. The data may have a {@link
-   * #fault}, so that a stored record that has one can be named for deletion.
+   * Reads text into canonical form, or throws {@link MalformedException}. The data may have a
+   * {@link #fault}, so that a stored record that has one can be named for deletion.
    */
   public static byte[] parse(int type, List<String> words, org.xbill.DNS.@Nullable Name origin) {
     Words in = new Words(words, origin);

@@ -1,5 +1,4 @@
 package interisland.gateway;
-import interisland.zone.Admission;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import interisland.ownzone.Endings;
 import interisland.state.IslandState;
 import interisland.store.Disk;
 import interisland.trust.Curves;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;

@@ -15,6 +15,7 @@ import org.xbill.DNS.Type;
  * ZoneRules}: refusing that would stop a log or a feed.
  */
 public final class Admission {
+  private static final int RESINFO = Rdata.type("RESINFO");
   private static final String HASHED_LABEL = "([0-9a-v]{8}){1,7}\\..*";
 
   private Admission() {}
@@ -62,6 +63,10 @@ public final class Admission {
     if (all.size() > 1) {
       if (!owner.equals(apex)) {
         checkApart(owner, Type.DNAME, Type.NS, added, all);
+      }
+      if (has(added, RESINFO)
+          && all.stream().filter(other -> other.type() == RESINFO).count() > 1) {
+        throw refusal(owner, "has more than one RESINFO record");
       }
       // RFC 2181 allows these at an alias, and Knot does not.
       for (int type : new int[] {Type.KEY, Type.SIG, Type.NXT}) {

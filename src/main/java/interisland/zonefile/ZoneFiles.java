@@ -1,8 +1,7 @@
 package interisland.zonefile;
-import java.util.concurrent.atomic.AtomicBoolean;
-import interisland.dns.Rdata;
 
 import interisland.dns.Name;
+import interisland.dns.Rdata;
 import interisland.dns.Rr;
 import interisland.dns.Strays;
 import interisland.health.Refusal;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

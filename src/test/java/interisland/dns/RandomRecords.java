@@ -103,7 +103,14 @@ public final class RandomRecords {
       TYPES.stream()
           .filter(
               type ->
-                  !List.of(Type.SOA, Type.NS, Type.CNAME, Type.DNAME, Type.DS, Type.NSEC3)
+                  !List.of(
+                          Type.SOA,
+                          Type.NS,
+                          Type.CNAME,
+                          Type.DNAME,
+                          Type.DS,
+                          Type.NSEC3,
+                          Rdata.type("RESINFO"))
                       .contains(type))
           .toList();
 

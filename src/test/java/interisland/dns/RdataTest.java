@@ -1,10 +1,10 @@
 package interisland.dns;
-import interisland.zone.Admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.codec.ByteWriter;
+import interisland.zone.Admission;
 import interisland.zonefile.RecordText;
 import java.io.IOException;
 import java.util.Map;

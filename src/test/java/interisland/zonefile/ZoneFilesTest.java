@@ -138,10 +138,13 @@ class ZoneFilesTest {
             Map.entry("$GENERATE 1-2 a${0,2,q} TXT x", "z:5: a${0,2,q} needs a modifier like"),
             Map.entry("a TXT", "z:5: bad TXT data: a field is missing"),
             Map.entry("a A 1.1.1.1\nb A 1.1.1.1\na CNAME b", "z:7: a.earth. has a CNAME beside"),
-            Map.entry("a TLSA \\# 3 030101\n TXT x", "z:5: a.earth. has bad TLSA data: its last field is"),
+            Map.entry(
+                "a TLSA \\# 3 030101\n TXT x",
+                "z:5: a.earth. has bad TLSA data: its last field is"),
             Map.entry(
                 "b.a A 1.1.1.1\na DNAME x", "z:6: a.earth. cannot have both a DNAME and names"),
             Map.entry("a NS x\na DNAME x", "z:6: a.earth. cannot have both DNAME and NS"),
+            Map.entry("a RESINFO x\n RESINFO y", "z:6: a.earth. has more than one RESINFO"),
             Map.entry("* NS x", "z:5: *.earth. is a wildcard"),
             Map.entry("$INCLUDE other", "z:5: $INCLUDE works only in a file"),
             Map.entry("$GENERATE 0-99999999 a$ A 1.1.1.1", "z:5: $GENERATE must make"))
