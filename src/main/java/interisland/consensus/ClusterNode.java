@@ -8,7 +8,6 @@ import interisland.health.Refusal;
 import interisland.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,14 +108,6 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   /**
-   * Gathers small commands for longer while a peer trails the others, which leaves it fewer to
-   * apply. Call it before the start.
-   */
-  public void slowWhile(BooleanSupplier peerTrails) {
-    proposer.slowWhile(peerTrails);
-  }
-
-  /**
    * Says how to bring into the log all that nodes have promised outside it. A backup, and the
    * checkpoint for a node that has lost its disk, wait for that. Call it before the start.
    */
@@ -151,6 +142,11 @@ public final class ClusterNode implements ReplicatedLog {
       return Role.CATCHING_UP;
     }
     return part.leads() ? Role.LEADER : Role.FOLLOWER;
+  }
+
+  @Override
+  public boolean majorityKeepsUp() {
+    return started().majorityKeepsUp();
   }
 
   @Override
@@ -201,7 +197,7 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   private void toLeader(byte[] operation) {
-    around.raft().execute(() -> started().toLeader(new Message.Forward(operation)));
+    started().forward(operation);
   }
 
   /** The format cannot rise past an entry that fails, so this asks only who is running. */

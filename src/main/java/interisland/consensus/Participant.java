@@ -44,6 +44,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private static final long MAX_EFFECT_BYTES = 1L << 30;
 
+  /** How many entries a majority may have yet to apply while long work goes on. */
+  private static final int LEAD_ENTRIES = 24;
+
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
   private final Member self;
@@ -66,11 +69,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private volatile Condition condition = Condition.STOPPED;
   private volatile long leadsFrom = Long.MAX_VALUE;
+  private volatile long appliedByMajority;
+  private volatile @Nullable Member leader;
 
   private @Nullable LogStore log;
   private @Nullable RaftDriver raft;
   private @Nullable Restamper restamper;
-  private @Nullable Member leader;
   private int term;
 
   private long ticks;
@@ -115,7 +119,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     return applier;
   }
 
-  /** Any thread may call this and the next three. */
+  /** Any thread may call this and the next five. */
   Condition condition() {
     return condition;
   }
@@ -127,6 +131,20 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** Whether this node leads, and has applied all that earlier leaders committed. */
   boolean leads() {
     return applier.applied() >= leadsFrom;
+  }
+
+  boolean majorityKeepsUp() {
+    return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
+  }
+
+  /** Sends an operation on its way to the log. A follower's caller does so itself. */
+  void forward(byte[] operation) {
+    Member to = leader;
+    if (to == null || to.equals(self)) {
+      around.raft().execute(() -> toLeader(new Message.Forward(operation)));
+    } else {
+      peers.send(to, new Message.Forward(operation));
+    }
   }
 
   ClusterStatus status() {
@@ -185,8 +203,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
+  public long applied() {
+    return applier.applied();
+  }
+
+  @Override
   public void stepped() {
     RaftDriver driver = requireNonNull(raft);
+    appliedByMajority = driver.appliedByMajority();
     applier.commit(driver.committed());
     if (driver.term() != term || !Objects.equals(driver.leader(), leader)) {
       term = driver.term();

@@ -32,8 +32,8 @@ final class Peers {
   private final List<Member> seeds;
   private final Surroundings around;
   private final Map<Member, Peer> known = new LinkedHashMap<>();
-  private long cluster;
-  private Incarnation incarnation = Incarnation.NONE;
+  private volatile long cluster;
+  private volatile Incarnation incarnation = Incarnation.NONE;
   private boolean heard;
   private @Nullable LogStore log;
 
@@ -66,6 +66,7 @@ final class Peers {
     incarnation = Incarnation.NONE;
   }
 
+  /** Any thread may call. */
   void send(Member to, Message message) {
     around.network().send(to.address(), new Envelope(cluster, self, incarnation, message).encode());
   }

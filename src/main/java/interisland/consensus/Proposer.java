@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -37,8 +36,10 @@ final class Proposer {
 
   private static final int MAX_BATCHES = 4;
   private static final int TICK_MS = 100;
-  private static final int SLOWED_TICKS = 2;
-  private static final int LARGE_BYTES = 64 << 10;
+
+  /** So much work is worth an entry at once. */
+  private static final int LARGE_BYTES = 16 << 10;
+
   private static final int FIRST_RESEND_TICKS = 3;
   private static final int PATIENCE_TICKS = 50;
 
@@ -66,6 +67,8 @@ final class Proposer {
   private final AtomicBoolean pumpDue = new AtomicBoolean();
 
   private final Deque<Sent> sent = new ArrayDeque<>();
+  private final Pace pace = new Pace();
+  private volatile boolean pausing;
   private int firstCommandSent;
   private long nonce;
   private long session;
@@ -73,8 +76,6 @@ final class Proposer {
   private boolean voter;
   private boolean ticking;
   private int idleTicks;
-  private int ticksSinceSent;
-  private BooleanSupplier slowed = () -> false;
   private long awaitedPosition;
   private volatile boolean current;
 
@@ -109,7 +110,7 @@ final class Proposer {
     queuedCommands.incrementAndGet();
     queuedBytes.addAndGet(length);
     queue.add(new Proposal(item, result));
-    if (!pumpDue.getAndSet(true)) {
+    if ((!pausing || queuedBytes.get() >= LARGE_BYTES) && !pumpDue.getAndSet(true)) {
       around
           .state()
           .execute(
@@ -178,26 +179,33 @@ final class Proposer {
     }
   }
 
-  /**
-   * While this says so, small commands leave only at every second tick. Set it before the start.
-   */
-  void slowWhile(BooleanSupplier peerTrails) {
-    slowed = peerTrails;
-  }
-
   private void pump() {
     while (session != 0
-        && (ticksSinceSent >= SLOWED_TICKS
-            || queuedBytes.get() >= LARGE_BYTES
-            || !slowed.getAsBoolean())
         && !queue.isEmpty()
-        && sent.size() < (hasFullBatch() ? MAX_BATCHES : EAGER_BATCHES)) {
+        && sent.size() < (hasFullBatch() ? MAX_BATCHES : EAGER_BATCHES)
+        && (queuedBytes.get() >= LARGE_BYTES || !pauses())) {
       sendBatch();
     }
     if (!ticking && (hasWork() || (voter && session == 0))) {
       ticking = true;
       around.state().schedule(TICK_MS, this::tick);
     }
+  }
+
+  private boolean pauses() {
+    long waitMs = pace.waitMs(around.state().nanos());
+    if (waitMs > 0 && !pausing) {
+      pausing = true;
+      around
+          .state()
+          .schedule(
+              waitMs,
+              () -> {
+                pausing = false;
+                pump();
+              });
+    }
+    return waitMs > 0;
   }
 
   private boolean hasFullBatch() {
@@ -237,8 +245,8 @@ final class Proposer {
         new Sent(
             new Operation.Batch(self, session, nextBatch++, around.clock().now(), items).encode(),
             ends);
+    pace.sent(items.size() > 1 || !sent.isEmpty(), around.state().nanos());
     sent.add(batch);
-    ticksSinceSent = 0;
     toLeader.accept(batch.operation());
   }
 
@@ -253,7 +261,6 @@ final class Proposer {
   /** Counts only time in which the log had nothing more for us to apply. */
   private void tick() {
     ticking = false;
-    ticksSinceSent = Math.min(SLOWED_TICKS, ticksSinceSent + 1);
     if (progress.applied() >= awaitedPosition) {
       awaitedPosition = progress.committed();
       idleTicks++;

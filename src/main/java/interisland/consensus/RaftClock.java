@@ -25,6 +25,7 @@ final class RaftClock extends Clock {
   private final Loop loop;
   private final long[] syncNanos = new long[3];
   private int syncs;
+  private long usualSyncNanos;
   private double speed = SPEED;
   private long lastNanos;
 
@@ -48,12 +49,17 @@ final class RaftClock extends Clock {
   void synced(long nanos) {
     syncs = (syncs + 1) % syncNanos.length;
     syncNanos[syncs] = nanos;
-    long median =
+    usualSyncNanos =
         Math.clamp(
             syncNanos[0],
             Math.min(syncNanos[1], syncNanos[2]),
             Math.max(syncNanos[1], syncNanos[2]));
-    speed = SPEED / Math.clamp(median / ORDINARY_SYNC_NANOS, 1, MAX_SLOWDOWN);
+    speed = SPEED / Math.clamp(usualSyncNanos / ORDINARY_SYNC_NANOS, 1, MAX_SLOWDOWN);
+  }
+
+  /** The median of the last three. */
+  long usualSyncNanos() {
+    return usualSyncNanos;
   }
 
   @Override

@@ -30,21 +30,24 @@ final class RaftCodec {
    * A message and what we add to it.
    *
    * @param hint in an append, the last position that the receiver has acknowledged; in a failure,
-   *     the sender's commit position
+   *     the sender's commit position; in a success, how far the sender has applied
+   * @param syncMicros in a success, what the sender's syncs take; 0 from an earlier version
    */
-  record Hinted(RaftMessage message, long hint) {}
+  record Hinted(RaftMessage message, long hint, long syncMicros) {}
 
   private RaftCodec() {}
 
-  static byte[] encode(RaftMessage message, long hint) {
-    ByteWriter out = new ByteWriter().u32(message.getTerm()).varint(hint);
+  static byte[] encode(Hinted hinted) {
+    RaftMessage message = hinted.message();
+    ByteWriter out = new ByteWriter().u32(message.getTerm()).varint(hinted.hint());
     ByteWriter whole =
         switch (message) {
           case AppendEntriesRequest append -> writeAppend(out.u8('A'), append);
           case AppendEntriesSuccessResponse success ->
               out.u8('S')
                   .varint(success.getLastLogIndex())
-                  .varint(success.getFlowControlSequenceNumber());
+                  .varint(success.getFlowControlSequenceNumber())
+                  .varint(hinted.syncMicros());
           case AppendEntriesFailureResponse failure ->
               out.u8('F')
                   .varint(failure.getExpectedNextIndex())
@@ -129,7 +132,7 @@ final class RaftCodec {
                   .build();
           default -> throw new MalformedException("an unknown kind of Raft message");
         };
-    return new Hinted(message, hint);
+    return new Hinted(message, hint, in.remaining() > 0 ? in.varint() : 0);
   }
 
   static AppendEntriesFailureResponse failure(

@@ -9,6 +9,8 @@ import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -18,11 +20,15 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of MicroRaft over a log, on the raft loop. Whatever changes the log from outside stops
@@ -33,6 +39,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   /** The driver's owner. It has stopped when it reports anything but {@link #stepped}. */
   interface Owner {
     void send(Member to, Message message);
+
+    long applied();
 
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
@@ -45,6 +53,11 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
     void failed(RuntimeException cause);
   }
+
+  /** The last append or acknowledgement that went to a peer. */
+  private record Said(Gist gist, long nanos) {}
+
+  private record Gist(int term, long last, long committed) {}
 
   /** In {@link RaftClock}'s time: a heartbeat every 0.1 s, and 0.4 s of silence for an election. */
   private static final RaftConfig CONFIG =
@@ -66,6 +79,11 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private static final int MAX_ENTRIES_FROM_DISK = 256;
   private static final long QUIET_NANOS = 50_000_000;
 
+  /** MicroRaft sends an append again after four. */
+  private static final int BACKOFF_ROUNDS_A_BEAT = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftDriver.class);
+
   private final LogStore log;
   private final Loop loop;
   private final RaftClock clock;
@@ -75,9 +93,11 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final Elections elections;
+  private final Map<RaftEndpoint, Said> lastSaid = new HashMap<>();
+  private final Followers followers = new Followers();
 
-  private @Nullable AppendEntriesSuccessResponse acknowledged;
-  private long acknowledgedNanos;
+  private long appliedByMajority = Long.MAX_VALUE;
+  private @Nullable Runnable backoffRound;
   private boolean fatal;
   private boolean inStep;
   private boolean stopped;
@@ -178,12 +198,40 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
           message instanceof AppendEntriesFailureResponse refusal
               ? skipBack(refusal, hinted.hint())
               : message);
+      if (message instanceof AppendEntriesSuccessResponse && isLeader()) {
+        heard(sender, new Followers.Fitness(hinted.hint(), hinted.syncMicros()));
+      }
     }
+  }
+
+  /** See {@link Followers#appliedByMajority}. */
+  long appliedByMajority() {
+    return appliedByMajority;
+  }
+
+  private void heard(Member follower, Followers.Fitness fitness) {
+    followers.heard(follower, fitness, loop.nanos());
+    appliedByMajority = followers.appliedByMajority(voters());
+    Member successor = followers.successor(fitness(), committed(), this::isLevel, loop.nanos());
+    if (successor != null) {
+      LOG.info("handing over to {}, as this node is much slower", successor.name());
+      handOver(successor);
+    }
+  }
+
+  private Followers.Fitness fitness() {
+    return new Followers.Fitness(owner.applied(), 1 + clock.usualSyncNanos() / 1000);
+  }
+
+  private boolean isLevel(Member member) {
+    FollowerState follower =
+        state.leaderState().getFollowerStateOrNull(RaftModels.endpoint(member));
+    return follower != null && follower.matchIndex() >= committed() - MAX_UNCOMMITTED_ENTRIES;
   }
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (RaftModels.isPhantom(target) || repeatsAcknowledgement(message)) {
+    if (RaftModels.isPhantom(target) || saysNothingNew(target, message)) {
       return;
     }
     elections.sent(RaftModels.member(target), message);
@@ -193,14 +241,18 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
               message instanceof InstallSnapshotRequest request
                   ? fromDisk(target, request)
                   : message;
-          long hint = committed();
+          Followers.Fitness own = fitness();
+          long hint = sent instanceof AppendEntriesSuccessResponse ? own.applied() : committed();
           if (sent instanceof AppendEntriesRequest) {
             hint = state.leaderState().getFollowerState(target).matchIndex();
           } else {
             storage.flush();
           }
           if (storage.failure() == null) {
-            owner.send(RaftModels.member(target), new Message.Raft(RaftCodec.encode(sent, hint)));
+            owner.send(
+                RaftModels.member(target),
+                new Message.Raft(
+                    RaftCodec.encode(new RaftCodec.Hinted(sent, hint, own.syncMicros()))));
           }
         });
   }
@@ -227,8 +279,28 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   /** MicroRaft's own jitter is too small at our speed to break a tie between candidates. */
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
+    if (task instanceof LeaderBackoffResetTask) {
+      backoffRound = task;
+      return;
+    }
     long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
-    loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
+    loop.schedule(
+        millis + random.nextLong(millis / 3 + 1),
+        () -> {
+          if (task instanceof HeartbeatTask) {
+            countBackoff();
+          }
+          step(task);
+        });
+  }
+
+  /** Appends that go unanswered are timed by the heartbeat, as a timer would cost two wake-ups. */
+  private void countBackoff() {
+    for (int i = 0; i < BACKOFF_ROUNDS_A_BEAT && backoffRound != null; i++) {
+      Runnable round = backoffRound;
+      backoffRound = null;
+      step(round);
+    }
   }
 
   private static long silenceMillis() {
@@ -265,22 +337,31 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   }
 
   /**
-   * Each commit is announced by an empty append, whose reply would say nothing new. The leader does
-   * not wait for one that has no flow number, and hears soon enough that we are alive.
+   * Whether a message only repeats a recent one: a heartbeat or a second notice of a commit, or the
+   * reply to either. Nobody waits for one that has no flow number.
    */
-  private boolean repeatsAcknowledgement(RaftMessage message) {
-    if (!(message instanceof AppendEntriesSuccessResponse success)) {
+  private boolean saysNothingNew(RaftEndpoint target, RaftMessage message) {
+    Gist gist;
+    long flow;
+    if (message instanceof AppendEntriesSuccessResponse success) {
+      gist = new Gist(success.getTerm(), success.getLastLogIndex(), -1);
+      flow = success.getFlowControlSequenceNumber();
+    } else if (message instanceof AppendEntriesRequest append) {
+      gist =
+          new Gist(
+              append.getTerm(),
+              append.getPreviousLogIndex() + append.getLogEntries().size(),
+              append.getCommitIndex());
+      flow = append.getFlowControlSequenceNumber();
+    } else {
       return false;
     }
-    if (acknowledged != null
-        && success.getFlowControlSequenceNumber() == 0
-        && success.getTerm() == acknowledged.getTerm()
-        && success.getLastLogIndex() == acknowledged.getLastLogIndex()
-        && loop.nanos() - acknowledgedNanos < QUIET_NANOS) {
+    Said last = lastSaid.get(target);
+    long now = loop.nanos();
+    if (flow == 0 && last != null && last.gist().equals(gist) && now - last.nanos() < QUIET_NANOS) {
       return true;
     }
-    acknowledged = success;
-    acknowledgedNanos = loop.nanos();
+    lastSaid.put(target, new Said(gist, now));
     return false;
   }
 

@@ -26,6 +26,14 @@ public interface ReplicatedLog {
 
   Role role();
 
+  /**
+   * On the leader: whether a majority has applied nearly all that it has. The log does not wait for
+   * that, and a node that is far behind can serve nothing, so long work should.
+   */
+  default boolean majorityKeepsUp() {
+    return true;
+  }
+
   /** The voters, if each has just said that it reads the format; otherwise none. */
   default List<Member> votersIfAllRead(int format) {
     return List.of();

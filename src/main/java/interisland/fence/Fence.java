@@ -76,11 +76,6 @@ public final class Fence implements Views {
     lagWatcher.accept(register.farBehind(loop.nanos()));
   }
 
-  /** Whether the others have gone on without a peer that is still building views. */
-  public boolean peerTrails() {
-    return register.peerTrails();
-  }
-
   /** Sets what hears after each view, on the state loop, whether the node is still far behind. */
   public void watchLag(Consumer<Boolean> watcher) {
     lagWatcher = watcher;
@@ -172,11 +167,6 @@ public final class Fence implements Views {
   @Override
   public View latest() {
     return register.latest();
-  }
-
-  @Override
-  public long builtByAll() {
-    return register.builtByAll();
   }
 
   /**

@@ -16,9 +16,6 @@ final class Peer {
   /** The newest position that it has said it built. Written under the register's lock. */
   volatile long built;
 
-  /** When that last rose. The register's lock guards it. */
-  long builtAt;
-
   /** The beat in which it was last pinged out of turn. The fence loop owns it. */
   long greetedAt = -1;
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Register {
   /** How far a peer may lag in building views before the others go on without it. */
-  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
    * How far it may lag while no read awaits a later view. A node that is left behind serves nobody,
@@ -69,7 +69,6 @@ final class Register {
   private volatile long sealed;
   private volatile long behindSince = NOT_BEHIND;
   private volatile boolean caughtUp;
-  private volatile boolean peerTrails;
 
   /** The task runs, under the lock, when there is a new view or a new offer. */
   Register(String self, LongSupplier clock, Runnable moved) {
@@ -166,7 +165,6 @@ final class Register {
         if (message.built() > peer.built) {
           synchronized (this) {
             peer.built = Math.max(peer.built, message.built());
-            peer.builtAt = clock.getAsLong();
             reconsider();
           }
         }
@@ -223,7 +221,6 @@ final class Register {
     List<Member> voters = latest().voters();
     long[] positions = new long[voters.size()];
     long slowest = built();
-    boolean trails = false;
     for (int i = 0; i < positions.length; i++) {
       if (voters.get(i).name().equals(self)) {
         positions[i] = built();
@@ -232,33 +229,13 @@ final class Register {
         positions[i] = peer.built;
         if (peer.responsive() && peer.built >= due) {
           slowest = Math.min(slowest, peer.built);
-        } else {
-          trails |= isBuilding(peer, now);
         }
       }
     }
-    peerTrails = trails;
     Arrays.sort(positions);
     return positions.length == 0
         ? slowest
         : Math.min(slowest, positions[(positions.length - 1) / 2]);
-  }
-
-  synchronized long builtByAll() {
-    long now = clock.getAsLong();
-    return peers.stream()
-        .filter(peer -> isBuilding(peer, now))
-        .mapToLong(peer -> peer.built)
-        .reduce(built(), Math::min);
-  }
-
-  /** Whether the others have gone on without a peer that is still building views. */
-  boolean peerTrails() {
-    return peerTrails;
-  }
-
-  private static boolean isBuilding(Peer peer, long now) {
-    return peer.responsive() && now - peer.builtAt <= LONG_PATIENCE_NANOS;
   }
 
   private static boolean isVoter(View view, Peer peer) {

@@ -115,7 +115,6 @@ public final class Gateway {
     desk = new BatchingDesk(island.tickets(), journal, fence);
     cluster.gatherBeforeFreshCheckpoints(island.tickets()::drainJournals);
     island.tickets().useSecret(secret);
-    cluster.slowWhile(fence::peerTrails);
     island.tickets().keepUpWith(fence);
     island.partials().keepUpWith(fence);
     counter = new Counter(island.tickets(), fence);

@@ -19,10 +19,15 @@ public final class Chore {
     this.next = next;
   }
 
-  /** Starts the series, unless it is running. After a failure it waits for the next call. */
+  /**
+   * Starts the series, unless it is running. After a failure, or while the followers are behind, it
+   * waits for the next call.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // work that failed is still due
   public void lead() {
-    if (inFlight || replica.log().role() != ReplicatedLog.Role.LEADER) {
+    if (inFlight
+        || replica.log().role() != ReplicatedLog.Role.LEADER
+        || !replica.log().majorityKeepsUp()) {
       return;
     }
     Command<?> command = next.get();

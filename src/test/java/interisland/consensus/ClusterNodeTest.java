@@ -119,21 +119,44 @@ class ClusterNodeTest {
   }
 
   @Test
-  void whileAPeerTrailsSmallCommandsGatherAndLargeOnesDoNot() {
+  void aCrowdOfSmallCommandsGathersAndALoneOrLargeOneDoesNot() {
     island.assertConverges();
     Node node = island.followers().getFirst();
-    node.log.slowWhile(() -> true);
+    long began = island.scheduler.millis();
+    island.write(node, 200);
+    assertThat(island.scheduler.millis() - began).isLessThan(200 * 5);
+
     long before = island.highestApplied();
     List<CompletableFuture<Object>> results = new ArrayList<>();
     for (int i = 0; i < 2000; i++) {
       results.add(node.propose(100));
-      island.run(5);
+      island.run(1);
     }
-    island.await("the last", results.getLast()::isDone, 210);
-
-    assertThat(results).allMatch(result -> !result.isCompletedExceptionally());
-    assertThat(island.highestApplied() - before).isBetween(45L, 55L);
     island.await("a large one", node.propose(100_000)::isDone, 10);
+    assertThat(results).allMatch(result -> result.state() == Future.State.SUCCESS);
+    assertThat(island.highestApplied() - before).isBetween(120L, 140L);
+  }
+
+  @Test
+  void aLeaderKnowsWhetherAMajorityKeepsUpAndHandsOverIfItDoesNotItself() {
+    island.assertConverges();
+    Node leader = island.leader();
+    List<Node> followers = island.followers();
+    followers.getFirst().state.pause();
+    island.write(leader, 100);
+    assertThat(leader.log.majorityKeepsUp()).isTrue();
+    followers.getLast().state.pause();
+    island.write(leader, 100);
+    assertThat(leader.log.majorityKeepsUp()).isFalse();
+    followers.getLast().state.resume();
+    island.await("the news", leader.log::majorityKeepsUp, 200);
+
+    leader.state.pause();
+    for (int i = 0; i < 300; i++) {
+      island.write(followers.getLast(), 1);
+      island.run(10);
+    }
+    assertThat(followers.getLast().log.role()).isEqualTo(Role.LEADER);
   }
 
   @Test

@@ -24,16 +24,18 @@ class EnvelopeTest {
       List.of(
           new Message.Raft(
               RaftCodec.encode(
-                  RaftCodec.append(RaftModels.endpoint(MEMBER), 3)
-                      .setLogEntries(
-                          List.of(
-                              RaftModels.entry(
-                                  new LogRecord(
-                                      1,
-                                      3,
-                                      new Operation.Voters(List.of(MEMBER), MEMBER).encode()))))
-                      .build(),
-                  0)),
+                  new RaftCodec.Hinted(
+                      RaftCodec.append(RaftModels.endpoint(MEMBER), 3)
+                          .setLogEntries(
+                              List.of(
+                                  RaftModels.entry(
+                                      new LogRecord(
+                                          1,
+                                          3,
+                                          new Operation.Voters(List.of(MEMBER), MEMBER).encode()))))
+                          .build(),
+                      0,
+                      0))),
           new Message.Forward(
               new Operation.Batch(
                       MEMBER,

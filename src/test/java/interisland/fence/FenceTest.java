@@ -1,7 +1,6 @@
 package interisland.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.data.Offset.offset;
 
 import interisland.state.View;
 import java.nio.charset.StandardCharsets;
@@ -104,32 +103,13 @@ class FenceTest {
   }
 
   @Test
-  void anUpdateWaitsAQuarterOfASecondForAStalledPeer() {
+  void anUpdateWaitsOnlyAMomentForAStalledPeer() {
     island.node("b").applyMicros = 10_000_000;
     island.scheduler.runFor(5);
     CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
-    island.scheduler.runFor(240);
+    island.scheduler.runFor(15);
     assertThat(shown).isNotDone();
-    within(35, shown).join();
-  }
-
-  @Test
-  void theSlowestPeerIsKnownWhileItLivesAndBuilds() {
-    Fence fence = island.node("a").fence;
-    long last = outrunB(1000);
-    assertThat(fence.builtByAll())
-        .isCloseTo(island.node("b").fence.latest().position(), offset(5L));
-    assertThat(fence.builtByAll()).isLessThan(last - 20);
-    island.node("b").applyMicros = 60_000_000;
-    island.scheduler.runFor(3500);
-    assertThat(fence.builtByAll()).isEqualTo(last);
-
-    island.commit();
-    island.scheduler.runFor(5);
-    island.node("c").host.kill();
-    last = island.commit();
-    island.scheduler.runFor(1000);
-    assertThat(fence.builtByAll()).isEqualTo(last);
+    within(25, shown).join();
   }
 
   /** Commits every 10 ms for so long, while b needs about 20 ms for each. */
@@ -155,24 +135,10 @@ class FenceTest {
   }
 
   @Test
-  void aPeerTrailsOnlyWhileItIsLeftBehindAndLives() {
-    Fence fence = island.node("a").fence;
-    long position = outrunB(2000);
-    assertThat(fence.peerTrails()).isFalse();
-
-    within(275, fence.readAtLeast(position)).join();
-    assertThat(fence.peerTrails()).isTrue();
-
-    island.node("b").host.kill();
-    outrunB(700);
-    assertThat(fence.peerTrails()).isFalse();
-  }
-
-  @Test
   void anUpdateDoesNotWaitThatLongForIt() {
     long position = outrunB(2000);
 
-    assertThat(within(275, island.node("a").fence.readAtLeast(position)).join().position())
+    assertThat(within(40, island.node("a").fence.readAtLeast(position)).join().position())
         .isEqualTo(position);
     assertThat(island.node("b").fence.latest().position()).isLessThan(position);
   }
