@@ -118,7 +118,11 @@ final class Correspondents {
   }
 
   static byte[] outboxKey(Correspondent them, Post.Channel channel, long number) {
-    return key(OUTBOX, them).u8(channel.code()).u64(number).toBytes();
+    return outboxKey(them.island, channel, number);
+  }
+
+  static byte[] outboxKey(String island, Post.Channel channel, long number) {
+    return Keyspace.POST.key(OUTBOX).text(island).u8(channel.code()).u64(number).toBytes();
   }
 
   static byte[] inboxKey(Correspondent them, Post.Channel channel, long number) {

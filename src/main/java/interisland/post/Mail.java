@@ -66,7 +66,8 @@ final class Mail {
   private final Correspondents correspondents;
   private final Enclosures enclosures;
   private final Supplier<Topology> topology;
-  private final BiConsumer<Lane, Parcel> dispatch;
+  private final Custody custody;
+  private final BiConsumer<Lane, Long> offer;
   private final Map<Post.Channel, Post.Reader> readers = new EnumMap<>(Post.Channel.class);
   private final FadingAlarms badLetters;
   private long budget;
@@ -76,11 +77,12 @@ final class Mail {
       Replica replica,
       Correspondents correspondents,
       Supplier<Topology> topology,
-      BiConsumer<Lane, Parcel> dispatch) {
+      Custody custody, BiConsumer<Lane, Long> offer) {
     this.replica = replica;
     this.correspondents = correspondents;
     this.topology = topology;
-    this.dispatch = dispatch;
+    this.custody = custody;
+    this.offer = offer;
     enclosures = new Enclosures(replica.store(), this::keep);
     keyAlarms = new KeyAlarms(replica.alarms());
     badLetters = new FadingAlarms(replica.alarms(), "bad-letter", Transit.QUIET_MS);
@@ -93,6 +95,10 @@ final class Mail {
 
   static int priority(Post.Channel channel) {
     return 1 + (channel == Post.Channel.BULK ? Post.Channel.DELTA : channel).code();
+  }
+
+  static boolean isAwaited(Post.Channel channel) {
+    return channel == Post.Channel.REQUEST || channel == Post.Channel.REPLY;
   }
 
   void listen(Post.Channel channel, Post.Reader reader) {
@@ -403,15 +409,15 @@ final class Mail {
   }
 
   byte[] seal(Correspondent them, Sheet.Body body) {
-    byte[] plain =
-        new Sheet(them.announcedEpoch(), them.theirEpoch, replica.format(), body).toBytes();
-    return topology.get().keyring().seal(them.island, Sheet.context(), plain);
+    return topology.get().keyring().seal(them.island, Sheet.context(), sheet(them, body).toBytes());
+  }
+
+  private Sheet sheet(Correspondent them, Sheet.Body body) {
+    return new Sheet(them.announcedEpoch(), them.theirEpoch, replica.format(), body);
   }
 
   private void post(Correspondent them, Sheet.Piece piece) {
-    Post.Channel channel = piece.channel();
-    boolean awaited = channel == Post.Channel.REQUEST || channel == Post.Channel.REPLY;
-    post(them, priority(channel), awaited, piece);
+    post(them, priority(piece.channel()), isAwaited(piece.channel()), piece);
   }
 
   private void post(Correspondent them, int priority, boolean awaited, Sheet.Body body) {
@@ -423,15 +429,17 @@ final class Mail {
       return;
     }
     replica.alarms().clear("no-key", them.island);
-    dispatch.accept(
-        new Lane(priority, them.island, known.self()),
-        new Parcel(
-            known.number(known.self()),
-            known.number(them.island),
-            priority,
-            awaited,
-            0,
-            seal(them, body)));
+    Lane lane = new Lane(priority, them.island, known.self());
+    if (replica.format() > 1 && body instanceof Sheet.Piece piece) {
+      offer.accept(
+          lane,
+          custody.addReference(lane, Outgoing.reference(them.island, sheet(them, piece), piece)));
+    } else {
+      long self = known.number(known.self());
+      Parcel parcel =
+          new Parcel(self, known.number(them.island), priority, awaited, 0, seal(them, body));
+      offer.accept(lane, custody.add(lane, parcel));
+    }
   }
 
   private void announceRestart(Correspondent them) {
