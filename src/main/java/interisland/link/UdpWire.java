@@ -86,7 +86,12 @@ public final class UdpWire implements Wire, AutoCloseable {
       fail(party, "this node's config has no address for it under [neighbours]");
       return;
     }
-    send(party, addresses.get(chosen.getOrDefault(party, 0)), datagram);
+    int turn = chosen.getOrDefault(party, 0);
+    send(party, addresses.get(turn), datagram);
+    if (turn == 1 && listed(party).size() == 1) {
+      // A lone address may be a station that sends from another socket, and is still the only way.
+      send(party, addresses.getFirst(), datagram);
+    }
   }
 
   @Override
@@ -95,7 +100,7 @@ public final class UdpWire implements Wire, AutoCloseable {
     InetSocketAddress other = unlisted.get(party);
     if (other != null && chosen.getOrDefault(party, 0) < listed(party).size()) {
       send(party, other, datagram);
-    } else if (other != null) {
+    } else if (other != null && listed(party).size() > 1) {
       // Probes are answers too, and after a cut nothing else would bring the turn back.
       listed(party).forEach(address -> send(party, address, datagram));
     }

@@ -73,6 +73,7 @@ class UdpWireTest {
       assertThat(receive(listed).getData()[0]).isEqualTo((byte) 3);
       assertThat(receive(moved).getData()[0]).isEqualTo((byte) 3);
       assertThat(receive(moved).getData()[0]).isEqualTo((byte) 4);
+      assertThat(receive(listed).getData()[0]).isEqualTo((byte) 4);
     }
   }
 
