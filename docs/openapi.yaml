@@ -352,6 +352,42 @@ paths:
                   changed: {type: boolean}
                   patterns: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/hide:
+    post:
+      summary: Keep own zones from other islands
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: patterns, in: query, required: true, schema: {type: string}, description: "Zones or *.patterns, with commas between."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changed: {type: boolean}
+                  hidden: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/publish:
+    post:
+      summary: Withdraw patterns that were hidden
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: patterns, in: query, required: true, schema: {type: string}, description: "Zones or *.patterns, with commas between."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changed: {type: boolean}
+                  hidden: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/refill:
     post:
       summary: Have a fresh full copy of a replica sent

@@ -32,6 +32,8 @@ public final class FeedRoutes implements RouteGroup {
         "/v1/admin/subscribe", call -> choose(call, FeedCommand.Subscribe::new), "patterns");
     router.post(
         "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
+    router.post("/v1/admin/hide", call -> hide(call, FeedCommand.Hide::new), "patterns");
+    router.post("/v1/admin/publish", call -> hide(call, FeedCommand.Publish::new), "patterns");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
     router.post("/v1/admin/serve-stale", call -> aboutIsland(call, this::serveStale), "island");
@@ -55,11 +57,22 @@ public final class FeedRoutes implements RouteGroup {
     call.json(200, Map.of("changed", orders.give(command.apply(call.required("island")))));
   }
 
+  private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)
+      throws IOException {
+    boolean changed = orders.give(inFormat2(command.apply(Orders.patterns(call))));
+    call.json(
+        200, Map.of("changed", changed, "hidden", orders.read(island.feeds()::status).hidden()));
+  }
+
   private FeedCommand serveStale(String origin) {
+    return inFormat2(new FeedCommand.ServeStale(origin));
+  }
+
+  private FeedCommand inFormat2(FeedCommand command) {
     if (island.state().format() < 2) {
       throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
     }
-    return new FeedCommand.ServeStale(origin);
+    return command;
   }
 
   private void refill(Call call) throws IOException {

@@ -32,6 +32,8 @@ final class Commands {
           KeyCommands.class,
           FeedCommands.Subscribe.class,
           FeedCommands.Unsubscribe.class,
+          FeedCommands.Hide.class,
+          FeedCommands.Publish.class,
           FeedCommands.Trace.class,
           FeedCommands.Refill.class,
           FeedCommands.Adopt.class,

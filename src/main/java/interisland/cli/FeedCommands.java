@@ -36,6 +36,32 @@ final class FeedCommands {
     }
   }
 
+  /** Changes the hidden patterns, and shows them. */
+  abstract static class Hiding extends PatternOrder {
+    @Override
+    String describe(JsonNode result) {
+      return "Hidden from other islands: " + list(result.path("hidden"));
+    }
+  }
+
+  @Command(
+      name = "hide",
+      description = "Keep own zones from other islands, also those that are added later.")
+  static final class Hide extends Hiding {
+    @Override
+    JsonNode send() throws IOException {
+      return choose("hide");
+    }
+  }
+
+  @Command(name = "publish", description = "Withdraw patterns that were hidden.")
+  static final class Publish extends Hiding {
+    @Override
+    JsonNode send() throws IOException {
+      return choose("publish");
+    }
+  }
+
   @Command(name = "dismiss", description = "Stop keeping history for a subscriber that is gone.")
   static final class Dismiss extends Order {
     @Parameters(paramLabel = "ISLAND", description = "An island that takes a feed from this one.")

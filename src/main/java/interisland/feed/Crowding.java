@@ -21,6 +21,7 @@ final class Crowding {
   private static final int MAX_COUNTED_SUBSCRIBERS = 16;
 
   private static final long RECOUNT_NANOS = 1_000_000_000;
+  private static final int COUNTED_A_SECOND = 1000;
 
   private final Context context;
   private final Map<String, Integer> toSubscriber = new HashMap<>();
@@ -28,6 +29,9 @@ final class Crowding {
   private final Map<String, Boolean> unhurried = new HashMap<>();
   private boolean counted;
   private long countedAt;
+
+  /** Puts off the next count, in proportion to the last. */
+  private long uncounted;
 
   Crowding(Context context) {
     this.context = context;
@@ -41,9 +45,15 @@ final class Crowding {
     counted = true;
     countedAt = now;
     unhurried.clear();
+    uncounted -= COUNTED_A_SECOND;
+    if (uncounted > 0) {
+      return;
+    }
+    uncounted = 0;
     toSubscriber.clear();
     fromUpstream.clear();
     for (Feed feed : feeds) {
+      uncounted += feed.subscribers.size();
       if (!feed.own) {
         feed.subscribers.keySet().forEach(island -> toSubscriber.merge(island, 1, Integer::sum));
         if (feed.state.upstream != null && !feed.state.upstream.equals(feed.origin)) {

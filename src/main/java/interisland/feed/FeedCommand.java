@@ -20,6 +20,12 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Withdraws patterns. Zones that nobody here or behind us wants become partial replicas. */
   record Unsubscribe(List<ZonePattern> patterns) implements FeedCommand {}
 
+  /** Keeps our zones that these patterns choose, now or later, from other islands. Format 2. */
+  record Hide(List<ZonePattern> patterns) implements FeedCommand {}
+
+  /** Withdraws patterns that were hidden. Format 2. */
+  record Publish(List<ZonePattern> patterns) implements FeedCommand {}
+
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}
 

@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * The feeds as an operator sees them. Times are mission milliseconds.
  *
  * @param patterns this island's own subscriptions
+ * @param hidden the patterns of its zones that never leave it
  */
 public record FeedStatus(
-    List<ZonePattern> patterns, List<Origin> origins, List<Downstream> subscribers) {
+    List<ZonePattern> patterns,
+    List<ZonePattern> hidden,
+    List<Origin> origins,
+    List<Downstream> subscribers) {
   /** Each list of zones names at most this many. The totals count all. */
   public static final int MAX_ZONES_SHOWN = 200;
 

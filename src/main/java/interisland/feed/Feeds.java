@@ -33,6 +33,9 @@ public final class Feeds implements Subject<FeedCommand> {
     /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
     default void zoneChanged(Name apex) {}
 
+    /** One of our own zones was hidden or published. */
+    default void hidingChanged(Name apex) {}
+
     /** The origin's zone list has come, and its claims say so. */
     default void listed(String origin) {}
   }
@@ -46,6 +49,7 @@ public final class Feeds implements Subject<FeedCommand> {
 
   private static final long ALARM_PAUSE_MS = 1000;
   private static final int CHECKS_A_MEASURE = 30;
+  private static final int MEASURED_A_CHECK = 100;
 
   private final Context context;
   private final List<Listener> listeners = new ArrayList<>();
@@ -60,13 +64,13 @@ public final class Feeds implements Subject<FeedCommand> {
   private final Leader leader;
   private final Inspector inspector;
   private @Nullable Registry loaded;
-  private long alarmChecks;
+  private long checksToMeasure = CHECKS_A_MEASURE;
 
   public Feeds(Replica replica, Ledger ledger, Post post, Directory directory) {
     context = new Context(replica, ledger, post, directory);
     serving = new Serving(context, () -> registry().topology());
     replicas = new Replicas(context, serving, () -> registry().topology(), new Broadcast());
-    publisher = new Publisher(context, replicas);
+    publisher = new Publisher(context, replicas, this::isHidden);
     receiver = new Receiver(context, replicas);
     inbox = new Inbox(context, receiver);
     reporter = new Reporter(context, serving, inbox, () -> registry().topology());
@@ -96,9 +100,20 @@ public final class Feeds implements Subject<FeedCommand> {
             ALARM_PAUSE_MS,
             () -> {
               if (loaded != null) {
-                inspector.checkAlarms(loaded, ++alarmChecks % CHECKS_A_MEASURE == 0);
+                inspector.checkAlarms(loaded, isMeasureDue());
               }
             });
+  }
+
+  /** A measure visits every subscription, so with many it is done less often. */
+  private boolean isMeasureDue() {
+    if (--checksToMeasure > 0) {
+      return false;
+    }
+    long subscriptions =
+        registry().feeds.values().stream().mapToLong(feed -> feed.subscribers.size()).sum();
+    checksToMeasure = Math.max(CHECKS_A_MEASURE, subscriptions / MEASURED_A_CHECK);
+    return true;
   }
 
   /** Read on first use, as a node has no store until its first checkpoint is loaded. */
@@ -152,6 +167,11 @@ public final class Feeds implements Subject<FeedCommand> {
     String origin = registry().topology().owner(apex);
     Feed feed = origin == null ? null : registry().feeds.get(origin);
     return feed != null && feed.catalog.get(apex) != null;
+  }
+
+  /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
+  public boolean isHidden(Name apex) {
+    return registry().isHidden(apex);
   }
 
   /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
@@ -235,6 +255,12 @@ public final class Feeds implements Subject<FeedCommand> {
         return orders.subscribe(subscribe.patterns());
       }
       case FeedCommand.Unsubscribe unsubscribe -> orders.unsubscribe(unsubscribe.patterns());
+      case FeedCommand.Hide(var patterns) -> {
+        return announce(orders.hide(patterns));
+      }
+      case FeedCommand.Publish(var patterns) -> {
+        return announce(orders.publish(patterns));
+      }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt adopt -> orders.adopt(adopt.origin());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
@@ -252,6 +278,20 @@ public final class Feeds implements Subject<FeedCommand> {
     return true;
   }
 
+  /** Follows up a change to the hidden patterns, and says whether there was one. */
+  private boolean announce(List<ZonePattern> before) {
+    Choice old = new Choice(before);
+    for (Zone zone : context.editor().snapshot().all()) {
+      Name apex = zone.apex();
+      if (zone.info().origin().equals(context.island()) && old.matches(apex) != isHidden(apex)) {
+        publisher.replaced(registry().own(), apex);
+        listeners.forEach(listener -> listener.hidingChanged(apex));
+      }
+    }
+    publisher.finishEntry(registry().own());
+    return !before.equals(registry().settings.hidden);
+  }
+
   private void spool(byte[] message) {
     try {
       receiver.apply(registry().own(), Lane.QUICK, Message.decode(message));
@@ -264,7 +304,8 @@ public final class Feeds implements Subject<FeedCommand> {
   public void finishEntry() {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
-    for (Feed feed : registry().feeds.values()) {
+    for (Feed feed : registry().takeChanged()) {
+      leader.wake(feed);
       if (!feed.touched.isEmpty()) {
         List<Subscriber> served = feed.served();
         feed.touched.forEach(id -> serving.settle(feed, served, id));
@@ -277,6 +318,7 @@ public final class Feeds implements Subject<FeedCommand> {
   @Override
   public void reload() {
     loaded = new Registry(context);
+    leader.reload();
   }
 
   @Override

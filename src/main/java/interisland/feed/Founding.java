@@ -35,7 +35,7 @@ final class Founding {
     subscribers.keySet().forEach(registry::follow);
     Map<String, List<Feeds.SeedZone>> byOrigin =
         zones.stream().collect(Collectors.groupingBy(Feeds.SeedZone::origin));
-    for (Feed feed : registry.feeds.values()) {
+    for (Feed feed : registry.all()) {
       SortedMap<String, List<ZonePattern>> behind =
           subscribers.getOrDefault(feed.origin, new TreeMap<>());
       if (!feed.own) {
@@ -139,7 +139,7 @@ final class Founding {
   void restored() {
     long now = context.replica().time();
     registry.settings.restoredAt = now;
-    for (Feed feed : registry.feeds.values()) {
+    for (Feed feed : registry.all()) {
       for (Subscriber subscriber : List.copyOf(feed.subscribers.values())) {
         registry.settings.orphans.add(
             new Registry.Orphan(subscriber.island, feed.origin, subscriber.state.session));

@@ -47,7 +47,8 @@ final class Inspector {
           .values()
           .forEach(subscriber -> subscribers.add(downstream(feed, subscriber)));
     }
-    return new FeedStatus(registry.settings.patterns, origins, subscribers);
+    return new FeedStatus(
+        registry.settings.patterns, registry.settings.hidden, origins, subscribers);
   }
 
   private static FeedStatus.Origin origin(Feed feed, Topology topology) {

@@ -22,6 +22,7 @@ final class Leader {
   private final CopyMaker copyMaker;
   private final Sender sender;
   private final Crowding crowding;
+  private final Agenda agenda = new Agenda();
   private final Set<String> hurried = new HashSet<>();
   private final Set<FeedCommand> proposed = new HashSet<>();
 
@@ -32,7 +33,7 @@ final class Leader {
     this.inbox = inbox;
     copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
     crowding = new Crowding(context);
-    sender = new Sender(context, () -> registry.get().own(), copyMaker, crowding);
+    sender = new Sender(context, () -> registry.get().own(), copyMaker, crowding, agenda);
   }
 
   /**
@@ -55,17 +56,32 @@ final class Leader {
     }
   }
 
+  /** Has a feed visited in the next turn. */
+  void wake(Feed feed) {
+    agenda.changed(feed.origin);
+  }
+
+  void reload() {
+    registry.get().feeds.values().forEach(this::wake);
+  }
+
   void lead() {
     hurried.clear();
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
     crowding.count(registry.get().feeds.values());
-    for (Feed feed : registry.get().feeds.values()) {
+    agenda.changed(context.island());
+    for (Feed feed :
+        agenda.take(
+            registry.get().feeds, island -> context.post().room(island, Post.Channel.DELTA) > 0)) {
       serve(feed);
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
+        }
+        if (feed.state.parkedBytes > 0) {
+          wake(feed);
         }
         resume(feed.origin);
       }

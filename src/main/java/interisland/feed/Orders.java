@@ -46,11 +46,35 @@ final class Orders {
     registry.get().choose(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
   }
 
+  /** Returns the patterns that were hidden before, as {@link #publish} does. */
+  List<ZonePattern> hide(List<ZonePattern> patterns) {
+    for (ZonePattern pattern : patterns) {
+      if (!registry.get().topology().byOrigin(List.of(pattern)).containsKey(context.island())) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND, pattern + " lies under no suffix of this island");
+      }
+    }
+    List<ZonePattern> before = registry.get().settings.hidden;
+    registry.get().hide(Stream.concat(before.stream(), patterns.stream()).toList());
+    return before;
+  }
+
+  List<ZonePattern> publish(List<ZonePattern> patterns) {
+    List<ZonePattern> before = registry.get().settings.hidden;
+    for (ZonePattern pattern : patterns) {
+      if (!before.contains(pattern)) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND,
+            pattern + " is not among the hidden patterns, which are " + before);
+      }
+    }
+    registry.get().hide(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
+    return before;
+  }
+
   void dismiss(String island) {
     List<Feed> feeds =
-        registry.get().feeds.values().stream()
-            .filter(feed -> feed.subscribers.containsKey(island))
-            .toList();
+        registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
     if (feeds.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
@@ -63,7 +87,7 @@ final class Orders {
   }
 
   void adopt(String origin) {
-    Feed feed = registry.get().feeds.get(origin);
+    Feed feed = registry.get().find(origin);
     if (feed == null || (feed.state.offeredEpoch == Beat.NO_EPOCH && feed.state.forked.isEmpty())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
@@ -89,7 +113,7 @@ final class Orders {
   }
 
   Feed unconfirmed(String origin) {
-    Feed feed = registry.get().feeds.get(origin);
+    Feed feed = registry.get().find(origin);
     if (feed == null || feed.own || !feed.state.unconfirmed || !feed.listed()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
@@ -99,7 +123,7 @@ final class Orders {
 
   Held held(Name apex) {
     Zone zone = context.zone(apex);
-    Feed feed = zone == null ? null : registry.get().feeds.get(zone.info().origin());
+    Feed feed = zone == null ? null : registry.get().find(zone.info().origin());
     Listing listing = feed == null ? null : feed.catalog.get(apex);
     if (feed != null && listing != null && feed.held(listing.id()) != null) {
       return new Held(feed, listing);

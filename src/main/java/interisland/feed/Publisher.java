@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
@@ -18,7 +19,13 @@ final class Publisher {
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  Publisher(Context context, Replicas replicas) {
+  /** Hidden zones that changed in it. No subscriber will ever release their history. */
+  private final SortedSet<Name> unreleased = new TreeSet<>();
+
+  private final Predicate<Name> hidden;
+
+  Publisher(Context context, Replicas replicas, Predicate<Name> hidden) {
+    this.hidden = hidden;
     this.context = context;
     this.replicas = replicas;
   }
@@ -34,6 +41,8 @@ final class Publisher {
     if (listing != null) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
+    } else if (hidden.test(apex)) {
+      unreleased.add(apex);
     } else {
       replaced(own, apex);
     }
@@ -41,6 +50,13 @@ final class Publisher {
 
   /** The list's numbers must name the ledger's histories before the leader next reads either. */
   void finishEntry(Feed own) {
+    for (Name apex : unreleased) {
+      Zone zone = context.zone(apex);
+      if (zone != null && zone.whole() && zone.info().origin().equals(context.island())) {
+        context.ledger().release(apex, zone.head().sequence());
+      }
+    }
+    unreleased.clear();
     if (!replaced.isEmpty() || own.epoch() != context.replica().epoch()) {
       beat(own);
     }
@@ -84,6 +100,8 @@ final class Publisher {
 
   private @Nullable Zone ownZone(Name apex) {
     Zone zone = context.zone(apex);
-    return zone != null && zone.info().origin().equals(context.island()) ? zone : null;
+    return zone != null && zone.info().origin().equals(context.island()) && !hidden.test(apex)
+        ? zone
+        : null;
   }
 }

@@ -1,10 +1,10 @@
 package interisland.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.codec.ByteReader;
 import interisland.codec.Cbor;
+import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -13,9 +13,11 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -31,6 +33,11 @@ final class Registry {
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class Settings {
     List<ZonePattern> patterns = List.of();
+
+    /** Our zones that never leave the island. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<ZonePattern> hidden = List.of();
+
     List<Claim> claims = List.of();
     long restoredAt;
     List<Orphan> orphans = new ArrayList<>();
@@ -40,7 +47,17 @@ final class Registry {
   record Orphan(String island, String origin, long session) {}
 
   final Settings settings;
-  final SortedMap<String, Feed> feeds = new TreeMap<>();
+
+  /**
+   * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
+   */
+  final NavigableMap<String, Feed> feeds = new TreeMap<>();
+
+  /** The feeds that may have changed in this log entry, and since the last flush. */
+  private final SortedMap<String, Feed> inEntry = new TreeMap<>();
+
+  private final SortedMap<String, Feed> unsaved = new TreeMap<>();
+  private Choice hidden;
   private final Context context;
   private @Nullable Topology topology;
 
@@ -53,6 +70,7 @@ final class Registry {
     this.context = context;
     byte[] saved = context.store().get(Rows.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
+    hidden = new Choice(settings.hidden);
     SortedMap<String, Feed.State> states = new TreeMap<>();
     byte[] prefix = Rows.FEEDS.key().toBytes();
     context
@@ -90,7 +108,39 @@ final class Registry {
       feeds.put(origin, feed);
       unreconciled.add(origin);
     }
+    inEntry.put(origin, feed);
     return feed;
+  }
+
+  @Nullable Feed find(String origin) {
+    return feeds.containsKey(origin) ? follow(origin) : null;
+  }
+
+  Collection<Feed> all() {
+    inEntry.putAll(feeds);
+    return feeds.values();
+  }
+
+  /** Ends a log entry, and gives the feeds that it may have changed. */
+  List<Feed> takeChanged() {
+    List<Feed> changed = List.copyOf(inEntry.values());
+    unsaved.putAll(inEntry);
+    inEntry.clear();
+    return changed;
+  }
+
+  boolean isHidden(Name apex) {
+    return !settings.hidden.isEmpty() && hidden.matches(apex);
+  }
+
+  void hide(List<ZonePattern> patterns) {
+    if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example.");
+    }
+    hidden = new Choice(patterns);
+    settings.hidden = hidden.patterns();
   }
 
   /** Notes that a feed's subscribers or their patterns changed. */
@@ -124,7 +174,7 @@ final class Registry {
     }
 
     for (String origin : unreconciled) {
-      Feed feed = requireNonNull(feeds.get(origin));
+      Feed feed = follow(origin);
       List.copyOf(feed.subscribers.keySet()).stream()
           .filter(island -> !now.isIsland(island))
           .forEach(feed::dropSubscriber);
@@ -192,7 +242,7 @@ final class Registry {
   /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */
   private void reassign(Replicas replicas) {
     for (boolean gaining : new boolean[] {false, true}) {
-      for (Feed feed : feeds.values()) {
+      for (Feed feed : all()) {
         if (!feed.own
             && feed.catalog.all().stream()
                 .anyMatch(listing -> isMisplaced(feed, listing, gaining))) {
@@ -222,6 +272,8 @@ final class Registry {
 
   void flush() {
     context.store().put(Rows.SETTINGS.key().toBytes(), Cbor.encode(settings));
-    feeds.values().forEach(Feed::flush);
+    unsaved.putAll(inEntry);
+    unsaved.values().forEach(Feed::flush);
+    unsaved.clear();
   }
 }

@@ -52,12 +52,15 @@ final class Sender {
   private final Context context;
   private final CopyMaker copyMaker;
   private final Crowding crowding;
+  private final Agenda agenda;
   private final Supplier<Feed> own;
 
   /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
   private final Set<Pipeline> resting = new HashSet<>();
 
-  Sender(Context context, Supplier<Feed> own, CopyMaker copyMaker, Crowding crowding) {
+  Sender(
+      Context context, Supplier<Feed> own, CopyMaker copyMaker, Crowding crowding, Agenda agenda) {
+    this.agenda = agenda;
     this.own = own;
     this.crowding = crowding;
     this.context = context;
@@ -68,6 +71,7 @@ final class Sender {
   void pump(Feed feed) {
     List<Subscriber> waiting = new ArrayList<>(feed.subscribers.values());
     waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+    waiting.forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
     while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
       Round round = new Round(context.post(), List.copyOf(waiting));
       waiting.removeIf(subscriber -> !round.hasRoom(subscriber, Lane.QUICK));

@@ -47,7 +47,7 @@ final class Sessions implements Post.Reader {
   @Override
   public void discarded(String from) {
     rejectAll(from);
-    for (Feed feed : registry.get().feeds.values()) {
+    for (Feed feed : registry.get().all()) {
       Subscriber subscriber = feed.subscribers.get(from);
       if (subscriber != null && !subscriber.state.suspended) {
         subscriber.state.suspended = true;
@@ -57,7 +57,7 @@ final class Sessions implements Post.Reader {
   }
 
   private void rejectAll(String from) {
-    for (Feed feed : registry.get().feeds.values()) {
+    for (Feed feed : registry.get().all()) {
       if (feed.state.open && from.equals(feed.state.upstream)) {
         Inbox.reject(feed, "it could not be read");
       }
@@ -128,7 +128,7 @@ final class Sessions implements Post.Reader {
 
   @Override
   public void restarted(String island) {
-    for (Feed feed : registry.get().feeds.values()) {
+    for (Feed feed : registry.get().all()) {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
@@ -141,7 +141,7 @@ final class Sessions implements Post.Reader {
   }
 
   private void close(String from, Control control, boolean keepHistory) {
-    Feed feed = registry.get().feeds.get(control.origin());
+    Feed feed = registry.get().find(control.origin());
     Subscriber subscriber = feed == null ? null : feed.subscribers.get(from);
     if (feed != null && subscriber != null && subscriber.state.session == control.session()) {
       subscriber.state.suspended = true;
@@ -181,7 +181,7 @@ final class Sessions implements Post.Reader {
   }
 
   private @Nullable Feed followed(String from, String origin, long session) {
-    Feed feed = registry.get().feeds.get(origin);
+    Feed feed = registry.get().find(origin);
     return feed != null
             && feed.state.open
             && feed.state.session == session
@@ -191,7 +191,7 @@ final class Sessions implements Post.Reader {
   }
 
   private void withSubscriber(String from, Control control, BiConsumer<Feed, Subscriber> action) {
-    Feed feed = registry.get().feeds.get(control.origin());
+    Feed feed = registry.get().find(control.origin());
     Subscriber subscriber = feed == null ? null : feed.subscribers.get(from);
     if (feed != null
         && subscriber != null

@@ -44,7 +44,12 @@ final class Answering {
 
   void beginSweep(PartialCommand.BeginSweep command) {
     boolean readsDigests = post.format(command.island()) > 1;
-    Sweep.begin(replica, subscriptions.subscriber(command.island()), command.apex(), readsDigests);
+    Sweep.begin(
+        replica,
+        subscriptions,
+        subscriptions.subscriber(command.island()),
+        command.apex(),
+        readsDigests);
   }
 
   void sweepOn(PartialCommand.SweepOn command) {

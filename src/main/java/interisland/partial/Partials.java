@@ -94,6 +94,11 @@ public final class Partials implements Subject<PartialCommand> {
             asking.refill(apex);
             Partials.this.zoneChanged(apex);
           }
+
+          @Override
+          public void hidingChanged(Name apex) {
+            subscriptions.hidingChanged(apex);
+          }
         });
   }
 
@@ -102,7 +107,7 @@ public final class Partials implements Subject<PartialCommand> {
     this.post = post;
     this.lists = lists;
     holdings = new Holdings(replica.store());
-    subscriptions = new Subscriptions(replica);
+    subscriptions = new Subscriptions(replica, lists);
     asking =
         new Asking(
             replica, post, holdings, new ReplyReader(replica, lists, holdings, new Broadcast()));

@@ -288,7 +288,7 @@ final class ReplyWriter {
   private List<Zone> homes(Name name) {
     List<Zone> homes = new ArrayList<>(2);
     for (Name start : List.of(name, name.parent())) {
-      Zone zone = own(zones.enclosing(start));
+      Zone zone = own(enclosing(start));
       if (zone != null && (homes.isEmpty() || !homes.getFirst().apex().equals(zone.apex()))) {
         homes.add(zone);
       }
@@ -296,8 +296,16 @@ final class ReplyWriter {
     return homes;
   }
 
+  /** A hidden zone's names belong to the zone above it. */
+  private @Nullable Zone enclosing(Name name) {
+    Zone zone = zones.enclosing(name);
+    boolean hidden =
+        zone != null && zone.info().origin().equals(replica.island()) && own(zone) == null;
+    return zone != null && hidden && !zone.apex().isRoot() ? enclosing(zone.apex().parent()) : zone;
+  }
+
   private @Nullable Zone own(@Nullable Zone zone) {
-    return zone != null && zone.info().origin().equals(replica.island()) ? zone : null;
+    return zone != null && subscriptions.isOffered(zone) ? zone : null;
   }
 
   private static List<Name> servers(Subscription subscription, Verdict verdict) {

@@ -49,6 +49,7 @@ final class Subscriptions implements Ledger.Listener {
   final Watches watches;
   private final Replica replica;
   private final Store store;
+  private final ZoneLists lists;
   private final NavigableMap<String, Subscriber> subscribers = new TreeMap<>();
   private final Map<Name, Watched> watched = new HashMap<>();
   private int marksLeft;
@@ -56,7 +57,8 @@ final class Subscriptions implements Ledger.Listener {
   /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
   private final Set<Name> unmarkedZones = new TreeSet<>();
 
-  Subscriptions(Replica replica) {
+  Subscriptions(Replica replica, ZoneLists lists) {
+    this.lists = lists;
     this.replica = replica;
     store = replica.store();
     watches = new Watches(store);
@@ -175,6 +177,18 @@ final class Subscriptions implements Ledger.Listener {
         mark(Watches.within(above, apex));
       }
     }
+  }
+
+  /** Whether it is our own zone, and other islands may know of it. */
+  boolean isOffered(Zone zone) {
+    return zone.info().origin().equals(replica.island()) && !lists.isHidden(zone.apex());
+  }
+
+  void hidingChanged(Name apex) {
+    subscribers.values().stream()
+        .filter(subscriber -> subscriber.isSweeping(apex))
+        .forEach(subscriber -> subscriber.setSweep(null));
+    replaced(apex);
   }
 
   private @Nullable Zone moved(Name apex, Watched entry) {

@@ -48,7 +48,12 @@ final class Sweep {
     this.from = from;
   }
 
-  static void begin(Replica replica, Subscriber subscriber, Name apex, boolean readsDigests) {
+  static void begin(
+      Replica replica,
+      Subscriptions subscriptions,
+      Subscriber subscriber,
+      Name apex,
+      boolean readsDigests) {
     Zone zone = replica.zones().snapshot().get(apex);
     Sweep earlier = subscriber.sweep();
     Served served = subscriber.zones().get(apex);
@@ -57,7 +62,7 @@ final class Sweep {
       return;
     }
     subscriber.setSweep(null);
-    if (served == null || !canSeal(replica, zone)) {
+    if (served == null || !canSeal(subscriptions, zone)) {
       return;
     }
     boolean afresh = again || (readsDigests && !served.checked);
@@ -68,8 +73,8 @@ final class Sweep {
     subscriber.setSweep(sweep);
   }
 
-  static boolean canSeal(Replica replica, @Nullable Zone zone) {
-    return zone != null && zone.soa() != null && zone.info().origin().equals(replica.island());
+  static boolean canSeal(Subscriptions subscriptions, @Nullable Zone zone) {
+    return zone != null && zone.soa() != null && subscriptions.isOffered(zone);
   }
 
   static Sweep read(byte[] row) {

@@ -66,7 +66,7 @@ final class SweepPace {
   }
 
   private boolean canSeal(Name apex) {
-    return Sweep.canSeal(replica, replica.zones().snapshot().get(apex));
+    return Sweep.canSeal(subscriptions, replica.zones().snapshot().get(apex));
   }
 
   /** The zone that has been starved for longest, if any is. */

@@ -13,6 +13,11 @@ public interface ZoneLists {
 
   boolean isListed(Name apex);
 
+  /** Whether an own zone must be, to other islands, as if it did not exist. */
+  default boolean isHidden(Name apex) {
+    return false;
+  }
+
   static ZoneLists of(Feeds feeds) {
     return new ZoneLists() {
       @Override
@@ -28,6 +33,11 @@ public interface ZoneLists {
       @Override
       public boolean isListed(Name apex) {
         return feeds.isListed(apex);
+      }
+
+      @Override
+      public boolean isHidden(Name apex) {
+        return feeds.isHidden(apex);
       }
     };
   }

@@ -77,7 +77,8 @@ final class Mail {
       Replica replica,
       Correspondents correspondents,
       Supplier<Topology> topology,
-      Custody custody, BiConsumer<Lane, Long> offer) {
+      Custody custody,
+      BiConsumer<Lane, Long> offer) {
     this.replica = replica;
     this.correspondents = correspondents;
     this.topology = topology;

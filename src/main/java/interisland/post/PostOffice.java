@@ -84,7 +84,11 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     this.federation = federation;
     this.routes = routes;
     this.keyring = keyring;
-    this.custody = new Custody(replica.store(), Custody.MAX_PARCELS, reference -> Outgoing.make(reference, replica.store(), lastTopology()));
+    this.custody =
+        new Custody(
+            replica.store(),
+            Custody.MAX_PARCELS,
+            reference -> Outgoing.make(reference, replica.store(), lastTopology()));
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new Correspondents(replica);
     this.mail = new Mail(replica, correspondents, this::topology, custody, this::offer);

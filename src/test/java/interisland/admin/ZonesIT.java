@@ -155,6 +155,19 @@ class ZonesIT {
   }
 
   @Test
+  void aHiddenZoneIsAbsentAtOtherIslandsUntilItIsPublished(@TempDir Path folder)
+      throws IOException {
+    assertThat(at("earth", "hide", "ward.earth.").ok()).contains("ward.earth.");
+    at("earth", "zone", "add", zone(folder, "ward.earth.", 1, "bed A 10.0.3.1")).ok();
+    at("earth", "update", "--zone", "earth.", "--add", "after.earth. 60 A 10.0.3.2").ok();
+    eventually(() -> assertThat(lab.dig("tharsis-1", "after.earth.")).contains("10.0.3.2"));
+    assertThat(lab.dig("earth-1", "bed.ward.earth.")).contains("10.0.3.1");
+    assertThat(lab.dig("tharsis-1", "bed.ward.earth.")).contains("NXDOMAIN");
+    at("earth", "publish", "ward.earth.").ok();
+    eventually(() -> assertThat(lab.dig("tharsis-1", "bed.ward.earth.")).contains("10.0.3.1"));
+  }
+
+  @Test
   void aDismissedIslandSubscribesAfresh() {
     at("earth", "dismiss", "tharsis").ok();
     at("earth", "update", "--zone", "earth.", "--add", "later.earth. 60 A 10.0.2.1").ok();

@@ -61,6 +61,45 @@ class MissesTest {
     assertThat(mars.feeds.isListed(Name.of("earth"))).isTrue();
   }
 
+  private Answer ask(String name) {
+    Requester host = new Requester(InetAddress.getLoopbackAddress(), name + sea.now());
+    mars.replica.await(desk.issue(host, Name.of(name), Type.A, false));
+    sea.run(70_000);
+    return Lookup.answer(mars.zones(), Name.of(name), Type.A, sea.now());
+  }
+
+  @Test
+  void aHiddenZoneIsInNoListFeedOrReplyUntilItIsPublished() {
+    List<ZonePattern> hidden = Archipelago.patterns("medical.earth.");
+    earth.order(new FeedCommand.Hide(hidden));
+    earth.add("medical.earth", 3);
+    earth.restart();
+    earth.edit("medical.earth");
+    assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.NXDOMAIN);
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+    assertThat(tickets.open()).isZero();
+
+    earth.order(new FeedCommand.Publish(hidden));
+    sea.awaitEqual("medical.earth", earth, mars);
+    earth.order(new FeedCommand.Hide(hidden));
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void aNameThatIsHeldLeavesWhenItsZoneIsHidden() {
+    earth.add("medical.earth", 3);
+    assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.OK);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+    assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.NXDOMAIN);
+    assertThat(serial()).isOne();
+  }
+
   @Test
   void aHeldNameComesBackAfterItsZoneIsReplaced() {
     earth.replica.entry(() -> earth.create("earth", 5, 50));
