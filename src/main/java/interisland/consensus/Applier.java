@@ -223,6 +223,7 @@ final class Applier {
   private void take(LogStore source, Checkpoint checkpoint) {
     try {
       restore(checkpoint);
+      LOG.info("opened the checkpoint at {}", applied);
       if (!returned && source.orderedSkip() <= applied) {
         stretches.redoOwn(mark -> holds(source, mark));
         applied = state.mark().position();
@@ -231,8 +232,8 @@ final class Applier {
       throw new UncheckedIOException(e.getMessage(), new IOException(e));
     }
     if (!returned) {
-      returning = new Return(after -> around.raft().execute(() -> listener.wantsEffects(after)));
-      LOG.info("at {} by its own files", applied);
+      returning = new Return(around.state()::nanos, after -> around.raft().execute(() -> listener.wantsEffects(after)));
+      LOG.info("at {} by its own effects", applied);
     }
   }
 
@@ -253,7 +254,7 @@ final class Applier {
     }
     way.askIfDue(applied);
     if (way.isOver()) {
-      LOG.info("at {} by effects, with the log committed to {}", applied, limit);
+      LOG.info("at {} by the leader's effects, with the log committed to {}", applied, limit);
       returning = null;
       returned = true;
       proposer.restored(state.mark().voters());

@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,6 +21,10 @@ final class Return {
 
   private static final int PATIENCE_TICKS = 4;
 
+  /** Ticks that waited behind a long task come together, and count as one. */
+  private static final long LEAST_TICK_NANOS = 400_000_000;
+
+  private final LongSupplier nanos;
   private final LongConsumer ask;
   private final Deque<Effects> waiting = new ArrayDeque<>();
   private long waitingBytes;
@@ -29,9 +34,11 @@ final class Return {
   private boolean atEnd;
   private boolean ended;
   private int silentTicks;
+  private long tickedNanos;
 
   /** {@code ask} asks the leader for the effects after a position. */
-  Return(LongConsumer ask) {
+  Return(LongSupplier nanos, LongConsumer ask) {
+    this.nanos = nanos;
     this.ask = ask;
   }
 
@@ -47,9 +54,9 @@ final class Return {
 
   /** Asks again, as a message may be lost, and gives up on a leader that does not answer. */
   void tick() {
-    if (asked >= 0 && !ended) {
+    if (asked >= 0 && !ended && nanos.getAsLong() - tickedNanos >= LEAST_TICK_NANOS) {
       ended = ++silentTicks > PATIENCE_TICKS;
-      ask.accept(asked);
+      send();
     }
   }
 
@@ -57,7 +64,7 @@ final class Return {
   void askAgain() {
     silentTicks = 0;
     if (asked >= 0 && !ended) {
-      ask.accept(asked);
+      send();
     }
   }
 
@@ -107,7 +114,12 @@ final class Return {
     if (asked < 0 && !ended && (atEnd ? waiting.isEmpty() : waitingBytes < WINDOW_BYTES)) {
       asked = Math.max(applied, reached);
       askedWithNoneWaiting = waiting.isEmpty();
-      ask.accept(asked);
+      send();
     }
+  }
+
+  private void send() {
+    tickedNanos = nanos.getAsLong();
+    ask.accept(asked);
   }
 }
