@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,16 +98,7 @@ public final class ZoneRoutes implements RouteGroup {
           "clients may have seen it before, so sign it with serial %s or later, and use --keep-serial"
               .formatted(Integer.toUnsignedString(first)));
     }
-    long upload = random.nextLong();
-    int serial = 0;
-    Iterator<byte[]> parts = CopyCodec.encode(zone);
-    for (int index = 0; parts.hasNext(); index++) {
-      byte[] part = parts.next();
-      serial =
-          orders.give(
-              new OwnZoneCommand.Add(
-                  apex, upload, index, part, !parts.hasNext(), bound, keepSerial));
-    }
+    int serial = upload(zone, bound, keepSerial);
     call.json(
         200,
         Map.of(
@@ -118,6 +110,36 @@ public final class ZoneRoutes implements RouteGroup {
             serial != own,
             "names",
             zone.size()));
+  }
+
+  /** Returns the zone's serial. */
+  private int upload(Zone zone, long bound, boolean keepSerial) {
+    Name apex = zone.apex();
+    long upload = random.nextLong();
+    Iterator<byte[]> parts = CopyCodec.encode(zone);
+    boolean inBackground = island.state().format() > 1;
+    for (int index = 0; ; index++) {
+      byte[] part = parts.next();
+      boolean last = !parts.hasNext();
+      int serial =
+          orders.give(
+              inBackground
+                  ? new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial)
+                  : new OwnZoneCommand.Add(apex, upload, index, part, last, bound, keepSerial));
+      if (last && inBackground) {
+        awaitBuilding(apex);
+        return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial));
+      } else if (last) {
+        return serial;
+      }
+    }
+  }
+
+  /** Other nodes get half as long again as this one took, since their state loops would wait. */
+  private void awaitBuilding(Name apex) {
+    long start = System.nanoTime();
+    orders.read(() -> island.ownZones().built(apex)).join();
+    LockSupport.parkNanos((System.nanoTime() - start) / 2);
   }
 
   private void load(Call call) throws IOException {

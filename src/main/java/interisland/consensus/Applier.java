@@ -232,7 +232,10 @@ final class Applier {
       throw new UncheckedIOException(e.getMessage(), new IOException(e));
     }
     if (!returned) {
-      returning = new Return(around.state()::nanos, after -> around.raft().execute(() -> listener.wantsEffects(after)));
+      returning =
+          new Return(
+              around.state()::nanos,
+              after -> around.raft().execute(() -> listener.wantsEffects(after)));
       LOG.info("at {} by its own effects", applied);
     }
   }

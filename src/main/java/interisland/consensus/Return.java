@@ -1,11 +1,11 @@
 package interisland.consensus;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * A node's way from its start to its island's present, by the leader's {@link Effects}. It asks for

@@ -26,7 +26,8 @@ public record Island(
     Partials partials,
     Tickets tickets,
     Upstream upstream,
-    Outside outside) {
+    Outside outside,
+    OwnZones ownZones) {
 
   /** Subjects are added in the order in which they must reload and finish a log entry. */
   static Island assemble(IslandState state, Curves curves) {
@@ -42,14 +43,17 @@ public record Island(
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(post.notices());
-    state.add(
-        new OwnZones(state, ledger, directory::federation, feeds::infoChanged, upstream::follows));
+    OwnZones ownZones =
+        state.add(
+            new OwnZones(
+                state, ledger, directory::federation, feeds::infoChanged, upstream::follows));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
     state.add(new SerialGuard(state, feeds::released));
     return new Island(
-        state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside);
+        state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside,
+        ownZones);
   }
 }

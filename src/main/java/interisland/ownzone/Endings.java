@@ -32,6 +32,14 @@ public final class Endings {
   private record Ending(
       int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
 
+  /** What {@link Endings#firstSerial} reads of the state. */
+  record Numbering(OptionalInt last, int leap) {
+    int firstSerial(int proposed) {
+      int shown = last.orElse(proposed - 1);
+      return (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+    }
+  }
+
   private final Replica replica;
   private final Ledger ledger;
 
@@ -64,11 +72,13 @@ public final class Endings {
    * shown, or may have been in a time that the island has no record of.
    */
   public int firstSerial(Name apex, int proposed) {
-    int last = lastSerial(apex).orElse(proposed - 1);
+    return numbering(apex).firstSerial(proposed);
+  }
+
+  Numbering numbering(Name apex) {
     Ending ending = of(apex);
     long owed = leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
-    return (Serials.isNewer(proposed, last) ? proposed : last + 1)
-        + (int) Math.min(owed, Serials.MAX_LEAP);
+    return new Numbering(lastSerial(apex), (int) Math.min(owed, Serials.MAX_LEAP));
   }
 
   /** Other islands hold back a sequence below one that they have shown. */
@@ -96,11 +106,14 @@ public final class Endings {
 
   /** Adds an own zone. */
   public void begin(Zone built, ZoneInfo info) {
-    ledger.create(built, info, replica.epoch());
+    begin(Ledger.Copy.of(built), info);
+  }
+
+  void begin(Ledger.Copy copy, ZoneInfo info) {
+    Zone built = copy.built();
     long sequence = firstSequence(built.apex());
+    ledger.install(copy, info, new Head(replica.epoch(), sequence, new byte[0], copy.digest()));
     if (sequence > 0) {
-      Head first = requireNonNull(replica.zones().snapshot().get(built.apex())).head();
-      ledger.install(built, info, new Head(first.epoch(), sequence, first.chain(), first.digest()));
       replica.store().delete(key(built.apex()));
     }
   }

@@ -25,6 +25,17 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
       @Nullable Boolean keepSerial)
       implements OwnZoneCommand {}
 
+  /**
+   * In format 2: an {@link Add} whose work every node does in the background. Even after the last,
+   * the zone is added only by an {@link Install}.
+   */
+  record Part(Name apex, long upload, int index, byte[] part, boolean last, boolean keepSerial)
+      implements OwnZoneCommand {}
+
+  /** Adds the zone whose {@link Part}s have all come. */
+  record Install(Name apex, long upload, int parts, long staleAfterMs, boolean keepSerial)
+      implements OwnZoneCommand {}
+
   /** The leader's, in format 2: drops an upload, unless it has grown since. */
   record Abandon(Name apex, long upload, int parts) implements OwnZoneCommand {}
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
-import interisland.delta.CopyCodec;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
@@ -15,17 +14,19 @@ import interisland.state.Replica;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
 import interisland.zone.Zone;
-import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.xbill.DNS.Type;
 
 /** Adds and removes the zones that an island is the origin of. The state loop owns it. */
 public final class OwnZones implements Subject<OwnZoneCommand> {
@@ -42,15 +43,15 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
 
   private record Upload(long id, int parts) {}
 
-  /** The records of an upload so far. It spreads the work over the parts, and can be rebuilt. */
-  private record Building(Upload upload, ZoneEditor.Builder builder) {}
+  /** The records of an upload so far. It can be made again from the stored parts. */
+  private record Building(Upload upload, boolean whole, Assembly assembly) {}
 
   private final Replica replica;
   private final Endings endings;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
-  private @Nullable Building building;
+  private final Map<Name, Building> buildings = new HashMap<>();
   private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
   private long turns;
 
@@ -101,6 +102,8 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
   public Object apply(OwnZoneCommand command) {
     return switch (command) {
       case OwnZoneCommand.Add add -> add(add);
+      case OwnZoneCommand.Part part -> add(part);
+      case OwnZoneCommand.Install install -> install(install);
       case OwnZoneCommand.Abandon abandon -> abandon(abandon);
       case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
       case OwnZoneCommand.Remove(Name apex) -> remove(apex);
@@ -109,7 +112,7 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
 
   @Override
   public void reload() {
-    building = null;
+    buildings.clear();
   }
 
   /** Abandons each upload that has not grown between two looks. */
@@ -141,20 +144,83 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
     Upload upload = new Upload(order.upload(), order.parts());
     if (upload.equals(read(UPLOADS, order.apex(), Upload.class))) {
       dropUpload(order.apex());
-      building = building != null && building.upload().equals(upload) ? null : building;
     }
     return 0;
   }
 
   private void dropUpload(Name apex) {
+    buildings.remove(apex);
     for (int table : new int[] {UPLOADS, PARTS}) {
       replica.store().deletePrefix(key(table, apex).toBytes());
     }
   }
 
+  /** Ends once this node has built an upload whose last part it has applied. */
+  public CompletableFuture<?> built(Name apex) {
+    Building known = buildings.get(apex);
+    return known != null && known.whole()
+        ? known.assembly().ended()
+        : CompletableFuture.completedFuture(true);
+  }
+
   private int add(OwnZoneCommand.Add add) {
-    Name apex = add.apex();
     checkBound(add.staleAfterMs());
+    OwnZoneCommand.Part part =
+        new OwnZoneCommand.Part(
+            add.apex(),
+            add.upload(),
+            add.index(),
+            add.part(),
+            add.last(),
+            Boolean.TRUE.equals(add.keepSerial()));
+    Assembly assembly = take(part);
+    if (add.last()) {
+      return create(assembly.result(), add.staleAfterMs());
+    }
+    assembly.check();
+    keep(part, assembly);
+    return 0;
+  }
+
+  private int add(OwnZoneCommand.Part part) {
+    Assembly assembly = take(part);
+    keep(part, assembly);
+    replica.background().execute(assembly::help);
+    return 0;
+  }
+
+  private int install(OwnZoneCommand.Install install) {
+    checkBound(install.staleAfterMs());
+    Upload upload = new Upload(install.upload(), install.parts());
+    checkFollows(install.apex(), upload);
+    if (upload.parts() == 0) {
+      throw new Refusal(Refusal.Reason.INVALID, "an upload needs at least one part");
+    }
+    return create(
+        assemblyAt(install.apex(), upload, true, install.keepSerial()).result(),
+        install.staleAfterMs());
+  }
+
+  /** Gives the assembly of all the parts up to and including this one. */
+  private Assembly take(OwnZoneCommand.Part part) {
+    Upload before = new Upload(part.upload(), part.index());
+    checkFollows(part.apex(), before);
+    if (part.index() == 0) {
+      replica.store().deletePrefix(key(PARTS, part.apex()).toBytes());
+    }
+    Assembly assembly = assemblyAt(part.apex(), before, false, part.keepSerial());
+    assembly.add(part.part(), part.last());
+    return assembly;
+  }
+
+  private void keep(OwnZoneCommand.Part part, Assembly assembly) {
+    Upload after = new Upload(part.upload(), part.index() + 1);
+    replica.store().put(key(PARTS, part.apex()).u32(part.index()).toBytes(), part.part());
+    replica.store().put(key(UPLOADS, part.apex()).toBytes(), Cbor.encode(after));
+    buildings.put(part.apex(), new Building(after, part.last(), assembly));
+  }
+
+  private void checkFollows(Name apex, Upload before) {
     federation.get().requireOrigin(apex, replica.island());
     if (followsPrimary.test(apex)) {
       throw new Refusal(
@@ -165,57 +231,37 @@ public final class OwnZones implements Subject<OwnZoneCommand> {
           Refusal.Reason.CONFLICT,
           "the zone " + apex + " is already here; `interisland zone load` changes it");
     }
-    Upload before = new Upload(add.upload(), add.index());
-    if (add.index() == 0) {
-      replica.store().deletePrefix(key(PARTS, apex).toBytes());
-    } else if (!before.equals(read(UPLOADS, apex, Upload.class))) {
+    if (before.parts() > 0 && !before.equals(read(UPLOADS, apex, Upload.class))) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "this upload of " + apex + " paused too long, or another has begun");
     }
-    ZoneEditor.Builder builder = builderAt(add, before);
-    decode(add, add.part(), builder);
-    if (add.last()) {
-      return create(builder.finish(), add.staleAfterMs());
-    }
-    Upload after = new Upload(add.upload(), add.index() + 1);
-    replica.store().put(key(PARTS, apex).u32(add.index()).toBytes(), add.part());
-    replica.store().put(key(UPLOADS, apex).toBytes(), Cbor.encode(after));
-    building = new Building(after, builder);
-    return 0;
   }
 
-  private ZoneEditor.Builder builderAt(OwnZoneCommand.Add add, Upload upload) {
-    Name apex = add.apex();
-    Building known = building;
-    building = null;
-    if (known != null && known.upload().equals(upload)) {
-      return known.builder();
+  private Assembly assemblyAt(Name apex, Upload upload, boolean whole, boolean keepSerial) {
+    // A zone that comes back must not show a serial older than its last.
+    Endings.Numbering numbering = keepSerial ? null : endings.numbering(apex);
+    Building known = buildings.remove(apex);
+    if (known != null
+        && known.upload().equals(upload)
+        && known.whole() == whole
+        && Objects.equals(known.assembly().numbering(), numbering)) {
+      return known.assembly();
     }
-    ZoneEditor.Builder builder = replica.zones().newBuilder(apex);
-
+    Assembly assembly = new Assembly(replica.zones().newBuilder(apex), numbering);
     for (int index = 0; index < upload.parts(); index++) {
-      decode(
-          add, requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())), builder);
+      assembly.add(
+          requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())),
+          whole && index == upload.parts() - 1);
     }
-    return builder;
+    return assembly;
   }
 
-  /** A zone that comes back must not show a serial older than its last. */
-  private void decode(OwnZoneCommand.Add add, byte[] part, ZoneEditor.Builder builder) {
-    CopyCodec.decode(
-        part,
-        record ->
-            builder.add(
-                record.type() == Type.SOA && !Boolean.TRUE.equals(add.keepSerial())
-                    ? Serials.with(record, endings.firstSerial(add.apex(), Serials.of(record)))
-                    : record));
-  }
-
-  private int create(Zone built, long staleAfterMs) {
+  private int create(Ledger.Copy copy, long staleAfterMs) {
+    Zone built = copy.built();
     Name apex = built.apex();
     ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
-    endings.begin(built, info);
+    endings.begin(copy, info);
     dropUpload(apex);
     return serial(built);
   }
