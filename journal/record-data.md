@@ -31,9 +31,9 @@ stored bytes and nothing stored is rewritten, so keeping more case changes no fo
 ## How the rules were found
 
 From the RFCs, and then by trial: 1,000 records of each of about 80 types, most with damaged bytes. What was admitted went to
-`named-compilezone` as typed text, as our text and as digits, and by transfer to BIND 9.18, Knot 3.2 and NSD 4.6. That found three things:
-BIND prints a SIG's unknown type as a bare number, Knot refuses an empty NULL, and BIND refuses two RESINFOs at a name, which showed only once the
-trial put several records at one name. NAPTR expressions are checked by a grammar that
+`named-compilezone` as typed text, as our text and as digits, and by transfer to BIND 9.18, Knot 3.2 and NSD 4.6. That found four things:
+BIND prints a SIG's unknown type as a bare number, Knot refuses an empty NULL, BIND refuses two RESINFOs at a name, and Knot two
+NSEC3PARAMs or one of an unknown hash. The last two showed only once the trial put several records at the apex. NAPTR expressions are checked by a grammar that
 is meant to be a little stricter than BIND's; only trial says that it is.
 
 An IXFR that adds a DNAME is refused, and the AXFR that follows is judged whole. Judging it in place needed a second copy of `Change`'s logic.
@@ -46,4 +46,12 @@ and only before `_service._tcp` or `._udp`. Updates and the zone builder compare
 ## Cost
 
 The first version validated while parsing and again on admission, and compiled a pattern for each NAPTR. `check` of 200,000 NAPTRs took 6.4 to 7.1 s
-against 3.0 to 3.8 s at 276fc31, on a very busy machine. Parsing now only converts.
+against 3.0 to 3.8 s at 276fc31, on a very busy machine. Parsing now only converts. On eight quiet cores, alternately, three times each:
+
+| `check` of | 276fc31 | now |
+|---|---|---|
+| a million A and CNAME records | 1.8 to 2.2 s | 2.4 to 2.8 s |
+| a million TXT, MX, SRV and SSHFP | 4.0 to 4.4 s | 3.5 to 3.8 s |
+| 200,000 NAPTRs | 1.4 to 1.5 s | 1.9 to 2.0 s |
+
+The first row was not profiled. The new build ran from a fresh copy, so part of its half second may be start-up.

@@ -43,6 +43,10 @@ public final class Admission {
     return switch (record.type()) {
       case Type.MD, Type.MF -> "has an MD or MF record, which are obsolete; use MX";
       case Type.NULL -> record.data().length == 0 ? "has a NULL record without data" : null;
+      case Type.NSEC3PARAM ->
+          record.data()[0] == 1
+              ? null
+              : "has an NSEC3PARAM whose hash is not 1, the only one defined";
       case Type.NS -> owner.isWildcard() ? "is a wildcard, which cannot be delegated" : null;
       case Type.DS -> owner.equals(apex) ? "is the apex; its DS belongs in the parent zone" : null;
       case Type.NSEC3 ->
@@ -64,9 +68,10 @@ public final class Admission {
       if (!owner.equals(apex)) {
         checkApart(owner, Type.DNAME, Type.NS, added, all);
       }
-      if (has(added, RESINFO)
-          && all.stream().filter(other -> other.type() == RESINFO).count() > 1) {
-        throw refusal(owner, "has more than one RESINFO record");
+      for (int type : new int[] {RESINFO, Type.NSEC3PARAM}) {
+        if (has(added, type) && all.stream().filter(other -> other.type() == type).count() > 1) {
+          throw refusal(owner, "has more than one " + Rdata.typeName(type) + " record");
+        }
       }
       // RFC 2181 allows these at an alias, and Knot does not.
       for (int type : new int[] {Type.KEY, Type.SIG, Type.NXT}) {

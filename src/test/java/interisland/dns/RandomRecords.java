@@ -110,6 +110,7 @@ public final class RandomRecords {
                           Type.DNAME,
                           Type.DS,
                           Type.NSEC3,
+                          Type.NSEC3PARAM,
                           Rdata.type("RESINFO"))
                       .contains(type))
           .toList();

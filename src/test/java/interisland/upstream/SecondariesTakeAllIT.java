@@ -60,7 +60,10 @@ class SecondariesTakeAllIT {
         new StringBuilder(apex + " 60 SOA ns.example. admin 1 86400 86400 1209600 60\n");
     text.append("@ NS ns.example.\n");
     for (int i = 0; i < 1000; i++) {
-      boolean atApex = i % 50 == 0 && RandomRecords.ORDINARY_TYPES.contains(type);
+      boolean atApex =
+          RandomRecords.ORDINARY_TYPES.contains(type)
+              ? i % 50 == 0
+              : type == Type.NSEC3PARAM && i == 0;
       Rr sound = records.next(atApex ? apex : Name.of("%032d.%s".formatted(i, apex)), type, 60);
       Rr record = i < 100 ? sound : records.damaged(sound);
       try {

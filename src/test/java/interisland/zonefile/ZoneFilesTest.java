@@ -145,6 +145,7 @@ class ZoneFilesTest {
                 "b.a A 1.1.1.1\na DNAME x", "z:6: a.earth. cannot have both a DNAME and names"),
             Map.entry("a NS x\na DNAME x", "z:6: a.earth. cannot have both DNAME and NS"),
             Map.entry("a RESINFO x\n RESINFO y", "z:6: a.earth. has more than one RESINFO"),
+            Map.entry("@ NSEC3PARAM 1 0 0 -\n NSEC3PARAM 1 0 1 -", "z:6: earth. has more than one"),
             Map.entry("* NS x", "z:5: *.earth. is a wildcard"),
             Map.entry("$INCLUDE other", "z:5: $INCLUDE works only in a file"),
             Map.entry("$GENERATE 0-99999999 a$ A 1.1.1.1", "z:5: $GENERATE must make"))
