@@ -1,5 +1,6 @@
 package interisland.admin;
 
+import java.time.Instant;
 import static interisland.lab.RunningLab.contact;
 import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,18 +82,26 @@ class HealthIT {
     healthy();
     eventually(() -> assertThat(relay().ok()).startsWith("orbiter is healthy"));
 
-    lab.command("lab", "skip", "--to", 101 * DAY_S).ok();
+    // The emulator's links stay open, so only the plan ends.
+    Instant end = Instant.ofEpochSecond(lab.lab().clock().now() / 1000 + DAY_S);
+    planUntil(end);
+    eventually(
+        () ->
+            assertThat(lab.curl("tharsis-1", "/v1/contacts").out())
+                .contains("\"end_ms\":" + end.toEpochMilli()));
+    lab.command("lab", "skip", "--to", 43 * DAY_S).ok();
     shows(THARSIS, "plan-ended", "tharsis", "plan replace");
     eventually(() -> assertThat(relay().out()).contains("plan-ended orbiter"));
-    Path plan =
-        Files.writeString(
-            lab.lab().folder().resolve("plan.toml"),
-            (contact("earth", "orbiter", 0, 1, 0.1) + contact("orbiter", "tharsis", 0, 1, 0.05))
-                .replace(
-                    "start_s=0\nend_s=1\n",
-                    "start=2020-01-01T00:00:00Z\nend=2020-01-02T00:00:00Z\nevery_s=86400\n"));
-    lab.command("plan", "replace", plan, "--island=earth").ok();
+    planUntil(end.plusSeconds(10 * DAY_S));
     healthy();
+  }
+
+  private void planUntil(Instant end) throws IOException {
+    String plan =
+        (contact("earth", "orbiter", 0, 1, 0.1) + contact("orbiter", "tharsis", 0, 1, 0.05))
+            .replace("start_s=0\nend_s=1\n", "start=2020-01-01T00:00:00Z\nend=" + end + "\n");
+    Path file = Files.writeString(lab.lab().folder().resolve("plan.toml"), plan);
+    lab.command("plan", "replace", file, "--island=earth").ok();
   }
 
   private void healthy() {
