@@ -807,6 +807,10 @@ components:
       properties:
         island: {type: string}
         node: {type: string}
+        version: {type: string}
+        health: {type: string, description: "The whole island's: ok, trouble or refusing."}
+        summary: {type: string}
+        busiest: {type: object, description: "requesters and missed_names; only with a token, or on the node's machine."}
         role: {type: string}
         answering: {type: boolean}
         time: {type: string}
@@ -834,6 +838,7 @@ components:
         kind: {type: string}
         subject: {type: string}
         cause: {type: string}
+        node: {type: string}
     Cluster:
       type: object
       properties:

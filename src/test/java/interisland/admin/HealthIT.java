@@ -1,6 +1,5 @@
 package interisland.admin;
 
-import java.time.Instant;
 import static interisland.lab.RunningLab.contact;
 import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import interisland.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
