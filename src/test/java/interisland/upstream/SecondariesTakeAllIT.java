@@ -13,7 +13,7 @@ import interisland.zone.Admission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -24,14 +24,21 @@ class SecondariesTakeAllIT {
   private final RandomRecords records = new RandomRecords(new Random(Long.getLong("seed", 1)));
 
   @Test
-  void aZoneOfEachType() throws IOException {
+  void recordsOfEachType() throws IOException {
     Path folder = RunningLab.folder("admitted");
     Path files = Files.createDirectories(folder.resolve("zones"));
-    List<String> zones = new ArrayList<>();
+    // Few enough that none waits for a gateway's limit on transfers.
+    List<String> zones = List.of("even.earth.", "odd.earth.");
+    for (String zone : zones) {
+      Files.writeString(
+          files.resolve(zone + "zone"),
+          zone + " 60 SOA ns.example. admin 1 86400 86400 1209600 60\n@ NS ns.example.\n");
+    }
     for (int type : RandomRecords.TYPES) {
       if (type != Type.SOA) {
-        zones.add("t" + type + ".earth.");
-        Files.writeString(files.resolve(type + ".zone"), text(Name.of(zones.getLast()), type));
+        String zone = zones.get(type % 2);
+        Files.writeString(
+            files.resolve(zone + "zone"), text(Name.of(zone), type), StandardOpenOption.APPEND);
       }
     }
     String scenario =
@@ -56,15 +63,14 @@ class SecondariesTakeAllIT {
   }
 
   private String text(Name apex, int type) {
-    StringBuilder text =
-        new StringBuilder(apex + " 60 SOA ns.example. admin 1 86400 86400 1209600 60\n");
-    text.append("@ NS ns.example.\n");
+    StringBuilder text = new StringBuilder();
     for (int i = 0; i < 1000; i++) {
       boolean atApex =
           RandomRecords.ORDINARY_TYPES.contains(type)
               ? i % 50 == 0
               : type == Type.NSEC3PARAM && i == 0;
-      Rr sound = records.next(atApex ? apex : Name.of("%032d.%s".formatted(i, apex)), type, 60);
+      Rr sound =
+          records.next(atApex ? apex : Name.of("%016d%016d.%s".formatted(type, i, apex)), type, 60);
       Rr record = i < 100 ? sound : records.damaged(sound);
       try {
         Admission.check(apex, record);
