@@ -68,6 +68,7 @@ public final class HealthWatch {
   }
 
   public void poll() {
+    alarms.secondPassed();
     judgeLinks();
     Health health = health();
     for (Health.Finding found : health.alarms()) {

@@ -58,7 +58,7 @@ final class PeerInbox {
         taker.accept(envelope.sender(), envelope.message());
       }
     } catch (MalformedException e) {
-      Trouble.PEER_PROTOCOL.raise(around.alarms(), self, e.getMessage());
+      Trouble.PEER_PROTOCOL.report(around.alarms(), self, e.getMessage());
     }
   }
 }

@@ -32,6 +32,10 @@ enum Trouble {
     alarms.raise(kind, self.name(), cause.replace("%s", String.valueOf(detail)));
   }
 
+  void report(Alarms alarms, Member self, @Nullable Object detail) {
+    alarms.report(kind, self.name(), cause.replace("%s", String.valueOf(detail)));
+  }
+
   void clear(Alarms alarms, Member self) {
     alarms.clear(kind, self.name());
   }

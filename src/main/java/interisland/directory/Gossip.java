@@ -143,7 +143,7 @@ final class Gossip {
     try {
       receive(peer, Notice.read(plain));
     } catch (MalformedException e) {
-      book.alarms.raise("bad-letter", from, "a notice was discarded: " + e.getMessage());
+      book.alarms.report("bad-letter", from, "a notice was discarded: " + e.getMessage());
     }
     if (!awaitsKeys(peer) && (peer.confirmed >= book.log.end() || !neighbours().contains(from))) {
       book.alarms.clear(UNANSWERED, from);

@@ -3,6 +3,7 @@ package interisland.health;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +21,32 @@ public final class Alarms {
 
   private static final Logger LOG = LoggerFactory.getLogger(Alarms.class);
 
+  private static final int FADE_S = 600;
   private static final int DIGEST_OF_A_KIND = 8;
   private static final int DIGEST_CHARACTERS = 1000;
 
   private final Map<String, Alarm> active = new ConcurrentSkipListMap<>();
 
-  public void raise(String kind, String subject, String cause) {
+  /** For each reported event, the seconds until it clears. */
+  private final Map<Alarm, Integer> fading = new ConcurrentHashMap<>();
+
+  /** Raises an alarm for an event, which nothing undoes. It clears after ten quiet minutes. */
+  public void report(String kind, String subject, String cause) {
+    fading.put(new Alarm(kind, subject, ""), FADE_S);
+    raise(kind, subject, cause);
+  }
+
+  /** The process calls this once a second. */
+  public void secondPassed() {
+    for (Alarm event : fading.keySet()) {
+      if (fading.computeIfPresent(event, (_, left) -> left > 1 ? left - 1 : null) == null) {
+        clear(event.kind, event.subject);
+      }
+    }
+  }
+
+  public void raise(String kind, String subject, String why) {
+    String cause = Remedies.addedTo(kind, why);
     if (active.put(kind + " " + subject, new Alarm(kind, subject, cause)) == null) {
       LOG.warn("{} {}: {}", kind, subject, cause);
     }

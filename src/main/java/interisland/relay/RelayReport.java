@@ -40,8 +40,9 @@ final class RelayReport implements RouteGroup {
     links = new Conditions(node.alarms(), LinkHealth.LOOKS);
   }
 
-  /** Raises and clears the links' alarms. The link loop calls it. */
+  /** Raises and clears the links' alarms. The link loop calls it once a second. */
   void judge() {
+    node.alarms().secondPassed();
     long now = node.clock().now();
     Plan plan = directory.topology().routes().plan();
     List<Alarms.Alarm> found =
