@@ -158,6 +158,9 @@ class Tally:
             "answered_per_s": round(whole.answered / len(seconds)),
             "unanswered": whole.sent - whole.answered,
             "on_time": all(window.late <= LATE_SHARE * window.sent for window in windows),
+            "worst_window_late_percent": round(
+                max(100 * window.late / max(1, window.sent) for window in windows), 2
+            ),
             "worst_window_p99_ms": max(window.quantile_ms(0.99) for window in windows),
             "p50_ms": whole.quantile_ms(0.5),
             "p99_ms": whole.quantile_ms(0.99),

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,6 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
 
   @Override
   public void close() {
-    socket.closeAfter(thread);
+    socket.closeAfter(thread == null ? List.of() : List.of(thread));
   }
 }

@@ -5,18 +5,23 @@ import interisland.udp.SharedPort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 
 /** DNS over UDP and TCP on one port. */
 public final class DnsServer implements AutoCloseable {
   private final TcpListener listener;
   private final InetSocketAddress address;
-  private final List<UdpWorker> workers = new ArrayList<>();
+  private final SharedPort udp;
+  private final Crew crew = new Crew(System.nanoTime());
 
-  private DnsServer(TcpListener listener, InetAddress address) {
+  private DnsServer(TcpListener listener, InetAddress address, int workers) throws IOException {
     this.listener = listener;
     this.address = new InetSocketAddress(address, listener.port());
+    try {
+      this.udp = SharedPort.bind(this.address, workers);
+    } catch (IOException e) {
+      listener.close();
+      throw e;
+    }
   }
 
   /**
@@ -38,10 +43,11 @@ public final class DnsServer implements AutoCloseable {
     // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
     DnsServer server =
         new DnsServer(
-            new TcpListener(address, workers, answerer, port, limits), address.getAddress());
+            new TcpListener(address, workers, answerer, port, limits), address.getAddress(), workers);
     try {
-      for (SharedPort.Share share : SharedPort.bind(server.address, workers)) {
-        server.workers.add(new UdpWorker(server.workers.size(), workers, share, answerer, port));
+      Shedding shedding = new Shedding(server.udp.socket());
+      while (server.crew.threads.size() < workers) {
+        var _ = new UdpWorker(server.udp, server.crew, shedding, answerer, port);
       }
     } catch (IOException e) {
       server.close();
@@ -56,7 +62,7 @@ public final class DnsServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    workers.forEach(UdpWorker::close);
+    udp.closeAfter(crew.threads);
     listener.close();
   }
 }

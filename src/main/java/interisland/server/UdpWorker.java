@@ -24,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,11 +33,11 @@ import org.xbill.DNS.Flags;
 import org.xbill.DNS.Header;
 
 /**
- * One core's share of the UDP port: it receives queries in batches, runs the fence's rounds for
+ * A thread that serves the UDP port: it receives queries in batches, runs the fence's rounds for
  * them, and answers. A lookup allocates nothing and stays on this thread; everything else is handed
  * to the {@link Answerer}, which replies later.
  */
-final class UdpWorker implements AutoCloseable {
+final class UdpWorker {
   /** A larger request is told to use TCP. */
   static final int MAX_DATAGRAM_BYTES = 2048;
 
@@ -58,13 +59,13 @@ final class UdpWorker implements AutoCloseable {
 
   private final Answerer answerer;
   private final UdpSocket socket;
-  private final SharedPort.Share share;
+  private final SharedPort port;
+  private final int place;
   private final UdpSocket probeSocket;
   private final Poller poller;
   private final Lobby<Batch> lobby;
   private final Rounds rounds;
   private final Respondent respondent;
-  private final Thread thread;
   private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
 
   /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
@@ -73,7 +74,7 @@ final class UdpWorker implements AutoCloseable {
   private Batch open = newBatch();
 
   private final Shedding shedding;
-  private final @Nullable Crew crew;
+  private final Crew crew;
   private final Clocks clocks = new Clocks();
   private final Pace pace = new Pace(System.nanoTime());
 
@@ -83,35 +84,37 @@ final class UdpWorker implements AutoCloseable {
       Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
   private final int[] slots = new int[BATCH_SLOTS];
 
-  /** The worker at this place, counted from 0, among so many. */
-  UdpWorker(int place, int workers, SharedPort.Share share, Answerer answerer, FencePort port)
+  /** Joins a crew, and works until the port is closed. */
+  UdpWorker(SharedPort port, Crew crew, Shedding shedding, Answerer answerer, FencePort fencePort)
       throws IOException {
+    this.port = port;
+    this.place = crew.threads.size();
+    this.crew = crew;
+    this.shedding = shedding;
     this.answerer = answerer;
-    this.socket = share.socket();
-    this.shedding = new Shedding(socket);
-    this.crew =
-        place == 0 && !Boolean.getBoolean("trial.noCrew")
-            ? new Crew(workers, share::dealTo, System.nanoTime())
-            : null;
-    this.share = share;
-    this.probeSocket = port.openProbeSocket();
+    this.socket = port.socket();
+    this.probeSocket = fencePort.openProbeSocket();
     this.poller = new Poller(socket, probeSocket);
     this.respondent = answerer.newRespondent();
-    this.lobby = new Lobby<>(answerer.fence, port.from(probeSocket), this::finish);
+    this.lobby = new Lobby<>(answerer.fence, fencePort.from(probeSocket), this::finish);
     this.rounds = lobby.rounds;
-    this.thread =
-        Thread.ofPlatform().name("dns-" + (place + 1)).daemon().start(() -> run(place, workers));
+    crew.threads.add(Thread.ofPlatform().name("dns-" + (place + 1)).daemon().start(this::run));
   }
 
-  private void run(int place, int workers) {
+  private void run() {
     if (!Boolean.getBoolean("trial.noSeats")) {
-      Seats.take(place, workers);
+      Seats.take(place, port.outlets().size());
     }
-    RightOfWay way = RightOfWay.over(() -> Urgency.claim(SLICE_NANOS));
+    RightOfWay way = RightOfWay.over(() -> Urgency.claimAt(Integer.getInteger("trial.nice", -5), SLICE_NANOS));
     while (!socket.isStopped()) {
-      turn();
+      if (lobby.size() > 0 || crew.needs(place, System.nanoTime())) {
+        turn();
+      } else {
+        LockSupport.park();
+      }
       way.review(System.nanoTime());
     }
+    probeSocket.closeAfter(List.of());
   }
 
   /** A new round leaves before older batches are answered, so that the two overlap. */
@@ -148,12 +151,10 @@ final class UdpWorker implements AutoCloseable {
 
   private void receive(long now) {
     socket.receive(open);
-    if (crew != null) {
-      crew.took(open.size(), open.isFull(), now);
-    }
+    crew.took(open.size(), now);
     long quiet = open.size() > 1 ? clocks.sinceLastArrival(socket) : 0;
     pace.took(open.size(), open.isFull(), quiet, now);
-    if (shedding.drops(open, now)) {
+    if (shedding.drops(open, quiet, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {
@@ -170,7 +171,7 @@ final class UdpWorker implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
-    share.sendReplies(batch);
+    port.sendReplies(place, batch);
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
@@ -256,13 +257,6 @@ final class UdpWorker implements AutoCloseable {
 
   private static Batch newBatch() {
     return new Batch(BATCH_SLOTS, MAX_DATAGRAM_BYTES);
-  }
-
-  @Override
-  public void close() {
-    socket.closeAfter(thread);
-    share.outlet().closeAfter(null);
-    probeSocket.closeAfter(null);
   }
 
   private record LateReplies(UdpSocket socket, Envelope envelope) implements Exchange.Replies {

@@ -8,20 +8,21 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * A UDP socket with batched calls. One thread owns the calls that take a {@link Batch}; any thread
- * may send or queue a single datagram. Sending never blocks, and what cannot be sent is lost.
+ * A UDP socket with batched calls. Any thread may
+ * call, with a {@link Batch} of its own. Sending never blocks, and what cannot be sent is lost.
  */
 public final class UdpSocket {
   private static final int QUEUE_SLOTS = 64;
 
   /**
-   * About 4,000 small datagrams, if net.core.rmem_max allows: some 20 ms of a busy core's work. The
+   * About 8,000 small datagrams, if net.core.rmem_max allows: some 20 ms of two busy cores' work. The
    * kernel drops the rest, which is how load past saturation is shed.
    */
-  private static final int BUFFER_BYTES = 1536 * 1024;
+  private static final int BUFFER_BYTES = 3 << 20;
 
   private static final int USUAL_DATAGRAM_BYTES = 2048;
 
@@ -96,7 +97,7 @@ public final class UdpSocket {
     batch.receive(descriptor, Linux.MSG_WAITFORONE);
   }
 
-  /** Has the kernel drop what arrives while about 700 small datagrams wait, or ends that. */
+  /** Has the kernel drop what arrives while about 1,400 small datagrams wait, or ends that. */
   public void keepQueueShort(boolean wanted) {
     try {
       set(descriptor, Linux.SOL_SOCKET, Linux.SO_RCVBUF, wanted ? BUFFER_BYTES / 6 : BUFFER_BYTES);
@@ -143,8 +144,8 @@ public final class UdpSocket {
     return stopped;
   }
 
-  /** Wakes the owner, waits for it to see {@link #isStopped} and end, and closes the socket. */
-  public void closeAfter(@Nullable Thread owner) {
+  /** Wakes its readers, waits for them to see {@link #isStopped} and end, and closes the socket. */
+  public void closeAfter(List<Thread> readers) {
     synchronized (this) {
       if (stopped) {
         return;
@@ -157,8 +158,9 @@ public final class UdpSocket {
       // Linux reports that the socket is not connected, but wakes its readers all the same.
     }
     try {
-      if (owner != null) {
-        owner.join();
+      for (Thread reader : readers) {
+        LockSupport.unpark(reader);
+        reader.join();
       }
       Linux.call("close", descriptor);
     } catch (IOException e) {

@@ -54,6 +54,10 @@ public final class Urgency {
     grant(Linux.THIS_THREAD, NICE, sliceNanos);
   }
 
+  public static void claimAt(int nice, long sliceNanos) {
+    grant(Linux.THIS_THREAD, nice, sliceNanos);
+  }
+
   /** As {@link #claim}, for a thread that even the other urgent ones wait for. */
   public static void claimMost(long sliceNanos) {
     grant(Linux.THIS_THREAD, NICE_MOST, sliceNanos);

@@ -8,6 +8,7 @@ import interisland.udp.UdpSocket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class SheddingTest {
 
   @AfterEach
   void close() {
-    socket.closeAfter(null);
+    socket.closeAfter(List.of());
   }
 
   private boolean drops(int queries, boolean old, long now) throws InterruptedException {
@@ -42,7 +43,7 @@ class SheddingTest {
     while (batch.size() < queries) {
       socket.awaitAndReceive(batch);
     }
-    return shedding.drops(batch, now);
+    return shedding.drops(batch, new Clocks().sinceLastArrival(socket), now);
   }
 
   @Test

@@ -43,7 +43,7 @@ class UdpSocketTest {
         assertThat(Arrays.copyOf(packet.getData(), packet.getLength())).isEqualTo(datagram(i));
       }
     } finally {
-      sender.closeAfter(null);
+      sender.closeAfter(List.of());
     }
   }
 }
