@@ -43,7 +43,9 @@ public final class DnsServer implements AutoCloseable {
     // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
     DnsServer server =
         new DnsServer(
-            new TcpListener(address, workers, answerer, port, limits), address.getAddress(), workers);
+            new TcpListener(address, workers, answerer, port, limits),
+            address.getAddress(),
+            workers);
     try {
       Shedding shedding = new Shedding(server.udp.socket());
       while (server.crew.threads.size() < workers) {

@@ -4,9 +4,9 @@ import interisland.udp.Batch;
 import interisland.udp.UdpSocket;
 
 /**
- * Keeps the queue in an overloaded socket short. A client asks another node after 20 ms,
- * so a queue that stays longer than that is answered twice, which keeps it long. Any of the
- * socket's workers may call.
+ * Keeps the queue in an overloaded socket short. A client asks another node after 20 ms, so a queue
+ * that stays longer than that is answered twice, which keeps it long. Any of the socket's workers
+ * may call.
  */
 final class Shedding {
   static final long MAX_AGE_NANOS = 12_000_000;
@@ -36,8 +36,7 @@ final class Shedding {
    */
   synchronized boolean drops(Batch taken, long ageNanos, long now) {
     takenSinceEmpty = taken.isFull() ? takenSinceEmpty + taken.size() : 0;
-    boolean old =
-        takenSinceEmpty > BURST_QUERIES && ageNanos > MAX_AGE_NANOS;
+    boolean old = takenSinceEmpty > BURST_QUERIES && ageNanos > MAX_AGE_NANOS;
     if (takenSinceEmpty > STILL_BEHIND_QUERIES) {
       behindAt = now;
     }

@@ -57,13 +57,15 @@ final class UdpWorker {
   private static final int MAX_FLOOR_BYTES = 128;
   private static final Logger LOG = LoggerFactory.getLogger(UdpWorker.class);
 
+  private record Taken(Batch batch, long nanos) {}
+
   private final Answerer answerer;
   private final UdpSocket socket;
   private final SharedPort port;
   private final int place;
   private final UdpSocket probeSocket;
   private final Poller poller;
-  private final Lobby<Batch> lobby;
+  private final Lobby<Taken> lobby;
   private final Rounds rounds;
   private final Respondent respondent;
   private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
@@ -105,7 +107,8 @@ final class UdpWorker {
     if (!Boolean.getBoolean("trial.noSeats")) {
       Seats.take(place, port.outlets().size());
     }
-    RightOfWay way = RightOfWay.over(() -> Urgency.claimAt(Integer.getInteger("trial.nice", -5), SLICE_NANOS));
+    RightOfWay way =
+        RightOfWay.over(() -> Urgency.claimAt(Integer.getInteger("trial.nice", -5), SLICE_NANOS));
     while (!socket.isStopped()) {
       if (lobby.size() > 0 || crew.needs(place, System.nanoTime())) {
         turn();
@@ -158,12 +161,15 @@ final class UdpWorker {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {
-      lobby.enter(open, now);
+      Envelope sampled = open.envelope(Math.floorMod(now >> 7, open.size()));
+      answerer.counters().requesters.add(sampled.remote().getAddress(), open.size(), now);
+      lobby.enter(new Taken(open, now), now);
       open = spare.isEmpty() ? newBatch() : spare.pop();
     }
   }
 
-  private void finish(Batch batch, @Nullable View view, boolean behind) {
+  private void finish(Taken taken, @Nullable View view, boolean behind) {
+    Batch batch = taken.batch();
     try {
       int lookups = sort(batch);
       answer(
@@ -171,6 +177,7 @@ final class UdpWorker {
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
+    answerer.counters().lookups.add(System.nanoTime() - taken.nanos(), batch.size());
     port.sendReplies(place, batch);
     spare.push(batch);
     respondent.flushCounts();
@@ -243,6 +250,7 @@ final class UdpWorker {
   }
 
   private void reply(Batch batch, int slot) {
+    respondent.sent();
     batch.reply(slot, respondent.responder.bytes(), respondent.responder.length());
   }
 

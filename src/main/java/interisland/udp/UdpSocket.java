@@ -12,15 +12,15 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * A UDP socket with batched calls. Any thread may
- * call, with a {@link Batch} of its own. Sending never blocks, and what cannot be sent is lost.
+ * A UDP socket with batched calls. Any thread may call, with a {@link Batch} of its own. Sending
+ * never blocks, and what cannot be sent is lost.
  */
 public final class UdpSocket {
   private static final int QUEUE_SLOTS = 64;
 
   /**
-   * About 8,000 small datagrams, if net.core.rmem_max allows: some 20 ms of two busy cores' work. The
-   * kernel drops the rest, which is how load past saturation is shed.
+   * About 8,000 small datagrams, if net.core.rmem_max allows: some 20 ms of two busy cores' work.
+   * The kernel drops the rest, which is how load past saturation is shed.
    */
   private static final int BUFFER_BYTES = 3 << 20;
 
