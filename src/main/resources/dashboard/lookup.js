@@ -52,7 +52,9 @@ function pending(answer) {
     note(
       answer.expected_at
         ? `The reply is expected at ${instant(answer.expected_at)}, and will appear here.`
-        : "The plan has no route for the request yet.",
+        : answer.link_silent
+          ? "The link is silent. The reply will come once it works again."
+          : "The plan has no route for the request yet.",
     ),
   ];
 }

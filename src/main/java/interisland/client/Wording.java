@@ -57,6 +57,8 @@ public final class Wording {
   private static String expected(JsonNode pending) {
     return pending.hasNonNull("expected_at")
         ? pending.path("expected_at").asString()
-        : "after the plan's last contact";
+        : pending.path("link_silent").asBoolean(false)
+            ? "once the link, which is silent, works again"
+            : "after the plan's last contact";
   }
 }

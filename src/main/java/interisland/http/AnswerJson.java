@@ -2,10 +2,9 @@ package interisland.http;
 
 import interisland.dns.Rr;
 import interisland.lookup.Answer;
-import java.time.Instant;
+import interisland.lookup.Expectation;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -13,13 +12,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class AnswerJson {
   private AnswerJson() {}
 
-  static ObjectNode pending(ObjectNode body, String ticket, OptionalLong expectedAt) {
+  static ObjectNode pending(ObjectNode body, String ticket, Expectation expected) {
     body.put("status", "pending").put("ticket", ticket);
-    return expectedAt.isEmpty()
-        ? body.putNull("expected_at")
-        : body.put(
-            "expected_at",
-            Instant.ofEpochSecond(Math.ceilDiv(expectedAt.getAsLong(), 1000)).toString());
+    body.put("expected_at", expected.at().isEmpty() ? null : expected.text());
+    return expected.linkSilent() ? body.put("link_silent", true) : body;
   }
 
   /** A miss here is one that its origin has said it will never fill. */

@@ -6,9 +6,7 @@ import interisland.dns.Name;
 import interisland.lookup.Answer.Status;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.ExtendedErrorCodeOption;
@@ -111,17 +109,13 @@ public final class Responder {
     return walk.last().toName();
   }
 
-  /** Makes the reply to a miss, given the mission time at which its answer is expected. */
-  public void pending(Query query, String ticket, OptionalLong expectedAt) {
-    String expected =
-        expectedAt.isPresent()
-            ? Instant.ofEpochSecond(Math.ceilDiv(expectedAt.getAsLong(), 1000)).toString()
-            : "unknown";
+  /** Makes the reply to a miss. */
+  public void pending(Query query, String ticket, Expectation expected) {
     fail(
         query,
         Rcode.SERVFAIL,
         ExtendedErrorCodeOption.NO_REACHABLE_AUTHORITY,
-        "pending ticket=" + ticket + " expected=" + expected);
+        "pending ticket=" + ticket + " expected=" + expected.text());
   }
 
   /**

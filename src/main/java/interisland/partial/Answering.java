@@ -6,6 +6,7 @@ import interisland.state.Replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +30,20 @@ final class Answering {
     }
   }
 
-  void answer(PartialCommand.Answer command, Partials.Resolver resolver) {
-    Subscriber subscriber = subscriptions.subscriber(command.island());
-    if (subscriber.isLeaving()) {
-      return;
+  void answer(String island, Partials.Resolver resolver, Consumer<ReplyWriter> writing) {
+    Subscriber subscriber = subscriptions.subscriber(island);
+    if (!subscriber.isLeaving()) {
+      writing.accept(new ReplyWriter(replica, post, subscriptions, subscriber, resolver));
     }
-    Reply reply =
-        new ReplyWriter(replica, subscriptions, subscriber, resolver, post.format(command.island()))
-            .write(command.maxBytes(), command.heartbeat());
-    if (reply != null) {
-      reply.send(post, command.island());
+  }
+
+  void read(String from, byte[] bytes) {
+    Request.Letter letter = Request.readLetter(bytes);
+    Subscriber subscriber = subscriptions.subscriber(from);
+    letter.requests().forEach(subscriber.asked::add);
+    if (letter.time() > subscriber.written.heard) {
+      subscriber.written.heard = letter.time();
+      subscriber.written.save();
     }
   }
 
@@ -61,8 +66,10 @@ final class Answering {
   }
 
   private List<Chore> choresFor(String island) {
+    ReplyPace pace = new ReplyPace(replica, post);
     return List.of(
-        chore(island, new ReplyPace(replica, post)::next),
+        chore(island, pace::next),
+        chore(island, pace::nextInBulk),
         chore(island, new SweepPace(replica, post, subscriptions)::next));
   }
 
@@ -78,9 +85,7 @@ final class Answering {
   private final class Requests implements Post.Reader {
     @Override
     public void read(String from, byte[] letter) {
-      List<Request> requests = Request.readLetter(letter);
-      Subscriber subscriber = subscriptions.subscriber(from);
-      requests.forEach(subscriber.asked::add);
+      Answering.this.read(from, letter);
     }
 
     @Override

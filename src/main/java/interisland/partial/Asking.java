@@ -10,6 +10,7 @@ import interisland.state.Replica;
 import interisland.state.Stride;
 import interisland.store.Page;
 import interisland.zone.Zone;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,10 @@ final class Asking {
   /** The origin, if it has ever been asked. It changes nothing. */
   @Nullable Origin find(String island) {
     return origins.get(island);
+  }
+
+  Collection<Origin> origins() {
+    return origins.values();
   }
 
   void lead() {
@@ -151,17 +156,23 @@ final class Asking {
     }
     Origin origin = origin(zone.info().origin());
     if (post.format(origin.island) == 1) {
-      again.beginHeldIn(origin, apex);
+      again.begin(origin, Scope.HELD, apex);
     } else if (!repairs.has(origin, apex)) {
       repairs.begin(origin, apex, false);
     }
   }
 
   private void askAgain(Origin origin) {
+    startOver(origin);
+    origin.late.clear();
+    origin.applied.clear();
+    again.begin(origin, Scope.HELD);
+  }
+
+  private void startOver(Origin origin) {
     origin.startOver();
     reader.reload();
     again.begin(origin, Scope.OUTSTANDING);
-    again.begin(origin, Scope.HELD);
   }
 
   Origin origin(String island) {
@@ -173,28 +184,24 @@ final class Asking {
         });
   }
 
-  void ask(PartialCommand.Ask command) {
-    Origin origin = origin(command.origin());
-    if (again.holdsUpRequests(origin)) {
+  void ask(String island, int maxBytes, boolean bulk) {
+    Origin origin = origin(island);
+    int format = post.format(island);
+    if (again.holdsUpRequests(origin) || !origin.unsent.hasNext(bulk, format)) {
       return;
     }
+    Post.Channel channel = bulk ? Post.Channel.BULK : Post.Channel.REQUEST;
+    Runnable send = () -> post.send(island, channel, origin.writeLetter(maxBytes, format, bulk));
     if (fillsLetter(origin)) {
-      stride.slice(replica, () -> send(origin, command.maxBytes()));
-    } else if (!origin.unsent.isEmpty()) {
-      send(origin, command.maxBytes());
+      stride.slice(replica, send);
+    } else {
+      send.run();
     }
+    requestsSent = Origin.requestsSent(replica.store());
   }
 
   private static boolean fillsLetter(Origin origin) {
     return origin.unsent.size() >= Origin.NAMES_PER_LETTER;
-  }
-
-  private void send(Origin origin, int maxBytes) {
-    post.send(
-        origin.island,
-        Post.Channel.REQUEST,
-        origin.writeLetter(maxBytes, post.format(origin.island)));
-    requestsSent = Origin.requestsSent(replica.store());
   }
 
   private @Nullable Command<?> nextRelease(String island) {
@@ -213,14 +220,41 @@ final class Asking {
       return stride.mayStep() ? new PartialCommand.AskAgain(island) : null;
     }
     long now = replica.loop().nanos();
+    boolean bulk = origin.unsent.hasNext(true, post.format(island));
     boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
     boolean due = fillsLetter(origin) || (rested && !origin.unsent.isEmpty());
-    long room = due ? post.room(island, Post.Channel.REQUEST) : 0;
+    long room = due ? post.room(island, bulk ? Post.Channel.BULK : Post.Channel.REQUEST) : 0;
     if (room <= 0 || (fillsLetter(origin) && !stride.mayStep())) {
       return null;
     }
     quietUntil.put(island, now + QUIET_NANOS);
-    return new PartialCommand.Ask(island, (int) Math.min(room, Post.MAX_LETTER_BYTES / 2));
+    int maxBytes = (int) Math.min(room, Post.MAX_LETTER_BYTES / 2);
+    return bulk
+        ? new PartialCommand.AskInBulk(island, maxBytes)
+        : new PartialCommand.Ask(island, maxBytes);
+  }
+
+  void readLate(String from, byte[] letter) {
+    reader.readLate(origin(from), letter);
+  }
+
+  /** Nothing says what the reply held, so everything is asked for again. */
+  void repair(String island) {
+    Origin origin = origin(island);
+    reader.orphan(origin);
+    startOver(origin);
+    for (Zone zone : replica.zones().snapshot().all()) {
+      if (zone.whole() || !zone.info().origin().equals(island)) {
+        continue;
+      }
+      if (post.format(island) > 1) {
+        repairs.begin(origin, zone.apex(), true);
+      } else {
+        // That origin cannot say when the names are right again.
+        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
+        again.begin(origin, Scope.HELD, zone.apex());
+      }
+    }
   }
 
   private final class Replies implements Post.Reader {
@@ -229,16 +263,9 @@ final class Asking {
       reader.read(origin(from), letter);
     }
 
-    /** Nothing says what the reply held, so everything is asked for again. */
     @Override
     public void discarded(String island) {
-      Origin origin = origin(island);
-      reader.orphan(origin);
-      if (post.format(island) == 1) {
-        // Its seals have no digest to show what was missed.
-        reader.dropAll(origin);
-      }
-      askAgain(origin);
+      repair(island);
     }
 
     @Override

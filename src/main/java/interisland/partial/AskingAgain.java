@@ -8,6 +8,7 @@ import interisland.post.Post;
 import interisland.state.Replica;
 import interisland.store.Page;
 import interisland.store.Store;
+import interisland.zone.Zone;
 
 /**
  * Goes through an origin's names, a slice at a time, and asks for each again. For the state loop.
@@ -23,12 +24,14 @@ final class AskingAgain {
     SENT,
     HELD,
     /** Held names, unless the origin can check them. */
-    UNCHECKED
+    UNCHECKED,
+    /** Names that were held, and that a zone sent afresh lacks. */
+    LOST
   }
 
   private record Review(Scope scope, byte[] prefix, byte[] from) {
     boolean isOfHeldNames() {
-      return scope == Scope.HELD || scope == Scope.UNCHECKED;
+      return scope != Scope.OUTSTANDING && scope != Scope.SENT;
     }
   }
 
@@ -45,8 +48,8 @@ final class AskingAgain {
     begin(origin, scope, held ? Holdings.PREFIX : Table.OUTSTANDING.key(origin.island).toBytes());
   }
 
-  void beginHeldIn(Origin origin, Name apex) {
-    begin(origin, Scope.HELD, Holdings.prefix(apex));
+  void begin(Origin origin, Scope scope, Name apex) {
+    begin(origin, scope, Holdings.prefix(apex));
   }
 
   private void begin(Origin origin, Scope scope, byte[] prefix) {
@@ -90,13 +93,18 @@ final class AskingAgain {
     }
   }
 
-  private static void ask(Origin origin, Scope scope, byte[] prefix, Page.Row row) {
+  private void ask(Origin origin, Scope scope, byte[] prefix, Page.Row row) {
     if (scope == Scope.OUTSTANDING || scope == Scope.SENT) {
       Wanted wanted = Wanted.read(row.value());
       boolean queued = scope == Scope.SENT && wanted.sentAt() == 0;
       origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted, queued);
     } else {
       Holding holding = Holding.of(row);
+      Zone zone =
+          scope == Scope.LOST ? replica.zones().snapshot().get(holding.held().apex()) : null;
+      if (zone != null && zone.verdict(holding.held().name()) != null) {
+        return;
+      }
       if (holding.origin().equals(origin.island) || prefix.length > Holdings.PREFIX.length) {
         origin.ask(holding.held().name(), Turn.LAST, false);
       }

@@ -53,6 +53,11 @@ final class Draft {
     return !small && (revision == null || revision.isOpen());
   }
 
+  /** Whether a section has dropped all that was held. */
+  boolean isFresh() {
+    return fresh;
+  }
+
   long digest() {
     return digest;
   }

@@ -57,6 +57,8 @@ final class Origin {
   final StoredQueue parked;
   final StoredQueue early;
   final StoredQueue ended;
+  final StoredQueue late;
+  final Counts applied;
   final StoredQueue reviews;
   final Backlog backlog;
   private final Replica replica;
@@ -70,6 +72,8 @@ final class Origin {
     parked = new StoredQueue(store, Table.PARKED.key(island).toBytes());
     early = new StoredQueue(store, Table.EARLY.key(island).toBytes());
     ended = new StoredQueue(store, Table.ENDED.key(island).toBytes());
+    late = new StoredQueue(store, Table.LATE.key(island).toBytes());
+    applied = new Counts(store, Table.APPLIED.key(island).toBytes());
     reviews = new StoredQueue(store, Table.TO_ASK_AGAIN.key(island).toBytes());
     backlog = new Backlog(store, island);
   }
@@ -85,7 +89,7 @@ final class Origin {
     byte[] row = store.probe(key(name));
     if (row == null) {
       NameCount.add(store, 1);
-      return queue(name, counted(turn));
+      return queue(name, counted(name, turn));
     }
     Wanted before = Wanted.read(row);
     if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
@@ -96,13 +100,16 @@ final class Origin {
     int to = best.sharedBy(before.waiters + 1).level();
     Wanted after =
         new Wanted(
-            0, best, before.waiters + 1, from == to ? before.number : backlog.move(from, to));
+            0,
+            best,
+            before.waiters + 1,
+            from == to ? before.number : backlog.move(from, to, replica.time()));
     return from == to ? put(name, after) : queue(name, after);
   }
 
   /** Queues an outstanding name again, as its request or its reply may be lost. */
   void askAgain(Name name, Wanted wanted, boolean stillQueued) {
-    Wanted again = wanted.waiters == 0 ? counted(Turn.LAST) : wanted.sent(0);
+    Wanted again = wanted.waiters == 0 ? counted(name, Turn.LAST) : wanted.sent(0);
     var _ = stillQueued ? put(name, again) : queue(name, again);
   }
 
@@ -110,6 +117,14 @@ final class Origin {
   @Nullable Wanted wanted(Name name) {
     byte[] row = store.get(key(name));
     return row == null ? null : Wanted.read(row);
+  }
+
+  /** A reply has dropped the name, so no late reply that was written before may bring it. */
+  void voidLateReplies(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.sentAt != 0) {
+      put(name, wanted.sent(Math.max(wanted.sentAt + 1, replica.time())));
+    }
   }
 
   void forget(Name apex, Name name) {
@@ -126,14 +141,14 @@ final class Origin {
       store.delete(key(name));
       NameCount.add(store, -1);
       if (wanted.waiters > 0) {
-        backlog.leave(wanted.shared().level());
+        backlog.leave(wanted.shared().level(), wanted.sentAt);
       }
     }
   }
 
   /** Takes queued requests for one letter in the format that the origin reads. */
-  byte[] writeLetter(int maxBytes, int format) {
-    ByteWriter letter = new ByteWriter().u8(format);
+  byte[] writeLetter(int maxBytes, int format, boolean bulk) {
+    ByteWriter letter = Request.startLetter(format, Math.max(1, replica.time()));
     long sent = requestsSent(store);
     int names = 0;
     do {
@@ -148,7 +163,9 @@ final class Origin {
         sent++;
       }
       letter.raw((format == 1 ? request.withoutTurn() : request).toBytes());
-    } while (++names < NAMES_PER_LETTER && letter.size() < maxBytes && !unsent.isEmpty());
+    } while (++names < NAMES_PER_LETTER
+        && letter.size() < maxBytes
+        && unsent.hasNext(bulk, format));
     store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
     return letter.toBytes();
   }
@@ -173,10 +190,10 @@ final class Origin {
     store.deletePrefix(Table.REPAIRS.key(island).toBytes());
   }
 
-  private Wanted counted(Turn turn) {
+  private Wanted counted(Name name, Turn turn) {
     return replica.format() == 1
         ? Wanted.UNCOUNTED
-        : new Wanted(0, turn, 1, backlog.enter(turn.level()));
+        : new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
   }
 
   private Wanted queue(Name name, Wanted wanted) {

@@ -28,6 +28,12 @@ public sealed interface PartialCommand extends Command<Boolean> {
   /** Marks more of the subscriptions that a far-reaching change touched. */
   record Mark() implements PartialCommand {}
 
+  /** As {@link Ask}, for the requests that others may overtake. */
+  record AskInBulk(String origin, int maxBytes) implements PartialCommand {}
+
+  /** As {@link Answer}, for the requests that others may overtake. */
+  record AnswerInBulk(String island, int maxBytes) implements PartialCommand {}
+
   /** Queues more of the names that must be asked for again. */
   record AskAgain(String origin) implements PartialCommand {}
 

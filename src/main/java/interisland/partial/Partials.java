@@ -1,9 +1,11 @@
 package interisland.partial;
 
+import interisland.codec.ByteReader;
 import interisland.dns.Name;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
+import interisland.lookup.Expectation;
 import interisland.lookup.LocalZones;
 import interisland.lookup.Lookup;
 import interisland.partial.PartialCommand.HeldName;
@@ -19,7 +21,7 @@ import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -67,13 +69,22 @@ public final class Partials implements Subject<PartialCommand> {
    * A name that is being fetched.
    *
    * @param sentAt the mission time of the request, or 0 if it has not left
+   * @param number its place among the names whose {@link Turn} has that level
    */
-  public record Fetch(String origin, long sentAt) {}
+  public record Fetch(String origin, long sentAt, int level, long number) {
+    private Fetch(String origin) {
+      this(origin, 0, 0, 0);
+    }
+
+    private static Fetch of(String origin, Origin.Wanted wanted) {
+      return new Fetch(origin, wanted.sentAt(), wanted.shared().level(), wanted.number());
+    }
+  }
 
   private static final long ALARM_PAUSE_MS = 5000;
 
   private final Replica replica;
-  private final Post post;
+  private final Expectations expectations;
   private final ZoneLists lists;
   private final Holdings holdings;
   private final Subscriptions subscriptions;
@@ -104,19 +115,23 @@ public final class Partials implements Subject<PartialCommand> {
 
   public Partials(Replica replica, Ledger ledger, Post post, ZoneLists lists) {
     this.replica = replica;
-    this.post = post;
+    expectations = new Expectations(replica, post);
     this.lists = lists;
     holdings = new Holdings(replica.store());
     subscriptions = new Subscriptions(replica, lists);
     asking =
         new Asking(
-            replica, post, holdings, new ReplyReader(replica, lists, holdings, new Broadcast()));
+            replica,
+            post,
+            holdings,
+            new ReplyReader(replica, post, lists, holdings, new Broadcast()));
     answering = new Answering(replica, post, subscriptions);
     marking =
         new Chore(
             replica,
             () -> subscriptions.unmarkedZones().isEmpty() ? null : new PartialCommand.Mark());
     following = new Chore(replica, this::nextFollow);
+    post.listen(Post.Channel.BULK, new Bulk());
     ledger.listen(subscriptions);
   }
 
@@ -137,6 +152,7 @@ public final class Partials implements Subject<PartialCommand> {
   public void start() {
     replica.loop().repeat(UsageReview.PAUSE_MS, new UsageReview(replica, usage)::step);
     replica.loop().repeat(ALARM_PAUSE_MS, asking::showAlarms);
+    replica.loop().repeat(Expectations.LOOK_MS, () -> expectations.look(asking.origins()));
   }
 
   /**
@@ -184,11 +200,11 @@ public final class Partials implements Subject<PartialCommand> {
       return null;
     }
     if (!confirm && isWithheld(zone, name)) {
-      return new Fetch(island, 0);
+      return new Fetch(island);
     }
     if (zone != null && island.equals(replica.island())) {
       if (zone.whole() || resolver.wanted(zone.apex(), name, turn)) {
-        return new Fetch(island, 0);
+        return new Fetch(island);
       }
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
@@ -196,24 +212,13 @@ public final class Partials implements Subject<PartialCommand> {
     if (zone == null) {
       lists.follow(island);
     }
-    return new Fetch(island, asking.origin(island).ask(name, turn, newWaiter).sentAt());
+    return Fetch.of(island, asking.origin(island).ask(name, turn, newWaiter));
   }
 
   /** Looks a name up as every member of the island does, for a command. */
   public Answer lookUp(Name name, int type) {
     return Lookup.inFormat(
         replica.format(), replica.zones().snapshot(), name, type, replica.time());
-  }
-
-  /** When, by the plan, a name that these zones miss will come. Any thread may call. */
-  public OptionalLong expectedAt(Zones zones, Name name, int type) {
-    String island = islandOf(zones, anchor(zones, name, type));
-    if (island == null) {
-      return OptionalLong.empty();
-    }
-    Origin origin = asking.find(island);
-    Origin.Wanted wanted = origin == null ? null : origin.wanted(name);
-    return expectedAt(new Fetch(island, wanted == null ? 0 : wanted.sentAt()));
   }
 
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
@@ -292,24 +297,38 @@ public final class Partials implements Subject<PartialCommand> {
     listeners.forEach(listener -> listener.zoneChanged(apex));
   }
 
-  /** When, by the plan, a missing name will come. It changes nothing. */
-  public OptionalLong expectedAt(Name name, int type) {
-    return expectedAt(replica.zones().snapshot(), name, type);
+  /**
+   * When a name that these zones miss will come. Any thread may call.
+   *
+   * @param pending how many tickets its requester has pending, asked only if it matters
+   * @param unlogged how many tickets have been shown, and have yet to want their names
+   */
+  public Expectation expectedAt(
+      Zones zones, Name name, int type, LongSupplier pending, long unlogged) {
+    String island = islandOf(zones, anchor(zones, name, type));
+    if (island == null) {
+      return Expectation.NO_ROUTE;
+    }
+    Origin origin = asking.find(island);
+    Origin.Wanted wanted = origin == null ? null : origin.wanted(name);
+    if (wanted != null) {
+      return expectedAt(Fetch.of(island, wanted));
+    }
+    long own = origin == null || origin.backlog.open() == 0 ? 0 : pending.getAsLong();
+    // Whose the unlogged are is not known, but a host that awaits much is likely to ask more.
+    long more = Math.min(unlogged, 16 * own);
+    return expectations.of(island, origin, 0, Turn.of(own + more, 0).level(), -1, more);
   }
 
-  /** When, by the plan, a fetch will be answered. */
-  public OptionalLong expectedAt(Fetch fetch) {
-    long now = replica.clock().now();
-    if (fetch.origin.equals(replica.island())) {
-      return OptionalLong.of(now);
-    }
-    if (fetch.sentAt != 0) {
-      OptionalLong planned = post.roundTrip(fetch.origin, fetch.sentAt);
-      if (planned.orElse(0) >= now) {
-        return planned;
-      }
-    }
-    return post.roundTrip(fetch.origin, now);
+  /** When a missing name will come. It changes nothing. */
+  public Expectation expectedAt(Name name, int type) {
+    return expectedAt(replica.zones().snapshot(), name, type, () -> 0, 0);
+  }
+
+  /** When a fetch will be answered. Any thread may call. */
+  public Expectation expectedAt(Fetch fetch) {
+    Origin origin = asking.find(fetch.origin);
+    return expectations.of(fetch.origin, origin, fetch.sentAt, fetch.level, fetch.number, 0);
   }
 
   /** How many names are held on demand, or outstanding. */
@@ -366,10 +385,18 @@ public final class Partials implements Subject<PartialCommand> {
   @Override
   public Object apply(PartialCommand command) {
     switch (command) {
-      case PartialCommand.Ask ask -> asking.ask(ask);
+      case PartialCommand.Ask ask -> asking.ask(ask.origin(), ask.maxBytes(), false);
+      case PartialCommand.AskInBulk ask -> asking.ask(ask.origin(), ask.maxBytes(), true);
       case PartialCommand.Release release -> asking.release(release.origin());
       case PartialCommand.Review review -> review(review);
-      case PartialCommand.Answer answer -> answering.answer(answer, resolver);
+      case PartialCommand.Answer answer ->
+          answering.answer(
+              answer.island(),
+              resolver,
+              writer -> writer.write(answer.maxBytes(), answer.heartbeat()));
+      case PartialCommand.AnswerInBulk answer ->
+          answering.answer(
+              answer.island(), resolver, writer -> writer.writeInBulk(answer.maxBytes()));
       case PartialCommand.Mark _ -> subscriptions.markMore();
       case PartialCommand.Follow follow -> lists.follow(asking.origin(follow.origin()).island);
       case PartialCommand.AskAgain again -> asking.askMoreAgain(again.origin());
@@ -404,6 +431,23 @@ public final class Partials implements Subject<PartialCommand> {
     following.lead();
     asking.lead();
     answering.lead();
+  }
+
+  /** Requests and late replies share a channel. */
+  private final class Bulk implements Post.Reader {
+    @Override
+    public void read(String from, byte[] letter) {
+      if (new ByteReader(letter).u8() == LateReply.TAG) {
+        asking.readLate(from, letter);
+      } else {
+        answering.read(from, letter);
+      }
+    }
+
+    @Override
+    public void discarded(String from) {
+      asking.repair(from);
+    }
   }
 
   private final class Broadcast implements Listener {

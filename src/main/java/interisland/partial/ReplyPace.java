@@ -28,12 +28,25 @@ final class ReplyPace {
     wroteNanos = replica.loop().nanos() - QUIET_NANOS;
   }
 
+  PartialCommand.@Nullable AnswerInBulk nextInBulk(Subscriber subscriber) {
+    String island = subscriber.island;
+    boolean due =
+        !subscriber.isLeaving() && subscriber.requests().hasNext(true, post.format(island));
+    long room = due ? post.room(island, Post.Channel.BULK) : 0;
+    return room <= 0
+        ? null
+        : new PartialCommand.AnswerInBulk(island, (int) Math.min(room, ReplyWriter.MAX_BYTES));
+  }
+
   PartialCommand.@Nullable Answer next(Subscriber subscriber) {
     long now = replica.clock().now();
     boolean setBack = nextHeartbeat - now > HEARTBEAT_MS;
     boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
     int due = subscriber.due.size();
-    boolean busy = subscriber.hasWork() || (due > 0 && due < dueAtLastWrite);
+    boolean busy =
+        subscriber.hasMarks()
+            || subscriber.requests().hasNext(false, post.format(subscriber.island))
+            || (due > 0 && due < dueAtLastWrite);
     boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
     if (subscriber.isLeaving() || (!busy && !(rested && (heartbeat || due > 0)))) {
       return null;

@@ -12,6 +12,7 @@ import interisland.partial.PartialCommand.HeldName;
 import interisland.partial.Partials.Arrival;
 import interisland.partial.Section.Item;
 import interisland.partial.Section.Seal;
+import interisland.post.Post;
 import interisland.state.Replica;
 import interisland.store.Page;
 import interisland.store.StoredQueue;
@@ -40,6 +41,8 @@ final class ReplyReader {
    */
   private static final int HEAVY_ITEMS = 200;
 
+  private static final int FEW_ITEMS = 20;
+
   /** After this, a reply that a whole replica never caught up with is asked for again. */
   private static final long EARLY_LIMIT_MS = 30 * Holdings.DAY_MS;
 
@@ -51,14 +54,17 @@ final class ReplyReader {
   private final Holdings holdings;
   private final Floors floors;
   private final Repairs repairs;
+  private final AskingAgain again;
   private final Map<Name, Draft> drafts = new HashMap<>();
   private final Partials.Listener listener;
 
-  ReplyReader(Replica replica, ZoneLists lists, Holdings holdings, Partials.Listener listener) {
+  ReplyReader(
+      Replica replica, Post post, ZoneLists lists, Holdings holdings, Partials.Listener listener) {
     this.replica = replica;
     this.lists = lists;
     this.holdings = holdings;
     floors = new Floors(replica.store());
+    again = new AskingAgain(replica, post);
     repairs = new Repairs(replica);
     this.listener = listener;
   }
@@ -72,6 +78,7 @@ final class ReplyReader {
     if (replica.format() == 1 && !reply.suitsFormat1()) {
       throw new MalformedException("a reply has a record that older members cannot read");
     }
+    noteSize(origin, reply.sections(), letter);
     boolean light = items(reply) < HEAVY_ITEMS;
     if (light
         && origin.parked.isEmpty()
@@ -83,6 +90,78 @@ final class ReplyReader {
     }
   }
 
+  void readLate(Origin origin, byte[] letter) {
+    noteSize(origin, LateReply.read(letter).sections(), letter);
+    origin.late.add(letter);
+  }
+
+  private void noteSize(Origin origin, List<Section> sections, byte[] letter) {
+    List<Item> items = sections.stream().flatMap(section -> section.items().stream()).toList();
+    long asked = items.stream().filter(Item::asked).count();
+    // A few names say more of a reply's head than of theirs, and changes nothing of either.
+    if (replica.format() > 1 && asked > Math.max(FEW_ITEMS, items.size() / 4)) {
+      origin.backlog.replied((int) asked, letter.length);
+    }
+  }
+
+  /** The next late reply, if the replies before it have been shown and none is under way. */
+  private @Nullable LateReply dueLate(Origin origin) {
+    if (origin.late.isEmpty() || !origin.ended.isEmpty()) {
+      return null;
+    }
+    LateReply reply = LateReply.read(origin.late.first());
+    return reply.after() <= origin.applied.replies
+            && reply.sections().stream().allMatch(part -> origin.staged(part.apex()).isEmpty())
+        ? reply
+        : null;
+  }
+
+  private void takeLate(Origin origin, LateReply reply) {
+    for (Section section : reply.sections()) {
+      Name apex = section.apex();
+      Zone zone = replica.zones().snapshot().get(apex);
+      boolean shown =
+          zone != null
+              && !zone.whole()
+              && zone.soa() != null
+              && zone.info().origin().equals(origin.island)
+              && !repairs.has(origin, apex);
+      long digest = zone == null || zone.size() == 0 ? 0 : digest(apex);
+      for (Item item : section.items()) {
+        Name name = item.name();
+        Origin.Wanted wanted = origin.wanted(name);
+        if (wanted == null || wanted.sentAt() == 0) {
+          continue;
+        }
+        if (shown
+            && wanted.sentAt() <= reply.heard()
+            && requireNonNull(zone).verdict(name) == null) {
+          replica.zones().hold(apex, name, item.verdict());
+          digest += Section.digest(apex, name, item.verdict());
+          note(origin, new HeldName(apex, name), item, true);
+        } else {
+          settle(origin, name, Arrival.OTHER);
+        }
+      }
+      if (shown) {
+        setDigest(apex, digest);
+      } else if (zone != null && zone.whole()) {
+        section.items().forEach(item -> origin.forget(apex, item.name()));
+      }
+    }
+    origin.applied.late = reply.number();
+    origin.applied.save();
+  }
+
+  private long digest(Name apex) {
+    byte[] stored = replica.store().get(digestKey(apex));
+    return stored == null ? 0 : new ByteReader(stored).u64();
+  }
+
+  private void setDigest(Name apex, long digest) {
+    replica.store().put(digestKey(apex), new ByteWriter().u64(digest).toBytes());
+  }
+
   private static int items(Reply reply) {
     return reply.homeless().size()
         + reply.sections().stream().mapToInt(section -> section.items().size()).sum();
@@ -91,6 +170,7 @@ final class ReplyReader {
   boolean canRelease(Origin origin) {
     return !origin.ended.isEmpty()
         || canUnpark(origin)
+        || dueLate(origin) != null
         || (!origin.early.isEmpty() && isOver(origin, replica.clock().elapsed()));
   }
 
@@ -98,6 +178,15 @@ final class ReplyReader {
     if (!origin.ended.isEmpty()) {
       noteMore(origin);
       return;
+    }
+    for (int taken = 0; taken < HEAVY_ITEMS; ) {
+      LateReply late = dueLate(origin);
+      if (late == null) {
+        break;
+      }
+      origin.late.dropFirst();
+      takeLate(origin, late);
+      taken += 1 + late.sections().stream().mapToInt(part -> part.items().size()).sum();
     }
     // One at a time, light replies could come faster than they leave, and the queue never empty.
     for (int taken = 0; taken < HEAVY_ITEMS && canUnpark(origin); ) {
@@ -155,7 +244,9 @@ final class ReplyReader {
         }
         origin.staged(section.apex()).add(section.toBytes());
       } else if (section.end() instanceof Seal seal) {
-        seal(origin, section, seal, reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt);
+        // A digest counts every late reply that was written, so it waits for them.
+        Seal checked = reply.late() == origin.applied.late ? seal : seal.withDigest(null);
+        seal(origin, section, checked, reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt);
       } else {
         remove(origin, section);
       }
@@ -165,6 +256,10 @@ final class ReplyReader {
     }
     if (reply.current()) {
       confirm(origin, confirmedAt);
+    }
+    if (reply.number() != 0) {
+      origin.applied.replies = reply.number();
+      origin.applied.save();
     }
   }
 
@@ -216,7 +311,10 @@ final class ReplyReader {
       forEachPart(origin, last, part -> holdInFormat1(origin, part));
     } else {
       draft.show();
-      replica.store().put(digestKey(apex), new ByteWriter().u64(draft.digest()).toBytes());
+      if (draft.isFresh()) {
+        again.begin(origin, AskingAgain.Scope.LOST, apex);
+      }
+      setDigest(apex, draft.digest());
       end(origin, last);
     }
     if (!behind) {
@@ -244,14 +342,8 @@ final class ReplyReader {
       known.add(section);
       return known;
     }
-    byte[] stored = replica.store().get(digestKey(apex));
     boolean alone = origin.staged(apex).isEmpty();
-    Draft draft =
-        new Draft(
-            replica.zones(),
-            apex,
-            stored == null ? 0 : new ByteReader(stored).u64(),
-            alone && section.end() != null);
+    Draft draft = new Draft(replica.zones(), apex, digest(apex), alone && section.end() != null);
     if (!alone) {
       byte[] prefix = origin.stagedPrefix(apex);
       replica
@@ -332,6 +424,9 @@ final class ReplyReader {
     }
     for (Item item : part.items()) {
       HeldName held = new HeldName(part.apex(), item.name());
+      if (item.verdict() == null && replica.format() > 1) {
+        origin.voidLateReplies(item.name());
+      }
       if (end instanceof Seal) {
         note(origin, held, item, !item.asked() && holdings.get(held) == null);
       } else {
@@ -462,14 +557,6 @@ final class ReplyReader {
     if (info.confirmedAt() == ZoneInfo.WITH_REPLIES) {
       long confirmedAt = zones.confirmedAt(ZoneInfo.replySource(info.origin()));
       replica.zones().setInfo(zone.apex(), info.withConfirmedAt(confirmedAt));
-    }
-  }
-
-  void dropAll(Origin origin) {
-    for (Zone zone : replica.zones().snapshot().all()) {
-      if (!zone.whole() && zone.info().origin().equals(origin.island)) {
-        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
-      }
     }
   }
 

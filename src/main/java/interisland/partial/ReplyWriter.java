@@ -6,6 +6,7 @@ import interisland.dns.Rr;
 import interisland.partial.Section.Item;
 import interisland.partial.Watches.State;
 import interisland.partial.Watches.Subscription;
+import interisland.post.Post;
 import interisland.state.Replica;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
@@ -17,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -45,23 +45,26 @@ final class ReplyWriter {
   private static final byte[] NOTHING = State.NOTHING;
 
   private final Replica replica;
+  private final Post post;
   private final Subscriptions subscriptions;
   private final Subscriber subscriber;
   private final Partials.Resolver resolver;
   private final Zones zones;
   private final int format;
   private final Map<Name, List<Item>> items = new TreeMap<>();
+  private final Map<Name, List<Item>> late = new TreeMap<>();
   private final List<Name> homeless = new ArrayList<>();
   private int work;
   private int bytes;
 
   ReplyWriter(
       Replica replica,
+      Post post,
       Subscriptions subscriptions,
       Subscriber subscriber,
-      Partials.Resolver resolver,
-      int readersFormat) {
-    format = readersFormat;
+      Partials.Resolver resolver) {
+    this.post = post;
+    format = post.format(subscriber.island);
     this.replica = replica;
     this.subscriptions = subscriptions;
     this.subscriber = subscriber;
@@ -69,8 +72,8 @@ final class ReplyWriter {
     zones = replica.zones().snapshot();
   }
 
-  /** The reply, of about this size at most, or null if it would say nothing. */
-  @Nullable Reply write(int maxBytes, boolean heartbeat) {
+  /** Sends a reply of about this size at most, unless it would say nothing. */
+  void write(int maxBytes, boolean heartbeat) {
     // Changes leave a quarter of the letter to requests, so a busy zone holds up no other.
     while (work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4) {
       byte[] entry = subscriber.takeMark();
@@ -85,24 +88,47 @@ final class ReplyWriter {
         revisit(subscription(apex, Name.fromWire(entry, apex.length())));
       }
     }
-    // A huge verdict among the changes must not leave requests nothing.
-    boolean owesOne = replica.format() > 1;
-    for (; owesOne || (work < MAX_WORK && bytes <= maxBytes); owesOne = false) {
-      Request request = subscriber.takeRequest();
-      if (request == null) {
-        break;
-      }
-      serve(request);
-    }
+    serve(false, maxBytes);
     if (heartbeat) {
       noteChangedInfo();
     }
+    send(maxBytes, heartbeat);
+  }
+
+  /** Answers requests that others may overtake. */
+  void writeInBulk(int maxBytes) {
+    serve(true, maxBytes);
+    send(maxBytes, false);
+  }
+
+  private void serve(boolean bulk, int maxBytes) {
+    // A huge verdict among the changes must not leave requests nothing.
+    boolean owesOne = replica.format() > 1;
+    for (; owesOne || (work < MAX_WORK && bytes <= maxBytes); owesOne = false) {
+      TurnQueue requests = subscriber.requests();
+      if (!requests.hasNext(bulk, format)) {
+        break;
+      }
+      serve(requests.take());
+    }
+  }
+
+  private void send(int maxBytes, boolean heartbeat) {
     List<Section> sections = sections(maxBytes);
     boolean current = isCurrent();
-    if (sections.isEmpty() && homeless.isEmpty() && !(heartbeat && current)) {
-      return null;
+    Counts written = subscriber.written;
+    written.late += late.isEmpty() ? 0 : 1;
+    if (!sections.isEmpty() || !homeless.isEmpty() || (heartbeat && current)) {
+      new Reply(replica.epoch(), replica.time(), current, sections, homeless)
+          .send(post, subscriber);
     }
-    return new Reply(replica.epoch(), replica.time(), current, sections, homeless);
+    if (!late.isEmpty()) {
+      List<Section> parts = new ArrayList<>();
+      late.forEach((apex, news) -> parts.add(new Section(apex, false, news, null)));
+      LateReply reply = new LateReply(written.late, written.replies, written.heard, parts);
+      post.send(subscriber.island, Post.Channel.BULK, reply.toBytes());
+      written.save();
+    }
   }
 
   /** Whether the reply's time may stand for every zone whose last seal left its age to replies. */
@@ -232,14 +258,40 @@ final class ReplyWriter {
       end(subscription, after);
       refuse(name);
     } else if (owed || !Arrays.equals(hash, sent)) {
-      add(zone.apex(), new Item(name, verdict, owed), encoded.length);
-      // An alias's target goes along, which saves a round trip for each link of a chain.
       Name target = target(name, verdict);
+      Item item = new Item(name, verdict, owed);
+      if (before == null && asked && target == null && mayBeLate(zone, name, turn)) {
+        // The seal of the version that it was read from goes first.
+        items.computeIfAbsent(zone.apex(), _ -> new ArrayList<>());
+        late.computeIfAbsent(zone.apex(), _ -> new ArrayList<>()).add(item);
+        bytes += encoded.length;
+        return;
+      }
+      add(zone.apex(), item, encoded.length);
+      // An alias's target goes along, which saves a round trip for each link of a chain.
       if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
         work++;
         subscribe(target, false, turn, depth + 1);
       }
     }
+  }
+
+  private boolean mayBeLate(Zone zone, Name name, @Nullable Turn turn) {
+    Served served = subscriber.served(zone.apex());
+    return format > 1
+        && turn != null
+        && turn.level() >= Turn.BULK
+        // A request of format 1 has the last turn, and no time for a late reply to echo.
+        && !turn.equals(Turn.LAST)
+        && served.checked
+        && isSettled(zone.apex())
+        && homes(name).size() == 1;
+  }
+
+  private boolean isSettled(Name apex) {
+    return subscriber.served(apex).marked == 0
+        && !subscriptions.hasUnmarked(apex)
+        && !subscriber.isSweeping(apex);
   }
 
   /** What a large verdict costs beyond a name's share, whether or not it is sent. */
@@ -349,13 +401,8 @@ final class ReplyWriter {
   }
 
   private List<Section> sections(int maxBytes) {
-    Predicate<Name> settled =
-        apex ->
-            subscriber.served(apex).marked == 0
-                && !subscriptions.hasUnmarked(apex)
-                && !subscriber.isSweeping(apex);
     subscriber.due.stream()
-        .filter(settled)
+        .filter(this::isSettled)
         .limit(Math.clamp((maxBytes - bytes) / SEAL_BYTES, 1, MAX_WORK))
         .forEach(apex -> items.putIfAbsent(apex, List.of()));
     List<Section> sections = new ArrayList<>();
@@ -363,7 +410,7 @@ final class ReplyWriter {
         (apex, news) -> {
           Served served = subscriber.served(apex);
           boolean fresh = served.fresh;
-          boolean ends = settled.test(apex);
+          boolean ends = isSettled(apex);
           Section.End end = ends ? ending(apex, served) : null;
           if (end != null || !news.isEmpty()) {
             sections.add(new Section(apex, fresh, news, end));

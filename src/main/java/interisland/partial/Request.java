@@ -13,7 +13,7 @@ import java.util.List;
  * @param apex for {@link Kind#FORGET}, the zone whose verdict is no longer wanted; else the root
  */
 record Request(Kind kind, Name name, Name apex, Turn turn) {
-  private static final int NEWEST_FORMAT = 2;
+  private static final int TIMED_FORMAT = 2;
   private static final int KIND_BITS = 2;
   private static final int KIND_MASK = (1 << KIND_BITS) - 1;
 
@@ -50,17 +50,26 @@ record Request(Kind kind, Name name, Name apex, Turn turn) {
     return new Request(kind, name, apex, turn);
   }
 
-  static List<Request> readLetter(byte[] letter) {
+  /** A request message. Its time is the asker's, and 0 in format 1. */
+  record Letter(long time, List<Request> requests) {}
+
+  static ByteWriter startLetter(int format, long time) {
+    ByteWriter letter = new ByteWriter().u8(format == 1 ? 1 : TIMED_FORMAT);
+    return format == 1 ? letter : letter.varint(time);
+  }
+
+  static Letter readLetter(byte[] letter) {
     ByteReader in = new ByteReader(letter);
     int format = in.u8();
-    if (format < 1 || format > NEWEST_FORMAT) {
+    if (format != 1 && format != TIMED_FORMAT) {
       throw new MalformedException("a request is in an unknown format");
     }
+    long time = format == 1 ? 0 : in.varint();
     List<Request> requests = new ArrayList<>();
     while (in.remaining() > 0) {
       requests.add(read(in));
     }
-    return requests;
+    return new Letter(time, requests);
   }
 
   @SuppressWarnings("EnumOrdinal") // the order is the format

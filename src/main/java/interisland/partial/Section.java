@@ -65,7 +65,7 @@ record Section(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
       return Section.head(epoch, sequence);
     }
 
-    Seal withDigest(long sum) {
+    Seal withDigest(@Nullable Long sum) {
       return new Seal(soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum);
     }
 

@@ -25,6 +25,7 @@ final class Subscriber {
   final TurnQueue heldUp;
 
   final StoredQueue heldUpMarks;
+  final Counts written;
 
   /** The zones whose {@link Served#checked} is not set. */
   final NavigableSet<Name> unchecked = new TreeSet<>();
@@ -43,6 +44,7 @@ final class Subscriber {
     asked = new TurnQueue(store, island, Table.ASKED_BY_TURN, Table.ASKED);
     heldUp = new TurnQueue(store, island, Table.HELD_UP, null);
     heldUpMarks = new StoredQueue(store, Table.HELD_UP_MARKS.key(island).toBytes());
+    written = new Counts(store, Table.WRITTEN.key(island).toBytes());
     byte[] swept = store.get(Table.SWEEPS.key(island).toBytes());
     sweep = swept == null ? null : Sweep.read(swept);
     leavingFrom = store.get(Table.LEAVING.key(island).toBytes());
@@ -103,18 +105,13 @@ final class Subscriber {
     }
   }
 
-  /** Whether a request or a mark can be dealt with now. */
-  boolean hasWork() {
-    return !asked.isEmpty()
-        || !marked.isEmpty()
-        || (sweep == null && !(heldUp.isEmpty() && heldUpMarks.isEmpty()));
+  boolean hasMarks() {
+    return !marked.isEmpty() || (sweep == null && !heldUpMarks.isEmpty());
   }
 
-  /** Null if none can be served now. */
-  @Nullable Request takeRequest() {
-    boolean older = sweep == null && heldUp.nextLevel() <= asked.nextLevel();
-    TurnQueue queue = older ? heldUp : asked;
-    return queue.isEmpty() ? null : queue.take();
+  /** The queue whose request is the next that can be served. */
+  TurnQueue requests() {
+    return sweep == null && heldUp.nextLevel() <= asked.nextLevel() ? heldUp : asked;
   }
 
   byte @Nullable [] takeMark() {
@@ -167,6 +164,7 @@ final class Subscriber {
       leaveFrom(Watches.ALL);
     }
     setSweep(null);
+    written.clear();
     heldUp.clear();
     heldUpMarks.clear();
     unchecked.clear();

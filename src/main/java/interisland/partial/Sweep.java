@@ -164,7 +164,7 @@ final class Sweep {
       Section told = new Section(apex, served.fresh, section.items(), seal);
       served.fresh = false;
       new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of())
-          .send(post, subscriber.island);
+          .send(post, subscriber);
     }
     subscriber.change(apex, _ -> {});
     byte[] next = step.next();

@@ -63,7 +63,13 @@ enum Table {
   /** Origin: a queue, for each island, of marked subscriptions that wait for a sweep's end. */
   HELD_UP_MARKS,
   /** Origin: island, to the key from which its old watches are still to be removed. */
-  LEAVING;
+  LEAVING,
+  /** Origin: island, to the {@link Counts} written. */
+  WRITTEN,
+  /** Asking: origin, to the {@link Counts} applied. */
+  APPLIED,
+  /** Asking: a queue, for each origin, of {@link LateReply late replies} that await their turn. */
+  LATE;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

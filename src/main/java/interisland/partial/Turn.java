@@ -13,6 +13,9 @@ public record Turn(int level, int weight) {
   /** A requester's first name. The levels before it are for names that many await. */
   static final int FIRST = 6;
 
+  /** From here on, requests and their replies go where others can overtake them. */
+  static final int BULK = FIRST + 9;
+
   static final int LEVELS = 32;
   public static final int HEAVIEST = 63;
 
@@ -20,10 +23,10 @@ public record Turn(int level, int weight) {
   public static final Turn LAST = new Turn(LEVELS - 1, HEAVIEST);
 
   /** For a name that is needed again, by a requester who is not known. */
-  public static final Turn MIDDLE = new Turn(FIRST + 7, HEAVIEST);
+  public static final Turn MIDDLE = new Turn(BULK - 1, HEAVIEST);
 
   /** For a name that an operator orders. */
-  public static final Turn ORDERED = new Turn(MIDDLE.level, 0);
+  public static final Turn ORDERED = new Turn(BULK, 0);
 
   /** The turn of a new ticket, whose address already has these pending, and had these lately. */
   public static Turn of(long pending, long recent) {

@@ -37,6 +37,12 @@ final class TurnQueue {
     return nextLevel() == levels.length;
   }
 
+  /** Whether the next request belongs to this lane. Format 1 has one lane, which is not bulk. */
+  boolean hasNext(boolean bulk, int format) {
+    int level = nextLevel();
+    return level < levels.length && bulk == (format > 1 && level >= Turn.BULK);
+  }
+
   Request take() {
     return Request.read(new ByteReader(levels[nextLevel()].take()));
   }

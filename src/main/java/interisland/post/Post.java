@@ -1,6 +1,8 @@
 package interisland.post;
 
 import interisland.codec.ByteWriter;
+import interisland.plan.Routes;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -100,6 +102,16 @@ public interface Post {
 
   /** When, by the plan, an immediate answer to a letter sent at this mission time would be back. */
   OptionalLong roundTrip(String to, long time);
+
+  /** The plan's routes. Any thread may call. */
+  default Routes routes() {
+    return new Routes(List.of());
+  }
+
+  /** Whether every way to an island starts at a neighbour that is known to be silent. */
+  default boolean isCutOff(String island) {
+    return false;
+  }
 
   /** When the first letter was sent since that island was last heard, if any. It is replicated. */
   OptionalLong unansweredSince(String island);

@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -169,6 +170,20 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   @Override
   public OptionalLong roundTrip(String to, long time) {
     return routes.get().roundTrip(replica.island(), to, time);
+  }
+
+  @Override
+  public Routes routes() {
+    return routes.get();
+  }
+
+  @Override
+  public boolean isCutOff(String island) {
+    Set<String> silent = custody.silent();
+    long now = replica.clock().now();
+    return !silent.isEmpty()
+        && routes().route(replica.island(), island, now).isPresent()
+        && routes().route(replica.island(), island, now, 0, silent).isEmpty();
   }
 
   @Override

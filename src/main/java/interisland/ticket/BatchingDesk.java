@@ -4,6 +4,7 @@ import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.health.Refusal;
 import interisland.lookup.Answer;
+import interisland.lookup.Expectation;
 import interisland.lookup.Lookup;
 import interisland.state.Replica;
 import interisland.state.Views;
@@ -14,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -255,13 +255,18 @@ public final class BatchingDesk implements TicketDesk {
     }
   }
 
-  private OptionalLong expectedAt(Miss miss) {
+  private Expectation expectedAt(Miss miss) {
     Question question = miss.application().question();
     Zones zones = views.latest().zones();
     long now = replica.clock().now();
     Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
     return question.isMissedBy(answer, replica.island())
-        ? tickets.partials.expectedAt(zones, answer.last(), question.type())
-        : OptionalLong.of(now);
+        ? tickets.partials.expectedAt(
+            zones,
+            answer.last(),
+            question.type(),
+            () -> Counts.pending(replica.store(), miss.application().address()),
+            journal.unfolded())
+        : Expectation.of(now);
   }
 }

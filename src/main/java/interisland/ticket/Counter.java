@@ -2,6 +2,7 @@ package interisland.ticket;
 
 import interisland.health.Refusal;
 import interisland.lookup.Answer;
+import interisland.lookup.Expectation;
 import interisland.lookup.Lookup;
 import interisland.state.Replica;
 import interisland.state.Views;
@@ -134,7 +135,7 @@ public final class Counter {
    * for.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // the holder's next call asks again
-  public CompletableFuture<OptionalLong> expectedAt(Slip slip) {
+  public CompletableFuture<Expectation> expectedAt(Slip slip) {
     Question question = slip.question;
     return CompletableFuture.supplyAsync(
         () -> {
@@ -142,7 +143,7 @@ public final class Counter {
           Zones zones = replica.zones().snapshot();
           Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
           if (!question.isMissedBy(answer, replica.island())) {
-            return OptionalLong.of(now);
+            return Expectation.of(now);
           }
           if (slip.seq != 0 && !tickets.partials.isComing(answer.last(), question.type())) {
             replica.propose(new TicketCommand.Refetch(question.name(), question.type()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteWriter;
 import interisland.health.Refusal;
+import interisland.lookup.Expectation;
 import interisland.partial.Partials;
 import interisland.state.Replica;
 import interisland.time.Loop;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,7 @@ final class LogIssuer {
           batch.forEach(miss -> turns.done(miss.host()));
           propose();
         });
-    Map<Partials.Fetch, OptionalLong> times = new HashMap<>();
+    Map<Partials.Fetch, Expectation> times = new HashMap<>();
     for (int i = 0; i < batch.size(); i++) {
       CompletableFuture<TicketDesk.Pending> result = batch.get(i).result();
       switch (results == null ? null : results.get(i)) {
@@ -96,9 +96,9 @@ final class LogIssuer {
         case TicketCommand.Denied denied -> result.completeExceptionally(denied.refusal());
         case TicketCommand.Granted granted -> {
           Partials.Fetch fetch = granted.fetch();
-          OptionalLong expectedAt =
+          Expectation expectedAt =
               fetch == null
-                  ? OptionalLong.of(replica.clock().now())
+                  ? Expectation.of(replica.clock().now())
                   : times.computeIfAbsent(fetch, tickets.partials::expectedAt);
           result.complete(new TicketDesk.Pending(granted.id(), expectedAt));
         }

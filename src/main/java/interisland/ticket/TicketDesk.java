@@ -1,17 +1,13 @@
 package interisland.ticket;
 
 import interisland.dns.Name;
-import java.util.OptionalLong;
+import interisland.lookup.Expectation;
 import java.util.concurrent.CompletableFuture;
 
 /** Turns a miss into a ticket. Any thread may call. */
 public interface TicketDesk {
-  /**
-   * A ticket that is durable.
-   *
-   * @param expectedAt the mission time of the reply by the plan; empty if the plan has no route
-   */
-  record Pending(String id, OptionalLong expectedAt) {}
+  /** A ticket that is durable. */
+  record Pending(String id, Expectation expectedAt) {}
 
   /**
    * Gives the requester's ticket for a question, making one if there is none. Fails with a refusal.

@@ -14,7 +14,6 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,13 +207,13 @@ class ResponderTest {
     rig.tables.advance(LUNA, luna.soa(), Rig.HEAD);
     assertThat(rig.ask("moon.earth.", "A")).isNull();
     assertThat(rig.responder.missing()).isEqualTo(base);
-    rig.responder.pending(rig.query, "abc", OptionalLong.of(86_400_000));
+    rig.responder.pending(rig.query, "abc", Expectation.of(86_400_000));
     assertThat(rig.reply().getRcode()).isEqualTo(Rcode.SERVFAIL);
     assertThat(section(rig.reply(), ADDITIONAL))
         .containsExactly(
             "moon.earth. 0 IN TXT \"pending ticket=abc expected=1970-01-02T00:00:00Z\"");
     assertThat(edns("moon.earth.", 0)).isNull();
-    rig.responder.pending(rig.query, "abc", OptionalLong.empty());
+    rig.responder.pending(rig.query, "abc", Expectation.NO_ROUTE);
     assertThat(rig.reply().getOPT().getOptions())
         .containsExactly(new ExtendedErrorCodeOption(22, "pending ticket=abc expected=unknown"));
 

@@ -9,8 +9,13 @@ import java.util.Set;
 public final class AnsweredNames {
   private AnsweredNames() {}
 
+  /** Whether a letter of the BULK channel is a reply. */
+  public static boolean isLate(byte[] letter) {
+    return (letter[0] & 0xff) == LateReply.TAG;
+  }
+
   public static List<Name> askedIn(byte[] letter) {
-    return Request.readLetter(letter).stream()
+    return Request.readLetter(letter).requests().stream()
         .filter(request -> request.kind() == Request.Kind.ASK)
         .map(Request::name)
         .toList();
@@ -18,7 +23,10 @@ public final class AnsweredNames {
 
   /** The names whose requests the letter answers. */
   public static Set<Name> in(byte[] letter) {
-    Reply reply = Reply.read(letter);
+    Reply reply =
+        isLate(letter)
+            ? new Reply(0, 0, false, LateReply.read(letter).sections(), List.of())
+            : Reply.read(letter);
     Set<Name> names = new LinkedHashSet<>(reply.homeless());
     reply.sections().stream()
         .flatMap(section -> section.items().stream())

@@ -6,6 +6,8 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.health.Refusal;
+import interisland.lookup.Answer;
+import interisland.post.Post;
 import interisland.ticket.Island;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -50,6 +52,7 @@ class RandomEditsTest {
       this.seed = seed;
       this.folder = folder;
       random = new Random(seed);
+      world.network.bulkDelayMs = seed % 4 * 400L;
     }
 
     void run() throws IOException {
@@ -60,6 +63,11 @@ class RandomEditsTest {
         int choice = random.nextInt(100);
         if (choice < 40) {
           edit();
+        } else if (choice < 55) {
+          Name name = Name.of(name(4));
+          if (asker.lookUp(name.toString()).status() == Answer.Status.MISS) {
+            asker.replica.entry(() -> asker.partials.want(name, Type.A, false, Turn.of(9999, 0)));
+          }
         } else if (choice < 75) {
           asker.ask(name(4));
         } else if (choice < 80) {
@@ -75,8 +83,14 @@ class RandomEditsTest {
       }
       world.link(true);
       world.scheduler.runFor(10_000);
+      assertThat(world.network.sent)
+          .as("no replica needed repair, seed %d", seed)
+          .filteredOn(letter -> letter.channel() == Post.Channel.REQUEST)
+          .flatMap(letter -> Request.readLetter(letter.bytes()).requests())
+          .noneMatch(request -> request.kind() == Request.Kind.RESEND);
       for (Island asker : askers) {
         check(asker);
+        assertThat(asker.partials.names()).as("seed %d", seed).isEqualTo(asker.zone(APEX).size());
         assertThat(asker.tickets.open()).as("open tickets, seed %d", seed).isZero();
         if (asker.zone(APEX).size() > 0) {
           assertThat(asker.zone(APEX).soa()).as("seed %d", seed).isEqualTo(earth.zone(APEX).soa());

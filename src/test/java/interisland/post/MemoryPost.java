@@ -28,6 +28,9 @@ public final class MemoryPost implements Post {
     /** Whether an unreadable letter is discarded, as the real post does, or fails the test. */
     public boolean discards;
 
+    /** What the BULK channel takes longer. */
+    public long bulkDelayMs;
+
     /** Which letters never arrive. */
     public Predicate<Letter> lost = _ -> false;
 
@@ -129,7 +132,9 @@ public final class MemoryPost implements Post {
       leavesNanos += bytes.length * 1_000_000_000L / network.bytesPerSecond;
       busyUntilNanos = leavesNanos;
     }
-    long dueNanos = leavesNanos + network.delayMs * 1_000_000;
+    long dueNanos =
+        leavesNanos
+            + (network.delayMs + (channel == Channel.BULK ? network.bulkDelayMs : 0)) * 1_000_000;
     if (!network.lost.test(letter)) {
       queued.add(new Waiting(Math.max(dueNanos, network.notBeforeNanos), letter));
     }

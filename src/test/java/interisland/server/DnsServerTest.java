@@ -14,6 +14,7 @@ import interisland.access.Access;
 import interisland.access.Network;
 import interisland.fence.FencePort;
 import interisland.health.Refusal;
+import interisland.lookup.Expectation;
 import interisland.state.View;
 import interisland.ticket.TicketDesk;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -163,7 +163,7 @@ class DnsServerTest {
       assertThat(receive(socket).toString()).contains("SERVFAIL", "too many misses");
       CompletableFuture<byte[]> other =
           island.nodes.getFirst().answerer.answer(MISS, InetAddress.ofLiteral("10.0.0.9"), false);
-      island.ticket.complete(new TicketDesk.Pending("late", OptionalLong.empty()));
+      island.ticket.complete(new TicketDesk.Pending("late", Expectation.NO_ROUTE));
       assertThat(new Message(other.join()).toString()).contains("pending ticket=late");
       assertThat(receive(socket).toString()).contains("pending ticket=late");
     }
@@ -213,7 +213,7 @@ class DnsServerTest {
       for (int i = 0; i < 500; i++) {
         assertThat(serial(receive(socket))).isEqualTo(1);
       }
-      island.ticket.complete(new TicketDesk.Pending("late", OptionalLong.empty()));
+      island.ticket.complete(new TicketDesk.Pending("late", Expectation.NO_ROUTE));
       assertThat(receive(socket).toString()).contains("pending ticket=late");
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
@@ -261,7 +261,7 @@ class DnsServerTest {
       }
       askUntilNobodyElseIsAnswered(node);
 
-      island.ticket.complete(new TicketDesk.Pending("late", OptionalLong.empty()));
+      island.ticket.complete(new TicketDesk.Pending("late", Expectation.NO_ROUTE));
 
       askUntilNobodyElseIsAnswered(node);
     }

@@ -15,6 +15,7 @@ import interisland.fence.FencePort;
 import interisland.lab.Ports;
 import interisland.ledger.Draft;
 import interisland.ledger.StoredLedger;
+import interisland.lookup.Expectation;
 import interisland.state.View;
 import interisland.store.MemoryStore;
 import interisland.ticket.Requester;
@@ -35,7 +36,6 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.xbill.DNS.DClass;
@@ -52,7 +52,7 @@ final class SocketIsland implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final List<Requester> requesters = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<TicketDesk.Pending> ticket =
-      CompletableFuture.completedFuture(new TicketDesk.Pending("t1", OptionalLong.empty()));
+      CompletableFuture.completedFuture(new TicketDesk.Pending("t1", Expectation.NO_ROUTE));
 
   private final Ports ports = new Ports();
   private final ThreadLoop stateLoop = new ThreadLoop("state");

@@ -37,6 +37,7 @@ final class Requests {
 
   private static final byte[] SHEET_CONTEXT = {0x70, 1};
   private static final int SOURCE_FRAME = 0x10;
+  private static final int BULK = 1;
   private static final int REQUEST = 2;
   private static final int REPLY = 3;
   private static final int LAST_PIECE = 0x08;
@@ -120,7 +121,7 @@ final class Requests {
     int kind = sheet.u8();
     int channel = kind & 7;
     Stream stream = new Stream(sender, to, channel, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
-    if (channel == REQUEST || channel == REPLY) {
+    if (channel == BULK || channel == REQUEST || channel == REPLY) {
       long number = sheet.varint();
       byte[] piece =
           new ByteWriter().u8(kind & LAST_PIECE).raw(sheet.raw(sheet.remaining())).toBytes();
@@ -144,7 +145,8 @@ final class Requests {
               .raw(Arrays.copyOfRange(piece, 1, piece.length));
       if (piece[0] == LAST_PIECE) {
         letters.remove(stream);
-        if (stream.channel == REQUEST) {
+        if (stream.channel == REQUEST
+            || (stream.channel == BULK && !AnsweredNames.isLate(letter.toBytes()))) {
           readLetter(stream, theirEpoch, letter.toBytes());
         } else {
           for (Name name : AnsweredNames.in(letter.toBytes())) {
@@ -161,7 +163,10 @@ final class Requests {
   private void readLetter(Stream stream, long theirEpoch, byte[] letter) {
     for (Name name : AnsweredNames.askedIn(letter)) {
       names++;
-      if (asked.add(new Asked(stream, name))) {
+      if (asked.add(
+          new Asked(
+              new Stream(stream.from, stream.to, REQUEST, stream.epoch, stream.renewedFor),
+              name))) {
         continue;
       }
       Answered answered = new Answered(stream.from, stream.epoch, stream.to, theirEpoch, name);

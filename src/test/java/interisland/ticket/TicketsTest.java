@@ -197,7 +197,7 @@ class TicketsTest {
     world.skippedMs = Repeats.KEEP_MS;
     long now = world.clock.now();
     var ticket = mars.replica.await(mars.desk.issue(host(1), Name.of("www.earth"), Type.A, false));
-    assertThat(ticket.expectedAt().orElseThrow()).isGreaterThanOrEqualTo(now);
+    assertThat(ticket.expectedAt().at().orElseThrow()).isGreaterThanOrEqualTo(now);
   }
 
   @Test

@@ -1,0 +1,42 @@
+package interisland.partial;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.store.Store;
+
+/**
+ * How far an origin's two streams of replies to one island have been written, or applied. Format 1
+ * has no numbers, and stores nothing. The state loop owns it.
+ */
+final class Counts {
+  private final Store store;
+  private final byte[] key;
+  long replies;
+  long late;
+
+  /** At the origin: see {@link LateReply#heard}. */
+  long heard;
+
+  Counts(Store store, byte[] key) {
+    this.store = store;
+    this.key = key;
+    byte[] row = store.get(key);
+    if (row != null) {
+      ByteReader in = new ByteReader(row);
+      replies = in.varint();
+      late = in.varint();
+      heard = in.varint();
+    }
+  }
+
+  void save() {
+    store.put(key, new ByteWriter().varint(replies).varint(late).varint(heard).toBytes());
+  }
+
+  void clear() {
+    replies = 0;
+    late = 0;
+    heard = 0;
+    store.delete(key);
+  }
+}
