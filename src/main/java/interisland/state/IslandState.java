@@ -245,7 +245,7 @@ public final class IslandState implements Machine, Replica {
   @Override
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flush();
-    return zones.save(folder.resolve(ZONES_FILE), previous);
+    return zones.save(folder.resolve(ZONES_FILE), previous, format > 1);
   }
 
   private void flush() {

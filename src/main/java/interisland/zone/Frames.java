@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,7 +23,10 @@ import java.util.zip.CRC32C;
  */
 final class Frames {
   private static final int MAGIC = 0x49495a4e; // "IIZN"
-  private static final int VERSION = 1;
+
+  /** In version 2 a main file may name deltas, which a reader of 1 would pass over. */
+  static final int VERSION = 2;
+
   private static final int BUFFER_BYTES = 64 << 10;
 
   private Frames() {}
@@ -36,14 +40,17 @@ final class Frames {
 
   static final class Writer implements AutoCloseable {
     private final FileChannel channel;
+    private final Consumer<ByteBuffer> contents;
     private final Arena arena = Arena.ofConfined();
     private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
     private MemorySegment scratch = MemorySegment.NULL;
     private int frame;
 
-    Writer(FileChannel channel) {
+    /** {@code contents} sees the bytes of each frame. */
+    Writer(FileChannel channel, int version, Consumer<ByteBuffer> contents) {
+      this.contents = contents;
       this.channel = channel;
-      buffer.putInt(MAGIC).putInt(VERSION);
+      buffer.putInt(MAGIC).putInt(version);
     }
 
     MemorySegment scratch(int bytes) {
@@ -54,12 +61,12 @@ final class Frames {
     }
 
     void write(byte[] bytes) throws IOException {
-      var _ = write(ByteBuffer.wrap(bytes));
+      write(ByteBuffer.wrap(bytes));
     }
 
-    /** Returns the frame's checksum. */
-    int write(ByteBuffer bytes) throws IOException {
+    void write(ByteBuffer bytes) throws IOException {
       int checksum = checksum(frame++, bytes);
+      contents.accept(bytes.duplicate());
       if (buffer.remaining() < 2 * Integer.BYTES) {
         flush();
       }
@@ -70,7 +77,6 @@ final class Frames {
         flush();
         writeFully(bytes);
       }
-      return checksum;
     }
 
     void sync() throws IOException {
@@ -106,14 +112,19 @@ final class Frames {
       this.stream = new DataInputStream(new BufferedInputStream(in));
       this.file = file;
       this.fileBytes = Files.size(file);
-      if (stream.readInt() != MAGIC || stream.readInt() != VERSION) {
-        throw new MalformedException(file + " is not a zones file of version " + VERSION);
+      if (stream.readInt() != MAGIC
+          || Integer.compareUnsigned(stream.readInt() - 1, VERSION) >= 0) {
+        throw new MalformedException(file + " is not a zones file of a version up to " + VERSION);
       }
     }
 
     ByteReader next() throws IOException {
+      return new ByteReader(nextBytes());
+    }
+
+    byte[] nextBytes() throws IOException {
       int length = fill();
-      return new ByteReader(Arrays.copyOf(buffer, length));
+      return Arrays.copyOf(buffer, length);
     }
 
     /** Reads a frame into the buffer, and returns its length. */

@@ -3,12 +3,15 @@ package interisland.zone;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
 import interisland.codec.MalformedException;
 import interisland.codec.Sha256;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,20 +30,28 @@ record OwnFile(String name, long parts) {
   private static final String PREFIX = "zone-";
 
   interface Writing {
-    /** Also feeds the digest with whatever tells these contents from others. */
-    void to(Frames.Writer out, MessageDigest identity) throws IOException;
+    void to(Frames.Writer out) throws IOException;
   }
 
-  interface Reading {
-    void from(Frames.Reader frames) throws IOException;
+  interface Reading<T> {
+    T from(Frames.Reader frames) throws IOException;
+  }
+
+  static OwnFile described(ByteReader in) {
+    long parts = in.varint();
+    return new OwnFile(in.text(), parts);
+  }
+
+  void describe(ByteWriter out) {
+    out.varint(parts).text(name);
   }
 
   static OwnFile write(Path main, long parts, Writing writing) throws IOException {
     Path draft = main.resolveSibling(PREFIX + "draft");
     MessageDigest identity = Sha256.newDigest();
     try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
-        Frames.Writer out = new Frames.Writer(channel)) {
-      writing.to(out, identity);
+        Frames.Writer out = new Frames.Writer(channel, 1, identity::update)) {
+      writing.to(out);
       out.sync();
     }
     String name = PREFIX + HexFormat.of().formatHex(identity.digest());
@@ -56,18 +67,20 @@ record OwnFile(String name, long parts) {
     try {
       Files.createLink(main.resolveSibling(name), previous.resolve(name));
       return true;
+    } catch (FileAlreadyExistsException _) {
+      return true;
     } catch (NoSuchFileException _) {
       return false;
     }
   }
 
-  void read(Path main, Reading reading) throws IOException {
+  <T> T read(Path main, Reading<T> reading) throws IOException {
     if (!name.matches(PREFIX + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
       throw new MalformedException(main + " needs a file that is not beside it: " + name);
     }
     Path file = main.resolveSibling(name);
     try (InputStream stream = Files.newInputStream(file)) {
-      reading.from(new Frames.Reader(stream, file));
+      return reading.from(new Frames.Reader(stream, file));
     } catch (EOFException e) {
       throw new MalformedException(file + " ends early", e);
     }

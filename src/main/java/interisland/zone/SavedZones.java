@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The zones in a checkpoint, as {@link Frames}: one for the claims and confirmations, then for each
  * zone one that describes it and one for each shard's block, which loading only copies. A large
- * zone's shards are in an {@link OwnFile}, and so are the small zones together if they are many.
+ * zone has {@link LargeZoneFiles}, and the small zones share an {@link OwnFile} if they are many.
  */
 record SavedZones(Origins origins, List<Loaded> zones) {
 
@@ -31,26 +31,27 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   record Loaded(Description description, Contents contents, @Nullable OwnFile savedAs) {}
 
-  static void write(TableZones zones, Path file, @Nullable Path previous) {
+  static void write(TableZones zones, Path file, @Nullable Path previous, boolean mayAddDeltas) {
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
-        Frames.Writer out = new Frames.Writer(channel)) {
+        Frames.Writer out =
+            new Frames.Writer(channel, mayAddDeltas ? Frames.VERSION : 1, _ -> {})) {
       List<TableZone> all = zones.zones();
       ByteWriter top = Origins.of(zones).write(new ByteWriter());
       List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
       if (small.size() >= OWN_FILE_ZONES) {
         all = all.stream().filter(SavedZones::isLarge).toList();
-        OwnFile own = saveTogether(small, file, previous);
-        top.varint(all.size()).varint(own.parts()).text(own.name());
+        saveTogether(small, file, previous).describe(top.varint(all.size()));
       } else {
         top.varint(all.size());
       }
       out.write(top.toBytes());
       for (TableZone zone : all) {
         if (isLarge(zone)) {
-          OwnFile own = saveLarge(zone, file, previous);
-          out.write(describe(zone).varint(own.parts()).text(own.name()).toBytes());
+          ByteWriter description = describe(zone);
+          LargeZoneFiles.save(zone.table(), description, file, previous, mayAddDeltas);
+          out.write(description.toBytes());
         } else {
-          var _ = writeSmall(zone, out);
+          writeSmall(zone, out);
         }
       }
       out.sync();
@@ -61,25 +62,6 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   private static boolean isLarge(TableZone zone) {
     return zone.size() >= OWN_FILE_NAMES;
-  }
-
-  private static OwnFile saveLarge(TableZone zone, Path main, @Nullable Path previous)
-      throws IOException {
-    OwnFile known = zone.savedAs;
-    if (known != null && known.link(main, previous)) {
-      return known;
-    }
-    Table table = zone.table();
-    OwnFile own =
-        OwnFile.write(
-            main,
-            table.layout().shards().size(),
-            (out, identity) -> {
-              identity.update(describe(zone).toBytes());
-              identity.update(writeShards(table, out));
-            });
-    zone.savedAs = own;
-    return own;
   }
 
   private static OwnFile saveTogether(List<TableZone> small, Path main, @Nullable Path previous)
@@ -95,30 +77,26 @@ record SavedZones(Origins origins, List<Loaded> zones) {
         OwnFile.write(
             main,
             small.size(),
-            (out, identity) -> {
+            out -> {
               for (TableZone zone : small) {
-                identity.update(writeSmall(zone, out));
+                writeSmall(zone, out);
               }
             });
     small.forEach(zone -> zone.savedAs = own);
     return own;
   }
 
-  /** Returns the zone's description, and its shards' checksums. */
-  private static byte[] writeSmall(TableZone zone, Frames.Writer out) throws IOException {
+  private static void writeSmall(TableZone zone, Frames.Writer out) throws IOException {
     Table table = zone.table();
-    ByteWriter description = describe(zone).varint(table.layout().shards().size());
-    out.write(description.toBytes());
-    return description.raw(writeShards(table, out)).toBytes();
+    List<Shard> shards = table.layout().shards();
+    out.write(describe(zone).varint(shards.size()).toBytes());
+    writeShards(table, shards, out);
   }
 
-  /** Returns the frames' checksums. */
-  private static byte[] writeShards(Table table, Frames.Writer out) throws IOException {
-    ByteWriter checksums = new ByteWriter();
-    for (Shard shard : table.layout().shards()) {
-      checksums.u32(out.write(table.block(shard, out.scratch(shard.capacity()))));
+  static void writeShards(Table table, List<Shard> shards, Frames.Writer out) throws IOException {
+    for (Shard shard : shards) {
+      out.write(table.block(shard, out.scratch(shard.capacity())));
     }
-    return checksums.toBytes();
   }
 
   static SavedZones read(Path file) {
@@ -126,20 +104,10 @@ record SavedZones(Origins origins, List<Loaded> zones) {
       Frames.Reader frames = new Frames.Reader(stream, file);
       ByteReader top = frames.next();
       Origins origins = Origins.read(top);
-      List<Loaded> zones = new ArrayList<>();
-      for (long left = top.varint(); left > 0; left--) {
-        zones.add(readZone(frames, null));
-      }
+      List<Loaded> zones = readZones(frames, top.varint(), null);
       if (top.remaining() > 0) {
-        long count = top.varint();
-        OwnFile own = new OwnFile(top.text(), count);
-        own.read(
-            file,
-            apart -> {
-              for (long left = count; left > 0; left--) {
-                zones.add(readZone(apart, own));
-              }
-            });
+        OwnFile own = OwnFile.described(top);
+        zones.addAll(own.read(file, apart -> readZones(apart, own.parts(), own)));
       }
       if (frames.stream.read() >= 0) {
         throw new MalformedException(file + " goes on after its last zone");
@@ -156,23 +124,27 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     return Description.of(zone).write(new ByteWriter(USUAL_DESCRIPTION_BYTES));
   }
 
-  private static Loaded readZone(Frames.Reader frames, @Nullable OwnFile shared)
+  private static List<Loaded> readZones(Frames.Reader frames, long count, @Nullable OwnFile shared)
       throws IOException {
-    ByteReader in = frames.next();
-    Description zone = Description.read(in);
-    long count = in.varint();
-    OwnFile own = in.remaining() > 0 ? new OwnFile(in.text(), count) : null;
-    List<Shard> shards = new ArrayList<>();
-    if (own == null) {
-      shards.addAll(readShards(frames, count));
-    } else {
-      own.read(frames.file, apart -> shards.addAll(readShards(apart, count)));
+    List<Loaded> zones = new ArrayList<>();
+    while (zones.size() < count) {
+      ByteReader in = frames.next();
+      Description zone = Description.read(in);
+      long shards = in.varint();
+      TableWriter writer =
+          in.remaining() == 0
+              ? new TableWriter(zone.apex(), readShards(frames, shards), ShardImage.Room.BUSY)
+              : LargeZoneFiles.load(
+                  zone,
+                  new OwnFile(in.text(), shards),
+                  in.remaining() == 0 ? null : OwnFile.described(in),
+                  frames.file);
+      zones.add(new Loaded(zone, new Contents(writer, zone.summary()), shared));
     }
-    TableWriter writer = new TableWriter(zone.apex(), shards, ShardImage.Room.BUSY);
-    return new Loaded(zone, new Contents(writer, zone.summary()), own == null ? shared : own);
+    return zones;
   }
 
-  private static List<Shard> readShards(Frames.Reader frames, long count) throws IOException {
+  static List<Shard> readShards(Frames.Reader frames, long count) throws IOException {
     List<Shard> shards = new ArrayList<>();
     try {
       for (long left = count; left > 0; left--) {

@@ -55,6 +55,10 @@ final class Shard {
   final int depth;
   final int prefix;
   final long address;
+
+  /** Set by whichever thread saves or loads it. */
+  volatile LargeZoneFiles.@Nullable Base base;
+
   private final boolean secret;
   private final int slots;
   private final int capacity;
@@ -306,6 +310,25 @@ final class Shard {
         visitor.accept(node);
       }
     }
+  }
+
+  /** The entries of a version that were appended after an earlier one. */
+  void forEachBetween(long earlier, long version, Consumer<Node> visitor) {
+    Node node = new Node();
+    for (int slot = 0; slot < slots; slot++) {
+      int word = word(slot);
+      int newest = word & offsetMask;
+      if (newest >= packedEnd
+          && visible(newest, version) != visible(newest, earlier)
+          && read(word, version, node)) {
+        visitor.accept(node);
+      }
+    }
+  }
+
+  /** Orders the shards of a table, whatever their depths. */
+  long firstPlace() {
+    return (long) prefix << (Integer.SIZE - depth);
   }
 
   ShardImage image(Name apex, long version) {

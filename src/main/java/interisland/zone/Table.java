@@ -102,6 +102,17 @@ record Table(Name apex, Layout layout, long version) {
     }
   }
 
+  /** The entries, deleted ones too, that a shard has gained since a base that holds it. */
+  void forEachSince(LargeZoneFiles.Base base, Shard shard, Consumer<Node> visitor) {
+    try {
+      if (base.equals(shard.base)) {
+        shard.forEachBetween(base.version(), version, visitor);
+      }
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
   /** A compact image of each shard, made as it is asked for. */
   Stream<ShardImage> images() {
     return layout.shards().stream().map(this::image);

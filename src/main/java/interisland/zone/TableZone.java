@@ -23,7 +23,7 @@ final class TableZone implements Zone {
   /** A builder's contents, which the first editor to install them may go on changing. */
   private @Nullable Contents unclaimed;
 
-  /** The file that this version was last saved in, if that was not the main one. */
+  /** The file of small zones that this version was last saved in. */
   volatile @Nullable OwnFile savedAs;
 
   TableZone(Table table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {

@@ -91,12 +91,13 @@ public interface ZoneEditor {
    * and large zones to files beside it.
    *
    * @param previous the folder of an earlier save, to which unchanged large zones are linked
+   * @param mayAddDeltas whether changed ones may be linked too, with a delta, which format 1 lacks
    */
-  Runnable save(Path file, @Nullable Path previous);
+  Runnable save(Path file, @Nullable Path previous, boolean mayAddDeltas);
 
   /** A save that shares nothing. */
   default Runnable save(Path file) {
-    return save(file, null);
+    return save(file, null, false);
   }
 
   /**

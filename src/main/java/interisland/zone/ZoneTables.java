@@ -241,9 +241,9 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
-  public Runnable save(Path file, @Nullable Path previous) {
+  public Runnable save(Path file, @Nullable Path previous, boolean mayAddDeltas) {
     TableZones saved = freeze();
-    return () -> SavedZones.write(saved, file, previous);
+    return () -> SavedZones.write(saved, file, previous, mayAddDeltas);
   }
 
   @Override

@@ -12,8 +12,12 @@ import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +33,7 @@ class LargeZoneFilesTest {
 
   private final FileSystem files = Jimfs.newFileSystem();
   private final ZoneTables tables = new ZoneTables();
+  private boolean deltas;
 
   @BeforeEach
   void installLargeZone() {
@@ -58,6 +63,58 @@ class LargeZoneFilesTest {
     Folders.delete(second);
     assertHolds(third, 1);
     assertThat(load(third).snapshot().confirmedAt("earth")).isEqualTo(77);
+  }
+
+  @Test
+  void oneEditCostsASmallDelta() throws IOException {
+    deltas = true;
+    Path first = save(tables, "first", null);
+    tables.put(APEX, LAST, List.of(address(LAST, 2)));
+    Path second = save(tables, "second", first);
+    Path base = second.resolve(ownFile(first).getFileName());
+    assertThat(Files.isSameFile(ownFile(first), base)).isTrue();
+    for (Path file : Folders.list(second)) {
+      assertThat(file.equals(base) || Files.size(file) < 1000).isTrue();
+    }
+    assertHolds(first, 1);
+    assertHolds(second, 2);
+  }
+
+  /** Rounds of every size, some in one part of the table so that its shards split. */
+  @Test
+  void deltasAndRedoneChangesGiveTheSameZoneThroughLoadsAndDroppedDrafts() throws IOException {
+    deltas = true;
+    Random random = new Random(1);
+    Path previous = save(tables, "0", null);
+    ZoneTables follower = load(previous);
+    var _ = tables.takeChanges();
+    Set<Integer> fileCounts = new HashSet<>();
+    for (int round = 1; round <= 30; round++) {
+      boolean narrow = random.nextBoolean();
+      for (int left = 1 << random.nextInt(15); left > 0; ) {
+        Name name = Name.of(random.nextInt(narrow ? 3_000_000 : 200_000) + ".earth.");
+        if (!narrow || name.tag() >> (Name.TAG_BITS - 5) == 0) {
+          tables.put(APEX, name, left-- % 5 == 0 ? List.of() : List.of(address(name, round)));
+        }
+      }
+      follower.redo(tables.takeChanges());
+      Revision dropped = follower.revise(APEX);
+      dropped.seek(LAST.wire(), 0, LAST.length(), LAST.hash());
+      dropped.put(LAST.wire(), 0, LAST.length(), LAST.hash(), new byte[0], 0);
+      previous = save(follower, Integer.toString(round), previous);
+      fileCounts.add(Folders.list(previous).size());
+      ZoneTables loaded = load(previous);
+      assertThat(records(loaded).equals(records(tables))).isTrue();
+      follower = random.nextInt(3) == 0 ? loaded : follower;
+    }
+    assertThat(fileCounts).containsExactlyInAnyOrder(2, 3);
+  }
+
+  private static List<Rr> records(ZoneTables from) {
+    Zone zone = from.snapshot().get(APEX);
+    List<Rr> all = new ArrayList<>();
+    zone.names().forEach(name -> all.addAll(zone.at(name)));
+    return all;
   }
 
   @Test
@@ -140,7 +197,7 @@ class LargeZoneFilesTest {
 
   private Path save(ZoneTables from, String name, @Nullable Path previous) throws IOException {
     Path folder = Files.createDirectory(files.getPath(name));
-    from.save(folder.resolve("zones"), previous).run();
+    from.save(folder.resolve("zones"), previous, deltas).run();
     return folder;
   }
 
