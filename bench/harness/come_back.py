@@ -4,6 +4,7 @@ import re
 import shutil
 import time
 from argparse import Namespace
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -61,9 +62,9 @@ def scenario(options: Namespace, workload: Workload, layout: Layout) -> str:
 
 
 def written_bytes(server: Server) -> int:
-    """What it has made dirty in the page cache, even if that was deleted before it was written."""
+    """All that it has passed to write calls, which for a follower is nearly all for files."""
     text = Path(f"/proc/{server.pid}/io").read_text()
-    return int(re.findall(r"^write_bytes: (\d+)", text, re.M)[0])
+    return int(re.findall(r"^wchar: (\d+)", text, re.M)[0])
 
 
 class Trial:
@@ -104,7 +105,11 @@ class Trial:
     def first_answer(self, dead: Server) -> float:
         server = self.lab.restart(dead)
         await_true(f"{server.name} to answer", server.serial, PATIENCE_S)
-        return round(server.age_seconds(), 2)
+        took, used = round(server.age_seconds(), 2), Counter[str]()
+        for thread in server.threads().values():
+            used[re.sub(r"[-#\d]+$", "", thread.name)] += round(thread.cpu_seconds * 1000)
+        note(f"{server.name} answers after {took} s; ms of CPU: {dict(used.most_common(10))}")
+        return took
 
     def away(self, seconds: float, emptied: bool = False) -> float:
         victim = self.lab.with_role("follower")
@@ -113,7 +118,6 @@ class Trial:
         if emptied:
             shutil.rmtree(self.lab.folder / victim.name / "data")
         took = self.first_answer(victim)
-        note(f"{victim.name} was away for {seconds} s, and answered {took} s after its start")
         time.sleep(BETWEEN_S)
         return took
 
@@ -129,7 +133,9 @@ class Trial:
         self.lab.skip_to(BLACKOUT_S)
         leader, first = self.lab.with_role("leader"), self.workload.first_serial
         await_true("the drain", lambda: leader.serial() > first, PATIENCE_S)
-        before = written_bytes(leader)
+        # The others are struck in the order of their names.
+        bystander = [server for server in self.lab.servers() if server != leader][-1]
+        before = written_bytes(bystander)
         time.sleep(BETWEEN_S)
         returns = []
         for seconds in self.options.away:
@@ -138,7 +144,7 @@ class Trial:
         edits = self._edits_up_to(leader.serial())
         figures = {
             "away_s_return_s_still_draining": returns,
-            "written_per_edit": round((written_bytes(leader) - before) / edits),
+            "written_per_edit": round((written_bytes(bystander) - before) / edits),
             "drained_share": round(
                 (leader.serial() - first) / (self.workload.last_serial - first), 2
             ),

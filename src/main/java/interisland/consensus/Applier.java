@@ -262,8 +262,7 @@ final class Applier {
       returned = true;
       proposer.restored(state.mark().voters());
       // Its code is yet to be compiled, and it has lookups to answer.
-      restUntilNanos =
-          around.state().nanos() + Math.min(RETRY_NANOS, unsavedNanos() * REST_PER_CHECKPOINT);
+      restUntilNanos = around.state().nanos() + Math.min(dueNanos(), unsavedNanos());
       watchForLull();
     }
     return returned || way.hasGapAfter(applied);

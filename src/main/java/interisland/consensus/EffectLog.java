@@ -44,6 +44,7 @@ final class EffectLog {
   private final Set<Path> unsynced = new LinkedHashSet<>();
   private long unsyncedBytes;
   private long newestBytes = FILE_BYTES;
+  private volatile long keptAfter;
   private volatile long keptBytes = Long.MAX_VALUE;
 
   EffectLog(Path folder, Surroundings around) {
@@ -65,8 +66,9 @@ final class EffectLog {
         });
   }
 
-  /** From now on, keeps about this much. Any thread may call. */
-  void keep(long bytes) {
+  /** From now on, keeps about this much, and all that follows a position. Any thread may call. */
+  void keep(long bytes, long after) {
+    keptAfter = after;
     keptBytes = bytes;
   }
 
@@ -85,14 +87,14 @@ final class EffectLog {
           }
           weights.merge(weights.lastKey(), weight, Long::sum);
           if (effects != null) {
-            append(file(weights.lastKey()), effects.frame());
+            append(file(weights.lastKey()), effects);
           }
         });
   }
 
   /** Some whole frames, from the first that starts at or after a position. */
   byte[] read(long position) {
-    ByteWriter frames = new ByteWriter();
+    ByteWriter frames = new ByteWriter(0);
     Long first = weights.floorKey(position);
     for (long name : weights.tailMap(first == null ? 0 : first).keySet()) {
       if (frames.size() < READ_BYTES) {
@@ -131,7 +133,8 @@ final class EffectLog {
       weights.remove(later);
       Files.deleteIfExists(file(later));
     }
-    while (!weights.isEmpty() && sum(weights.tailMap(weights.firstKey(), false)) >= keptBytes) {
+    while (weights.headMap(keptAfter, true).size() > 1
+        && sum(weights.tailMap(weights.firstKey(), false)) >= keptBytes) {
       Path oldest = file(weights.pollFirstEntry().getKey());
       around.background().execute(() -> quietly(() -> Folders.delete(oldest)));
     }
@@ -140,14 +143,14 @@ final class EffectLog {
     newestBytes = 0;
   }
 
-  private void append(Path file, byte[] frame) throws IOException {
+  private void append(Path file, Effects effects) throws IOException {
     try (FileChannel out = FileChannel.open(file, CREATE, APPEND)) {
-      for (ByteBuffer rest = ByteBuffer.wrap(frame); rest.hasRemaining(); ) {
+      for (ByteBuffer rest = effects.frame(); rest.hasRemaining(); ) {
         out.write(rest);
       }
     }
-    newestBytes += frame.length;
-    unsyncedBytes += frame.length;
+    newestBytes += effects.length();
+    unsyncedBytes += effects.length();
     unsynced.add(file);
     if (unsyncedBytes >= SYNC_BYTES) {
       List<Path> paths = List.copyOf(unsynced);

@@ -311,7 +311,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         .keep(
             standing.ownDiskNearlyFull()
                 ? 0
-                : Math.clamp(shelf.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES));
+                : Math.clamp(shelf.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
+            shelf.position());
     if (ticks == checkTick && log != null) {
       checkFiles(log);
     }

@@ -115,7 +115,7 @@ final class ReplicatedState {
   void redo(Effects effects) {
     ByteReader in = effects.contents();
     store.redo(in);
-    machine.redo(in.raw(in.remaining()));
+    machine.redo(in.raw(effects.start() + effects.length() - in.position()));
     mark = effects.to();
   }
 

@@ -72,7 +72,7 @@ final class Return {
     if (after != asked) {
       return;
     }
-    long bytes = effects.stream().mapToLong(each -> each.frame().length).sum();
+    long bytes = effects.stream().mapToLong(each -> each.length()).sum();
     waiting.addAll(effects);
     waitingBytes += bytes;
     reached = effects.isEmpty() ? after : effects.getLast().to().position();
@@ -92,7 +92,7 @@ final class Return {
             || (waiting.element().from() == at
                 && waiting.element().to().position() <= committed))) {
       Effects next = waiting.remove();
-      waitingBytes -= next.frame().length;
+      waitingBytes -= next.length();
       if (next.from() == at) {
         run.add(next);
         at = next.to().position();

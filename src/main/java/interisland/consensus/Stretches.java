@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stretches {
   /** What redoing takes in a process that has just started. */
-  private static final int NANOS_A_BYTE = 8;
+  private static final int NANOS_A_BYTE = 12;
 
   /** How much dearer a large zone is to build from the log than to redo. */
   private static final int BUILDING_FACTOR = 4;
@@ -63,7 +63,7 @@ final class Stretches {
         effects,
         effects == null
             ? Math.max(bytes * BUILDING_FACTOR, stretchNanos / NANOS_A_BYTE)
-            : effects.frame().length);
+            : effects.length());
     stretchNanos = 0;
   }
 
@@ -72,7 +72,7 @@ final class Stretches {
     end();
     for (Effects effects : run) {
       state.redo(effects);
-      keep(effects.from(), effects, effects.frame().length);
+      keep(effects.from(), effects, effects.length());
     }
     state.redone();
   }
@@ -85,7 +85,7 @@ final class Stretches {
       for (Effects effects : Effects.parse(state.cluster(), log.read(before))) {
         if (effects.from() == state.mark().position() && isLogged.test(effects.to())) {
           state.redo(effects);
-          totalBytes += effects.frame().length;
+          totalBytes += effects.length();
         }
       }
     }

@@ -18,6 +18,7 @@ import org.rocksdb.WriteOptions;
 final class PendingWrites {
   private static final int MAX_WRITES = 2048;
   private static final int MAX_BYTES = 256 << 10;
+  private static final int DIRECT_BYTES = 32 << 10;
 
   /** Of small batches, this many small writes are remembered, as most are soon read back. */
   private static final int RECENT_WRITES = 128;
@@ -96,7 +97,7 @@ final class PendingWrites {
 
   synchronized void add(byte[] key, byte @Nullable [] value) throws RocksDBException {
     Write write = new Write(key);
-    if (value != null && value.length > MAX_BYTES) {
+    if (value != null && value.length > DIRECT_BYTES) {
       // A batch would copy it once more.
       flush();
       recent[write.recentSlot()] = null;

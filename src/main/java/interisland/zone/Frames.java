@@ -40,14 +40,14 @@ final class Frames {
 
   static final class Writer implements AutoCloseable {
     private final FileChannel channel;
-    private final Consumer<ByteBuffer> contents;
+    private final Consumer<byte[]> contents;
     private final Arena arena = Arena.ofConfined();
     private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
     private MemorySegment scratch = MemorySegment.NULL;
     private int frame;
 
-    /** {@code contents} sees the bytes of each frame. */
-    Writer(FileChannel channel, int version, Consumer<ByteBuffer> contents) {
+    /** {@code contents} hears the checksum of each frame, with its length. */
+    Writer(FileChannel channel, int version, Consumer<byte[]> contents) {
       this.contents = contents;
       this.channel = channel;
       buffer.putInt(MAGIC).putInt(version);
@@ -66,7 +66,7 @@ final class Frames {
 
     void write(ByteBuffer bytes) throws IOException {
       int checksum = checksum(frame++, bytes);
-      contents.accept(bytes.duplicate());
+      contents.accept(new ByteWriter().u32(checksum).u32(bytes.remaining()).toBytes());
       if (buffer.remaining() < 2 * Integer.BYTES) {
         flush();
       }

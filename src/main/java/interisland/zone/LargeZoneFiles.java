@@ -50,13 +50,17 @@ final class LargeZoneFiles {
       if (bytes[0] <= limit && base.file().link(main, previous)) {
         base.file().describe(description);
         if (bytes[0] > 0) {
-          saveDelta(table, base, repacked, main).describe(description);
+          saveDelta(table, base, repacked, description.toBytes(), main).describe(description);
         }
         return;
       }
     }
     OwnFile file =
-        OwnFile.write(main, shards.size(), out -> SavedZones.writeShards(table, shards, out));
+        OwnFile.write(
+            main,
+            shards.size(),
+            description.toBytes(),
+            out -> SavedZones.writeShards(table, shards, out));
     Base written = new Base(file, table.version());
     shards.forEach(shard -> shard.base = written);
     file.describe(description);
@@ -86,7 +90,9 @@ final class LargeZoneFiles {
               }
             }
             TableWriter writer = writer(zone, shards);
-            for (byte[] entries; (entries = frames.nextBytes()).length > 0; ) {
+            for (byte[] entries = frames.nextBytes();
+                entries.length > 0;
+                entries = frames.nextBytes()) {
               WrittenEntries.redo(entries, new ByteReader(entries), writer);
             }
             return writer;
@@ -103,11 +109,13 @@ final class LargeZoneFiles {
     return new TableWriter(zone.apex(), all, ShardImage.Room.BUSY);
   }
 
-  private static OwnFile saveDelta(Table table, Base base, List<Shard> repacked, Path main)
+  private static OwnFile saveDelta(
+      Table table, Base base, List<Shard> repacked, byte[] description, Path main)
       throws IOException {
     return OwnFile.write(
         main,
         repacked.size(),
+        description,
         out -> {
           SavedZones.writeShards(table, repacked, out);
           ByteWriter entries = new ByteWriter();

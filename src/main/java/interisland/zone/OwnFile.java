@@ -46,9 +46,12 @@ record OwnFile(String name, long parts) {
     out.varint(parts).text(name);
   }
 
-  static OwnFile write(Path main, long parts, Writing writing) throws IOException {
+  /** Its name is a hash of the description and of the frames' checksums. */
+  static OwnFile write(Path main, long parts, byte[] description, Writing writing)
+      throws IOException {
     Path draft = main.resolveSibling(PREFIX + "draft");
     MessageDigest identity = Sha256.newDigest();
+    identity.update(description);
     try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
         Frames.Writer out = new Frames.Writer(channel, 1, identity::update)) {
       writing.to(out);

@@ -77,6 +77,7 @@ record SavedZones(Origins origins, List<Loaded> zones) {
         OwnFile.write(
             main,
             small.size(),
+            new byte[0],
             out -> {
               for (TableZone zone : small) {
                 writeSmall(zone, out);

@@ -43,6 +43,7 @@ final class Shard {
   /** A slot starts with the last bits of the name's tag, so a search by tag reads few entries. */
   private static final int TAG_BITS_IN_SLOT = 6;
 
+  private static final int MAX_IDLE_BYTES = 512;
   private static final int ENTRIES_A_DELETED_ONE = 12;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int VERSION_BACK = 12;
@@ -163,13 +164,17 @@ final class Shard {
       used += offset == 0 ? 0 : 1;
       deleted += offset == 0 ? 0 : deleted(block + offset);
     }
-    // The capacity must give the mask that the slots were made for.
-    int room =
-        Math.clamp(
-            ShardImage.Room.SERVING.capacity(length, prefix, 0), offsetMask / 2 + 1, offsetMask);
-    int[] header = {depth, prefix, used, slots, room};
+    // A shard that is busy keeps its room, as a node that loads it has changes to catch up with.
+    int[] header = {depth, prefix, used, slots, capacity};
     MemorySegment.copy(header, 0, ALL, INT, block, header.length);
-    return deleted > used / ENTRIES_A_DELETED_ONE || room > length + length / 4 ? 0 : length;
+    return deleted > used / ENTRIES_A_DELETED_ONE || capacity - length > length + MAX_IDLE_BYTES
+        ? 0
+        : length;
+  }
+
+  /** Whether it was made with more room than a calm table needs. */
+  boolean isRoomy() {
+    return capacity - packedEnd > packedEnd / 8;
   }
 
   int capacity() {

@@ -27,6 +27,7 @@ final class TableWriter {
   TableWriter(Name apex, List<Shard> shards, Room room) {
     this.next = new Table(apex, new Layout(shards, 0), 0);
     this.room = room;
+    churn = shards.stream().filter(Shard::isRoomy).mapToLong(Shard::capacity).sum();
     shards.stream().filter(Shard::isClogged).forEach(this::unclog);
   }
 
