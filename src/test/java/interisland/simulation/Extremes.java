@@ -20,6 +20,7 @@ final class Extremes {
       Set.of(Type.SOA, Type.NS, Type.CNAME, Type.DNAME, Type.DS, Type.RRSIG, Type.DNSKEY);
 
   private static final int PRIVATE_TYPE = 65280;
+  private static final int LARGEST_DATA = 65_000;
   private static final int NAMES_UNDER_WILDCARD = 600;
   private static final long CHURN_MS = 300;
   private static final long PATIENCE_MS = 100_000;
@@ -35,7 +36,9 @@ final class Extremes {
     world = trial.world;
     workload = trial.layout.workload;
     random = world.random;
-    zone = workload.pick(trial.layout.model.zones);
+    List<ZoneModel> all = trial.layout.model.zones;
+    List<ZoneModel> nested = all.stream().filter(each -> parent(each).isPresent()).toList();
+    zone = workload.pick(nested.isEmpty() || random.nextInt(4) == 0 ? all : nested);
   }
 
   /** Records of every type, a third of them cut short, each beside a change to an address. */
@@ -63,11 +66,9 @@ final class Extremes {
   /** Names just under the limit of a verdict, and an apex that has two, asked for together. */
   void largeNames() {
     converge();
-    offer(blobs(name("large"), random.nextInt(1, 9)));
+    offer(List.of(blob(name("large"), PRIVATE_TYPE, random.nextInt(9000, 20_000))));
     offer(blobs(zone.apex, 8));
-    trial.layout.model.zones.stream()
-        .filter(parent -> parent.apex.equals(zone.apex.parent()))
-        .forEach(parent -> offer(parent, delegation()));
+    parent(zone).ifPresent(parent -> offer(parent, delegation()));
     world.run(1000);
     world.space.cutOff(zone.origin, true);
     askEverywhere(name("large"));
@@ -107,11 +108,17 @@ final class Extremes {
     world.run(CHURN_MS);
   }
 
+  private Optional<ZoneModel> parent(ZoneModel child) {
+    return trial.layout.model.zones.stream()
+        .filter(each -> each.apex.equals(child.apex.parent()) && each.origin.equals(child.origin))
+        .findFirst();
+  }
+
   private List<Rr> delegation() {
     List<Rr> records = new ArrayList<>();
     records.add(new Rr(zone.apex, Type.NS, Workload.TTL, Name.of("ns.nowhere.").wire()));
-    for (int count = random.nextBoolean() ? 1 : 8; count > 0; count--) {
-      Rr digest = blob(zone.apex, Type.DS, 60_000);
+    for (int count = random.nextInt(3) == 0 ? 1 : 8; count > 0; count--) {
+      Rr digest = blob(zone.apex, Type.DS, LARGEST_DATA);
       Arrays.fill(digest.data(), 2, 4, (byte) 253); // a private algorithm, of any length
       records.add(digest);
     }
@@ -119,7 +126,9 @@ final class Extremes {
   }
 
   private List<Rr> blobs(Name owner, int count) {
-    return IntStream.range(0, count).mapToObj(i -> blob(owner, PRIVATE_TYPE + i, 60_000)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> blob(owner, PRIVATE_TYPE + i, LARGEST_DATA))
+        .toList();
   }
 
   private Rr blob(Name owner, int type, int bytes) {
