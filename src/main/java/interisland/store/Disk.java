@@ -40,10 +40,8 @@ public interface Disk {
    * bytes that were written before, that changes no metadata, and so is the cheapest sync.
    */
   default void overwrite(Path file, long position, byte[] bytes) {
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE, DSYNC)) {
-      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-        channel.write(rest, position + rest.position());
-      }
+    try (FileChannel channel = Folders.openSynced(file)) {
+      Folders.write(channel, position, bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

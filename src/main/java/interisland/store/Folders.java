@@ -2,11 +2,13 @@ package interisland.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -50,6 +52,26 @@ public final class Folders {
   public static void sync(Path path) {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Opens or creates a file whose writes are durable when they return. */
+  static FileChannel openSynced(Path file) {
+    try {
+      return FileChannel.open(
+          file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void write(FileChannel file, long position, byte[] bytes) {
+    try {
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+        file.write(rest, position + rest.position());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,13 +11,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A data folder on a real disk, with RocksDB stores. One process at a time may have it open. */
 public final class RocksDisk implements Disk, AutoCloseable {
   private final Path root;
   private final FileChannel lock;
+  private final Map<Path, FileChannel> overwritten = new ConcurrentHashMap<>();
 
   /** Creates the folder if need be. If it is in use, refuses with CONFLICT. */
   public RocksDisk(Path root) {
@@ -89,6 +92,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
     return new RocksStore(working, RocksSettings.scratch());
   }
 
+  /** The file stays open. */
+  @Override
+  public void overwrite(Path file, long position, byte[] bytes) {
+    Folders.write(overwritten.computeIfAbsent(file, Folders::openSynced), position, bytes);
+  }
+
   @Override
   public long freeBytes() {
     return root.toFile().getUsableSpace();
@@ -99,6 +108,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public void close() {
     try {
       lock.close();
+      for (FileChannel file : overwritten.values()) {
+        file.close();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,5 @@
 package interisland.ticket;
 
-import interisland.partial.Partials;
 import interisland.store.Store;
 
 /**
@@ -12,20 +11,16 @@ final class Allowance {
   private final Terms terms;
   private final Store store;
   private final long parts;
-  private final Partials partials;
-  private long names = -1;
 
-  Allowance(Terms terms, Store store, Partials partials) {
+  Allowance(Terms terms, Store store) {
     this.terms = terms;
     this.store = store;
     parts = 2L * terms.era().voters().size();
-    this.partials = partials;
   }
 
   /** The counts are of this node's tickets that are not yet in the log, with the new one. */
   boolean covers(byte[] address, long ofAddress, long ofAll) {
-    names = names < 0 ? partials.names() : names;
-    long roomForNames = terms.nameLimit() - terms.nameLimit() / Tickets.RESERVE_DIVISOR - names;
+    long roomForNames = terms.nameLimit() - terms.nameLimit() / Tickets.RESERVE_DIVISOR - terms.names();
     long mostPending = terms.limitPerAddress() - ofAddress * parts;
     return ofAll * parts <= roomForNames
         && (terms.open() <= mostPending || Counts.pending(store, address) <= mostPending);

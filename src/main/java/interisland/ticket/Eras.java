@@ -1,5 +1,6 @@
 package interisland.ticket;
 
+import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
 import interisland.consensus.Member;
@@ -22,10 +23,15 @@ final class Eras {
     era = read(replica.store());
   }
 
-  /** Any thread may call. */
-  static Era read(Store store) {
+  /** Whether the store has the era with this number. Any thread may call. */
+  static boolean isAt(Store store, long number) {
     byte[] stored = store.get(KEY);
-    return stored == null ? Era.NONE : Cbor.decode(stored, Era.class);
+    return stored != null && new ByteReader(stored).u64() == number;
+  }
+
+  private static Era read(Store store) {
+    byte[] stored = store.get(KEY);
+    return stored == null ? Era.NONE : Cbor.decode(stored, Long.BYTES, Era.class);
   }
 
   Era current() {
@@ -74,6 +80,6 @@ final class Eras {
 
   private void save(Era next) {
     era = next;
-    replica.store().put(KEY, Cbor.encode(next));
+    replica.store().put(KEY, new ByteWriter().u64(next.number()).raw(Cbor.encode(next)).toBytes());
   }
 }

@@ -12,14 +12,17 @@ import interisland.state.Replica;
 import interisland.state.View;
 import interisland.store.Disk;
 import interisland.ticket.JournalMessage.Kind;
+import interisland.time.Gathering;
 import interisland.time.Loop;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +39,8 @@ public final class Journal {
   /** Tickets that this node has issued and not yet folded. */
   static final int MAX_UNFOLDED = 32_768;
 
-  /** The least time between folds that are neither full nor asked for. */
-  static final int FOLD_PAUSE_MS = 250;
+  /** The longest pause between folds that are neither full nor asked for. */
+  private static final int MAX_FOLD_PAUSE_MS = 500;
 
   private static final int TICK_MS = 500;
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(900);
@@ -67,7 +70,7 @@ public final class Journal {
     private final long since;
     private final Set<Member> synced = new HashSet<>();
     private @Nullable Member sender;
-    private long record = Long.MAX_VALUE;
+    private long record;
 
     private Held(Batch batch, long since) {
       this.batch = batch;
@@ -94,6 +97,12 @@ public final class Journal {
   private final Issuer own = new Issuer();
   private final Map<Long, Issuer> issuers = new LinkedHashMap<>();
   private final List<Held> unsynced = new ArrayList<>();
+
+  /** In the order of their records. */
+  private final Queue<Held> written = new ArrayDeque<>();
+
+  private final Outbox outbox;
+  private final Gathering folds;
   private @Nullable JournalFiles files;
   private long lastSeq;
   private boolean pausing;
@@ -112,6 +121,8 @@ public final class Journal {
     replica = tickets.replica;
     loop = ports.loop;
     self = ports.self;
+    outbox = new Outbox(ports.network, loop);
+    folds = new Gathering(MAX_FOLD_PAUSE_MS, loop.nanos());
     issuers.put(ports.run, own);
     tickets.attach(this, built);
   }
@@ -119,7 +130,7 @@ public final class Journal {
   public void start() {
     loop.execute(this::tick);
     loop.repeat(TICK_MS, this::tick);
-    ports.network.listen(bytes -> loop.executeHere(() -> receive(JournalMessage.decode(bytes))));
+    ports.network.listen(bytes -> loop.executeHere(() -> Outbox.open(bytes).forEach(this::receive)));
   }
 
   /**
@@ -136,8 +147,10 @@ public final class Journal {
 
   /** Whether {@link #append} may be called for this era. */
   boolean isOpen(Era era) {
-    return era.equals(era())
-        && era.closing() == null
+    Era now = era();
+    return now != null
+        && now.is(era.epoch(), era.number())
+        && now.closing() == null
         && era.number() > sealed
         && era.voters().contains(self);
   }
@@ -184,18 +197,15 @@ public final class Journal {
   private void tell(Era era, Kind kind, @Nullable Batch batch) {
     long through = own.held.isEmpty() ? lastSeq : own.held.firstKey() - 1;
     through = batch == null ? through : Math.min(through, batch.seq() - 1);
-    byte[] message = new JournalMessage(kind, self, ports.run, through, batch).encode();
+    JournalMessage message = new JournalMessage(kind, self, ports.run, through, batch);
     for (Member voter : era.voters()) {
       if (!voter.equals(self)) {
-        ports.network.send(voter.address(), message);
+        outbox.send(voter, message);
       }
     }
   }
 
-  private void receive(@Nullable JournalMessage message) {
-    if (message == null) {
-      return;
-    }
+  private void receive(JournalMessage message) {
     if (message.kind() == Kind.ACKNOWLEDGE) {
       Held held = message.issuer() == ports.run ? own.held.get(message.seq()) : null;
       if (held != null) {
@@ -207,8 +217,9 @@ public final class Journal {
     Issuer issuer = issuer(message.issuer());
     issuer.heardAt = loop.nanos();
     issuer.foldedThrough = Math.max(issuer.foldedThrough, message.seq());
-    List.copyOf(issuer.held.headMap(issuer.foldedThrough, true).values())
-        .forEach(held -> release(issuer, held, true));
+    while (!issuer.held.isEmpty() && issuer.held.firstKey() <= issuer.foldedThrough) {
+      release(issuer, issuer.held.firstEntry().getValue(), true);
+    }
     Era era = era();
     Batch batch = message.batch();
     if (era == null) {
@@ -219,8 +230,9 @@ public final class Journal {
       if (held.sender == null) {
         held.sender = message.sender();
         unsynced.add(held);
-        joiner.run();
+        // In this order, an own batch leaves after the sync, with the acknowledgement.
         syncSoon();
+        joiner.run();
       }
     } else if (message.kind() == Kind.HURRY && own.held.isEmpty()) {
       tell(era, Kind.APPEND, null);
@@ -248,14 +260,16 @@ public final class Journal {
 
   private void sync() {
     syncDue = false;
-    List<Held> group = unsynced.stream().filter(held -> !held.released.isDone()).toList();
+    List<Held> group = new ArrayList<>(unsynced);
     unsynced.clear();
+    List<Batch> batches = new ArrayList<>();
+    group.forEach(held -> batches.add(held.batch));
     if (files == null || (group.isEmpty() && !failing)) {
       return;
     }
     long record;
     try {
-      record = files.append(group.stream().map(held -> held.batch).toList(), oldestNeeded());
+      record = files.append(batches, oldestNeeded());
       failing = false;
       replica.alarms().clear(ALARM, self.name());
     } catch (UncheckedIOException e) {
@@ -263,25 +277,23 @@ public final class Journal {
       return;
     }
     for (Held held : group) {
-      held.record = Math.min(held.record, record);
+      held.record = record;
+      written.add(held);
       if (held.batch.issuer() == ports.run) {
         acknowledged(held, self);
       } else if (held.sender != null) {
         var reply =
             new JournalMessage(Kind.ACKNOWLEDGE, self, held.batch.issuer(), held.batch.seq(), null);
-        ports.network.send(held.sender.address(), reply.encode());
+        outbox.send(held.sender, reply);
       }
     }
   }
 
   private long oldestNeeded() {
-    long oldest = Long.MAX_VALUE;
-    for (Issuer issuer : issuers.values()) {
-      for (Held held : issuer.held.values()) {
-        oldest = Math.min(oldest, held.record);
-      }
+    while (!written.isEmpty() && written.element().released.isDone()) {
+      written.remove();
     }
-    return oldest;
+    return written.isEmpty() ? Long.MAX_VALUE : written.element().record;
   }
 
   private void acknowledged(Held held, Member voter) {
@@ -337,7 +349,7 @@ public final class Journal {
     if (issuer.equals(own) && !pausing) {
       pausing = true;
       loop.schedule(
-          FOLD_PAUSE_MS,
+          folds.pauseMs(own.held.lastEntry().getValue().since, loop.nanos()),
           () -> {
             pausing = false;
             fold(own);
@@ -471,7 +483,12 @@ public final class Journal {
               (batch, record) -> {
                 Issuer issuer = issuer(batch.issuer());
                 issuer.heardAt = loop.nanos() - SILENT_NANOS;
-                hold(issuer, batch).record = record;
+                Held held = hold(issuer, batch);
+                if (held.sender == null) {
+                  held.sender = self;
+                  held.record = record;
+                  written.add(held);
+                }
               });
     } catch (UncheckedIOException | MalformedException e) {
       failed(e);

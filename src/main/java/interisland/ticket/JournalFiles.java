@@ -42,7 +42,7 @@ final class JournalFiles {
   /** The first record of the file in use. All in the other are older. */
   private long lapStart;
 
-  /** Hands over the batches that may still be needed, each with its record's number. */
+  /** Hands over the batches that may still be needed, in order, each with its record's number. */
   JournalFiles(Disk disk, long random, ObjLongConsumer<Batch> needed) {
     this.disk = disk;
     folder = disk.root().resolve("tickets");
@@ -52,12 +52,12 @@ final class JournalFiles {
     entries.sort(Comparator.comparingLong(Entry::number));
     next = random >>> 2;
     lapStart = next;
-    for (Entry entry : entries.reversed()) {
+    for (Entry entry : entries) {
       Entry last = entries.getLast();
-      file = last.file;
-      end = last.end;
-      next = last.number + 1;
-      lapStart = entry.file == file ? entry.number : lapStart;
+      lapStart = entry.file != file || end == 0 ? entry.number : lapStart;
+      file = entry.file;
+      end = entry.end;
+      next = entry.number + 1;
       if (entry.number >= last.oldestNeeded) {
         entry.batches.forEach(batch -> needed.accept(batch, entry.number));
       }

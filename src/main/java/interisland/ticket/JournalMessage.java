@@ -2,7 +2,6 @@ package interisland.ticket;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
 import interisland.consensus.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -26,24 +25,20 @@ record JournalMessage(Kind kind, Member sender, long issuer, long seq, @Nullable
   private static final Kind[] KINDS = Kind.values();
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().u8(kind.ordinal()).text(sender.name()).text(sender.address());
-    out.u64(issuer).varint(seq);
-    return (batch == null ? out : batch.write(out)).finish();
+  void write(ByteWriter out) {
+    out.u8(kind.ordinal()).text(sender.name()).text(sender.address());
+    out.u64(issuer).varint(seq).u8(batch == null ? 0 : 1);
+    if (batch != null) {
+      batch.write(out);
+    }
   }
 
-  /** Null if it is of no kind that this version knows. */
-  static @Nullable JournalMessage decode(byte[] bytes) {
-    try {
-      ByteReader in = new ByteReader(bytes);
-      return new JournalMessage(
-          KINDS[in.count(KINDS.length - 1)],
-          new Member(in.text(), in.text()),
-          in.u64(),
-          in.varint(),
-          in.remaining() == 0 ? null : Batch.read(in));
-    } catch (MalformedException _) {
-      return null;
-    }
+  static JournalMessage read(ByteReader in) {
+    return new JournalMessage(
+        KINDS[in.count(KINDS.length - 1)],
+        new Member(in.text(), in.text()),
+        in.u64(),
+        in.varint(),
+        in.u8() == 0 ? null : Batch.read(in));
   }
 }

@@ -26,6 +26,11 @@ public final class Gathering {
         stillComing
             ? Math.min(maxNanos, pauseNanos + pauseNanos / 8 + STEP_NANOS)
             : pauseNanos - pauseNanos / 32;
+    return pauseMs();
+  }
+
+  /** The same, after a batch that had none of this work. */
+  public long pauseMs() {
     return Math.round(pauseNanos / 1e6);
   }
 }

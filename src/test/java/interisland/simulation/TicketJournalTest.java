@@ -131,9 +131,11 @@ class TicketJournalTest {
   @Test
   void aBackupHoldsTheTicketsThatWereJustShown() {
     start(3);
-    ask(nodes.get(1), "first.earth");
+    for (int i = 0; i < 1000; i++) {
+      ask(nodes.get(1), "n" + i + ".earth");
+    }
     String id = ask(nodes.get(1), "www.earth");
-    assertThat(nodes.get(1).gateway().island().tickets().issued()).isLessThan(2);
+    assertThat(nodes.get(1).gateway().island().tickets().issued()).isLessThan(1001);
     try (var pinned = world.await(nodes.getFirst().gateway().cluster().pinCheckpoint())) {
       String lost = ask(nodes.get(2), "late.earth");
       site.restore(Operator.copy(pinned.folder()), nodes, 1000);

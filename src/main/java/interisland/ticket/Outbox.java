@@ -1,0 +1,52 @@
+package interisland.ticket;
+
+import interisland.codec.ByteReader;
+import interisland.codec.ByteWriter;
+import interisland.codec.MalformedException;
+import interisland.consensus.Member;
+import interisland.peer.PeerNetwork;
+import interisland.time.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Joins what the tasks now on a loop say to one journal into one message, which costs each end a
+ * system call and the receiver a waking. That loop owns it.
+ */
+final class Outbox {
+  private final PeerNetwork network;
+  private final Loop loop;
+  private final Map<String, ByteWriter> waiting = new LinkedHashMap<>();
+
+  Outbox(PeerNetwork network, Loop loop) {
+    this.network = network;
+    this.loop = loop;
+  }
+
+  void send(Member to, JournalMessage message) {
+    if (waiting.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    message.write(waiting.computeIfAbsent(to.address(), _ -> new ByteWriter(256)));
+  }
+
+  private void flush() {
+    waiting.forEach((address, messages) -> network.send(address, messages.finish()));
+    waiting.clear();
+  }
+
+  /** None if they are of no kind that this version knows. */
+  static List<JournalMessage> open(byte[] bytes) {
+    List<JournalMessage> messages = new ArrayList<>();
+    try {
+      for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+        messages.add(JournalMessage.read(in));
+      }
+      return messages;
+    } catch (MalformedException _) {
+      return List.of();
+    }
+  }
+}
