@@ -42,6 +42,7 @@ public final class Journal {
   /** The longest pause between folds that are neither full nor asked for. */
   private static final int MAX_FOLD_PAUSE_MS = 500;
 
+  private static final int WATCH_MS = 100;
   private static final int TICK_MS = 500;
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(900);
 
@@ -109,6 +110,11 @@ public final class Journal {
   private boolean draining;
   private boolean failing;
   private boolean syncDue;
+  private boolean watching;
+
+  /** While set, the log is the only way to make a batch durable. */
+  private boolean unanswered;
+
   private Runnable joiner = () -> {};
 
   /** This node takes nothing more for this era or an earlier one. */
@@ -177,8 +183,33 @@ public final class Journal {
     if (era.majority() == 1) {
       syncSoon();
     }
-    fold(own);
+    if (unanswered) {
+      foldNow(own);
+    } else {
+      fold(own);
+      watch(held);
+    }
     return held;
+  }
+
+  /** Peers that are catching up, or whose connection is down, may still commit an entry. */
+  private void watch(Held held) {
+    if (watching) {
+      return;
+    }
+    watching = true;
+    loop.schedule(
+        WATCH_MS,
+        () -> {
+          watching = false;
+          Held last = own.held.isEmpty() ? held : own.held.lastEntry().getValue();
+          if (!held.durable.isDone()) {
+            unanswered = true;
+            foldNow(own);
+          } else if (!last.durable.isDone()) {
+            watch(last);
+          }
+        });
   }
 
   private Held hold(Issuer issuer, Batch batch) {
@@ -302,6 +333,7 @@ public final class Journal {
         && era.voters().contains(voter)
         && held.synced.add(voter)
         && held.synced.size() >= era.majority()) {
+      unanswered = false;
       held.durable.complete(true);
     }
   }

@@ -26,6 +26,7 @@ import org.xbill.DNS.Type;
 /** Tickets that are in the journals alone meet each fault that could lose them. */
 class TicketJournalTest {
   private static final int STATE_THREAD = 1;
+  private static final int TICKET_THREAD = 5;
 
   private World world;
   private Site site;
@@ -117,6 +118,20 @@ class TicketJournalTest {
     nodes.subList(1, 3).forEach(Machine::resume);
     world.run(3000);
     assertThat(nodes.get(1).gateway().island().tickets().open()).isOne();
+  }
+
+  @Test
+  void theLogGivesTicketsPromptlyWhileNoOtherJournalAnswers() {
+    start(3);
+    for (int i = 0; i < 1000; i++) {
+      ask(nodes.getFirst(), "n" + i + ".earth");
+    }
+    nodes.subList(1, 3).forEach(each -> each.life().threads().get(TICKET_THREAD).pause());
+    long before = world.millis();
+    for (int i = 0; i < 20; i++) {
+      ask(nodes.getFirst(), "late" + i + ".earth");
+    }
+    assertThat(world.millis() - before).isLessThan(1000);
   }
 
   @Test
