@@ -20,7 +20,8 @@ final class Allowance {
 
   /** The counts are of this node's tickets that are not yet in the log, with the new one. */
   boolean covers(byte[] address, long ofAddress, long ofAll) {
-    long roomForNames = terms.nameLimit() - terms.nameLimit() / Tickets.RESERVE_DIVISOR - terms.names();
+    long roomForNames =
+        terms.nameLimit() - terms.nameLimit() / Tickets.RESERVE_DIVISOR - terms.names();
     long mostPending = terms.limitPerAddress() - ofAddress * parts;
     return ofAll * parts <= roomForNames
         && (terms.open() <= mostPending || Counts.pending(store, address) <= mostPending);

@@ -36,6 +36,8 @@ public final class BatchingDesk implements TicketDesk {
   /** With the lookup's own wait and a sync, it must stay under the 20 ms of a client's retry. */
   private static final int MAX_PAUSE_MS = 12;
 
+  private static final long BUSY_NANOS = 100_000_000;
+
   private final Tickets tickets;
   private final Replica replica;
   private final Journal journal;
@@ -66,7 +68,7 @@ public final class BatchingDesk implements TicketDesk {
     repeats = tickets.repeats;
     log = new LogIssuer(tickets, journal, this::leave);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
-    journal.beforeSyncing(this::round);
+    journal.beforeSyncing(this::join);
   }
 
   @Override
@@ -115,13 +117,20 @@ public final class BatchingDesk implements TicketDesk {
     round();
   }
 
+  /** A busy node keeps to a peer's rhythm, even when it has nothing to add. */
+  private void join() {
+    if (!round() && loop.nanos() - lastCameAt < BUSY_NANOS) {
+      pause(gathering.pauseMs());
+    }
+  }
+
   /** Takes a batch, if there is one, and begins a pause. */
-  private void round() {
+  private boolean round() {
     for (Miss next; (next = arrived.poll()) != null; ) {
       turns.add(next.host(), next);
     }
     if (!turns.hasNext() || journal.unfolded() >= Journal.MAX_UNFOLDED) {
-      return;
+      return false;
     }
     Round round = new Round();
     for (int taken = 0; taken < Batch.MAX_COUNT && turns.hasNext(); taken++) {
@@ -130,10 +139,15 @@ public final class BatchingDesk implements TicketDesk {
     round.append();
     log.propose();
     long pauseMs = gathering.pauseMs(lastCameAt, loop.nanos());
+    pause(turns.hasNext() ? 0 : pauseMs);
+    return true;
+  }
+
+  private void pause(long millis) {
     long begun = ++rounds;
     scheduled.set(true);
     loop.schedule(
-        turns.hasNext() ? 0 : pauseMs,
+        millis,
         () -> {
           if (rounds == begun) {
             step();
@@ -149,7 +163,7 @@ public final class BatchingDesk implements TicketDesk {
     private final boolean current = tickets.hasUsedOwnSecret();
     private final boolean open =
         current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
-    private final Allowance allowance = new Allowance(terms, replica.store(), tickets.partials);
+    private final Allowance allowance = new Allowance(terms, replica.store());
 
     void take(Miss miss) {
       try {
@@ -203,7 +217,7 @@ public final class BatchingDesk implements TicketDesk {
     /** A store that has just gone back to a checkpoint may lack the tickets of earlier eras. */
     private boolean storeIsOfEra() {
       try {
-        return Eras.read(replica.store()).number() == terms.era().number();
+        return Eras.isAt(replica.store(), terms.era().number());
       } catch (Refusal | UncheckedIOException _) {
         return false;
       }

@@ -136,7 +136,8 @@ public final class Journal {
   public void start() {
     loop.execute(this::tick);
     loop.repeat(TICK_MS, this::tick);
-    ports.network.listen(bytes -> loop.executeHere(() -> Outbox.open(bytes).forEach(this::receive)));
+    ports.network.listen(
+        bytes -> loop.executeHere(() -> Outbox.open(bytes).forEach(this::receive)));
   }
 
   /**
@@ -239,6 +240,8 @@ public final class Journal {
   private void receive(JournalMessage message) {
     if (message.kind() == Kind.ACKNOWLEDGE) {
       Held held = message.issuer() == ports.run ? own.held.get(message.seq()) : null;
+      // One that comes after the fold still shows that the journals work.
+      unanswered &= held != null;
       if (held != null) {
         acknowledged(held, message.sender());
         syncSoon();
@@ -341,6 +344,7 @@ public final class Journal {
   private void release(Issuer issuer, Held held, boolean folded) {
     if (issuer.held.remove(held.batch.seq(), held)) {
       issuer.count -= held.batch.count();
+      unanswered |= issuer.equals(own) && folded && !held.durable.isDone();
       held.durable.complete(folded);
       held.released.complete(folded);
     }

@@ -7,4 +7,10 @@ package interisland.ticket;
  * @param ids for the ticket loop alone; they are right for the era and the tickets counted here
  */
 record Terms(
-    Era era, TicketIds ids, long issued, long open, long names, long limitPerAddress, long nameLimit) {}
+    Era era,
+    TicketIds ids,
+    long issued,
+    long open,
+    long names,
+    long limitPerAddress,
+    long nameLimit) {}
