@@ -90,6 +90,7 @@ public final class Machine {
             slow,
             tickets,
             lanes.forJournals(),
+            around,
             background,
             Clock.fixed(Instant.ofEpochMilli(World.START), ZoneOffset.UTC),
             CheapCurves.INSTANCE);
