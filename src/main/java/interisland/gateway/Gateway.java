@@ -14,9 +14,9 @@ import interisland.peer.PeerNetwork;
 import interisland.server.Answerer;
 import interisland.state.IslandState;
 import interisland.state.View;
+import interisland.ticket.BatchingDesk;
 import interisland.ticket.Counter;
 import interisland.ticket.Journal;
-import interisland.ticket.OwnLog;
 import interisland.ticket.TicketDesk;
 import interisland.time.IslandClock;
 import interisland.time.Loop;
@@ -61,7 +61,6 @@ public final class Gateway {
       Loop exchangeLoop,
       Loop ticketLoop,
       PeerNetwork journalNetwork,
-      Surroundings ticketLog,
       Executor background,
       Clock wallClock,
       Curves curves) {}
@@ -74,7 +73,7 @@ public final class Gateway {
   private final Island island;
   private final Updater updater;
   private final Journal journal;
-  private final OwnLog desk;
+  private final TicketDesk desk;
   private final Counter counter;
   private final Answerer answerer;
   private final Refresher refresher;
@@ -113,9 +112,8 @@ public final class Gateway {
             ports.journalNetwork(),
             around.random().nextLong());
     journal = new Journal(island.tickets(), state::view, journalPorts);
-    desk =
-        new OwnLog(
-            island.tickets(), fence, identity.self(), identity.seeds(), ports.ticketLog(), secret);
+    desk = new BatchingDesk(island.tickets(), journal, fence);
+    cluster.gatherBeforeFreshCheckpoints(island.tickets()::drainJournals);
     island.tickets().useSecret(secret);
     island.tickets().keepUpWith(fence);
     island.partials().keepUpWith(fence);
@@ -146,7 +144,7 @@ public final class Gateway {
   public void start() {
     IslandState state = island.state();
     island.post().start(ports.wire(), ports.linkLoop(), fork());
-    desk.start();
+    journal.start();
     cluster.start(state, this::settledVoters);
     cluster
         .joined()

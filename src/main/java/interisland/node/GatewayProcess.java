@@ -15,7 +15,6 @@ import interisland.link.UdpWire;
 import interisland.peer.Lanes;
 import interisland.peer.TlsNetwork;
 import interisland.server.DnsServer;
-import interisland.store.RocksDisk;
 import interisland.time.Loop;
 import interisland.time.ThreadLoop;
 import interisland.trust.Curves;
@@ -81,15 +80,6 @@ public final class GatewayProcess {
                 new ThreadLoop("exchange"),
                 urgentLoop("tickets", () -> Urgency.claim(Urgency.SHORT_SLICE)),
                 lanes.forJournals(),
-                new Surroundings(
-                    urgentLoop("ticket-raft", () -> Urgency.claim(Urgency.SHORT_SLICE)),
-                    urgentLoop("ticket-state", () -> Urgency.claim(Urgency.SHORT_SLICE)),
-                    pool("checkpoint"),
-                    new RocksDisk(config.data().resolve("ticket-log")),
-                    lanes.forJournals(),
-                    new SecureRandom(),
-                    config.clock(),
-                    alarms),
                 pool("background"),
                 Clock.systemUTC(),
                 Curves.REAL),

@@ -13,7 +13,6 @@ public final class Lanes {
 
   private final PeerNetwork network;
   private volatile Consumer<byte[]> journals = _ -> {};
-  private volatile Consumer<byte[]> lastOfJournals = _ -> {};
 
   public Lanes(PeerNetwork network) {
     this.network = network;
@@ -43,8 +42,6 @@ public final class Lanes {
             message -> {
               if (!isForJournals(message)) {
                 lastWords.accept(message);
-              } else {
-                lastOfJournals.accept(Arrays.copyOfRange(message, 1, message.length));
               }
             });
       }
@@ -61,11 +58,6 @@ public final class Lanes {
       @Override
       public void listen(Consumer<byte[]> receiver) {
         journals = receiver;
-      }
-
-      @Override
-      public void onHangUp(Consumer<byte[]> lastWords) {
-        lastOfJournals = lastWords;
       }
 
       @Override

@@ -36,9 +36,6 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** A voter's journal takes no more for a closed era, and all that it held is folded. */
   record Drained(long era, Member voter) implements TicketCommand {}
 
-  /** Asks for the names of questions whose tickets are in a log of their own. */
-  record Want(byte[] questions) implements TicketCommand {}
-
   /** Looks at some of the tickets that arrivals have woken. */
   record Resolve() implements TicketCommand {}
 

@@ -74,7 +74,6 @@ public final class Tickets implements Subject<TicketCommand> {
   private volatile @Nullable Terms terms;
   private long limitPerAddress;
   private long nameLimit;
-  volatile long openInOwnLog;
   private volatile long open;
   private volatile long issued;
 
@@ -167,7 +166,7 @@ public final class Tickets implements Subject<TicketCommand> {
 
   /** How many tickets are pending. Any thread may call. */
   public long open() {
-    return open + openInOwnLog;
+    return open;
   }
 
   /** How many tickets were ever issued. Any thread may call. */
@@ -246,12 +245,6 @@ public final class Tickets implements Subject<TicketCommand> {
       case TicketCommand.Fold fold -> results.addAll(fold(fold));
       case TicketCommand.Close close -> loaded().eras.close(close);
       case TicketCommand.Drained drained -> loaded().eras.drained(drained);
-      case TicketCommand.Want want -> {
-        for (ByteReader in = new ByteReader(want.questions()); in.remaining() > 0; ) {
-          Question question = Question.read(in, null);
-          refetch(question.name(), question.type());
-        }
-      }
       case TicketCommand.Resolve _ -> stride.slice(replica, resolution::resolveSlice);
       case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->

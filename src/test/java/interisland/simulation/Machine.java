@@ -90,7 +90,6 @@ public final class Machine {
             slow,
             tickets,
             lanes.forJournals(),
-            around,
             background,
             Clock.fixed(Instant.ofEpochMilli(World.START), ZoneOffset.UTC),
             CheapCurves.INSTANCE);
