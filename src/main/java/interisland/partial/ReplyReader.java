@@ -267,7 +267,7 @@ final class ReplyReader {
   private void disown(Origin origin, Section section) {
     replica
         .alarms()
-        .raise(
+        .report(
             "foreign-zone",
             origin.island,
             "it replied for zone " + section.apex() + ", which is not under its suffixes here");

@@ -57,6 +57,26 @@ class MonitoringIT {
   }
 
   @Test
+  void repliesAreCountedAndTheBusiestNamed() throws IOException {
+    Shell.require("dig");
+    for (int i = 0; i < 5; i++) {
+      lab.dig("tharsis-3", "-b", "127.0.0.77", "absent.tharsis.");
+    }
+    lab.dig("tharsis-3", "+tcp", "absent.tharsis.");
+    lab.dig("tharsis-3", "rare.library.earth.");
+    assertThat(lab.curl("tharsis-3", "/v1/lookup").status()).isEqualTo(400);
+    assertThat(lab.curl("tharsis-3", "/metrics").out())
+        .contains(
+            "dns_responses_total{rcode=\"NXDOMAIN\"} 6",
+            "dns_responses_total{rcode=\"SERVFAIL\"} 1",
+            "dns_ticket_duration_seconds_count 1",
+            "dns_lookup_duration_seconds_bucket",
+            "http_responses_total{code=\"400\"} 1");
+    assertThat(lab.command("status", "--island=tharsis-3").ok())
+        .contains("127.0.0.77 (5)", "rare.library.earth. (1)");
+  }
+
+  @Test
   void dnsMessagesTravelByGetAndPost() throws IOException {
     Path reply = lab.lab().folder().resolve("reply");
     Path query = Files.write(lab.lab().folder().resolve("query"), query("www.earth."));
