@@ -6,14 +6,14 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
+import java.nio.channels.ServerSocketChannel;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +43,10 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private final Alarms alarms;
   private final ServerSocket listener;
   private final Map<String, Outbound> outbound = new ConcurrentHashMap<>();
-  private final Set<Socket> inbound = ConcurrentHashMap.newKeySet();
+
+  /** With when each was last heard. */
+  private final Map<Socket, Long> inbound = new ConcurrentHashMap<>();
+
   private final Deque<Socket> handshaking = new ConcurrentLinkedDeque<>();
   private PeerCredentials credentials;
   private volatile SSLContext tls;
@@ -56,7 +59,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     this.tls = credentials.context();
     this.credentials = credentials;
     this.alarms = alarms;
-    listener = new ServerSocket();
+    listener = ServerSocketChannel.open().socket();
     try {
       listener.setReuseAddress(true);
       listener.bind(listen);
@@ -133,7 +136,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
 
   private void disconnect() {
     outbound.values().forEach(Outbound::close);
-    inbound.forEach(TlsNetwork::discard);
+    inbound.keySet().forEach(TlsNetwork::discard);
   }
 
   /** The port stays bound for as long as a thread is inside {@code accept}. */
@@ -156,11 +159,12 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         if (handshaking.size() >= MAX_HANDSHAKES) {
           discard(handshaking.poll());
         }
+        dropSilent();
         if (inbound.size() >= MAX_CONNECTIONS) {
           discard(socket);
           continue;
         }
-        inbound.add(socket);
+        inbound.put(socket, System.nanoTime());
         handshaking.add(socket);
         Thread.ofPlatform().name("peer-in").daemon().start(() -> read(socket, receiver));
       } catch (IOException e) {
@@ -172,18 +176,31 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     }
   }
 
+  /** Readers have no timeout, which would cost each message two more system calls. */
+  private void dropSilent() {
+    long since = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(SILENCE_MS);
+    inbound.forEach(
+        (socket, heard) -> {
+          if (heard - since < 0 && inbound.remove(socket, heard)) {
+            discard(socket);
+          }
+        });
+  }
+
   private void read(Socket socket, Consumer<byte[]> receiver) {
     byte[] last = null;
     try (socket) {
       socket.setSoTimeout(HANDSHAKE_MS);
       socket.setTcpNoDelay(true);
-      SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
+      // Unbuffered, TLS would read each record's header and its body apart.
+      InputStream buffered = new BufferedInputStream(socket.getInputStream());
+      SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, buffered, true);
       secure.setEnabledProtocols(new String[] {"TLSv1.3"});
       secure.setNeedClientAuth(true);
       secure.startHandshake();
       handshaking.remove(socket);
       Urgency.claim(Urgency.SHORT_SLICE);
-      socket.setSoTimeout(SILENCE_MS);
+      socket.setSoTimeout(0);
       secure.getOutputStream().write(Outbound.WELCOME);
       DataInputStream in = new DataInputStream(new BufferedInputStream(secure.getInputStream()));
       while (!listener.isClosed()) {
@@ -194,12 +211,13 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         byte[] message = new byte[length];
         in.readFully(message);
         last = message;
+        inbound.replace(socket, System.nanoTime());
         receiver.accept(message);
       }
     } catch (IOException e) {
       LOG.debug("connection from {} ended", socket.getRemoteSocketAddress(), e);
-      // A connection that timed out was replaced long ago, or has nothing new to tell.
-      if (last != null && !listener.isClosed() && !(e instanceof SocketTimeoutException)) {
+      // A connection that fell silent was replaced long ago, or has nothing new to tell.
+      if (last != null && !listener.isClosed() && inbound.containsKey(socket)) {
         lastWords.accept(last);
       }
     } finally {
