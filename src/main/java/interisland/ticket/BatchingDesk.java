@@ -163,7 +163,6 @@ public final class BatchingDesk implements TicketDesk {
     private final boolean current = tickets.hasUsedOwnSecret();
     private final boolean open =
         current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
-    private final Allowance allowance = new Allowance(terms, replica.store());
 
     void take(Miss miss) {
       try {
@@ -186,7 +185,7 @@ public final class BatchingDesk implements TicketDesk {
         repeat(miss, ticket);
       } else if (ticket != null || !open) {
         log.add(miss, false);
-      } else if (!allowance.covers(
+      } else if (!terms.allow(
           application.address(),
           turns.taken(miss.host()),
           journal.unfolded() + fresh.size() + 1L)) {
@@ -279,7 +278,7 @@ public final class BatchingDesk implements TicketDesk {
             zones,
             answer.last(),
             question.type(),
-            () -> Counts.pending(replica.store(), miss.application().address()),
+            () -> tickets.terms().counts().peekPending(miss.application().address()),
             journal.unfolded())
         : Expectation.of(now);
   }

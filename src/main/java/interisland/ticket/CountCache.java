@@ -6,7 +6,7 @@ import java.util.Arrays;
 /**
  * Remembers the counts of some hundred thousand addresses or inboxes, in one array of at most 16
  * MiB. The same owners come again and again among millions of other keys, and reading them back is
- * the store's slowest kind of read. It may forget any count at any time.
+ * the store's slowest kind of read. It may forget any count at any time. Any thread may call.
  */
 final class CountCache {
   static final long UNKNOWN = -1;
@@ -29,13 +29,13 @@ final class CountCache {
     this.salt = salt;
   }
 
-  long get(byte[] owner) {
+  synchronized long get(byte[] owner) {
     int at = find(owner);
     return holds(at, owner) ? memory.getLong(at + COUNT_AT) : UNKNOWN;
   }
 
   /** The owner is an address or an inbox. */
-  void put(byte[] owner, long count) {
+  synchronized void put(byte[] owner, long count) {
     int at = find(owner);
     boolean evicts = memory.get(at) != 0 && !holds(at, owner);
     memory.put(at, (byte) owner.length).put(at + 1, owner).putLong(at + COUNT_AT, count);

@@ -50,12 +50,12 @@ final class Counts {
     return given == 0 ? 0 : given - inboxSize(address) - answeredToSecrets.get(address);
   }
 
-  /** The same for any thread. It may count a ticket that is being answered. */
-  static long pending(Store store, byte[] address) {
-    long answered =
-        Tallies.read(store, Table.INBOX_SIZES, address)
-            + Tallies.read(store, Table.ANSWERED_TO_SECRETS, address);
-    return Tallies.read(store, Table.ISSUED, address) - answered;
+  /** The same for any thread. It may be out by the command that is being applied. */
+  long peekPending(byte[] address) {
+    long given = issued.peek(address);
+    return given == 0
+        ? 0
+        : Math.max(0, given - inboxSizes.peek(address) - answeredToSecrets.peek(address));
   }
 
   /** How many tickets an address was given, for whichever inbox. */

@@ -22,15 +22,20 @@ final class Tallies {
   long get(byte[] owner) {
     long count = cache.get(owner);
     if (count == CountCache.UNKNOWN) {
-      count = read(store, table, owner);
+      count = read(owner);
       cache.put(owner, count);
     }
     return count;
   }
 
-  /** Any thread may call. */
-  static long read(Store store, Table table, byte[] owner) {
-    byte[] value = store.get(table.key().raw(owner).toBytes());
+  /** The same for any thread. */
+  long peek(byte[] owner) {
+    long count = cache.get(owner);
+    return count == CountCache.UNKNOWN ? read(owner) : count;
+  }
+
+  private long read(byte[] owner) {
+    byte[] value = store.get(key(owner));
     return value == null ? 0 : new ByteReader(value).varint();
   }
 

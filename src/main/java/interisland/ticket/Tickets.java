@@ -271,7 +271,9 @@ public final class Tickets implements Subject<TicketCommand> {
             : before.ids();
     open = book.open();
     issued = book.issued();
-    terms = new Terms(era, ids, issued, open, partials.names(), limitPerAddress, nameLimit);
+    terms =
+        new Terms(
+            era, ids, book.counts, issued, open, partials.names(), limitPerAddress, nameLimit);
     usedOwnSecret = unusedSecret() == null;
     if (before == null || !before.era().equals(era)) {
       turnover.changed();
