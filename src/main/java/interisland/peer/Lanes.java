@@ -47,6 +47,11 @@ public final class Lanes {
       }
 
       @Override
+      public void doubt(String address) {
+        network.doubt(address);
+      }
+
+      @Override
       public void send(String address, byte[] message) {
         network.send(address, message);
       }

@@ -160,6 +160,17 @@ class ClusterNodeTest {
   }
 
   @Test
+  void onlyASilentPeersConnectionIsMadeAnew() {
+    island.assertConverges();
+    Node silent = island.followers().getFirst();
+    silent.kill();
+    island.run(1000);
+    assertThat(island.network.doubted).isEmpty();
+    island.run(1200);
+    assertThat(island.network.doubted).containsExactly(silent.member.address());
+  }
+
+  @Test
   void commandsProposedTogetherShareEntries() {
     island.assertConverges();
     Node follower = island.followers().getFirst();

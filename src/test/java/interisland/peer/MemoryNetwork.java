@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
 public final class MemoryNetwork {
   private record Route(String from, String to) {}
 
+  /** The addresses whose connections a real network would have made anew. */
+  public final Set<String> doubted = new HashSet<>();
+
   private final Scheduler.Host wire;
   private final RandomGenerator random;
   private final Map<String, Consumer<byte[]>> receivers = new HashMap<>();
@@ -43,6 +46,11 @@ public final class MemoryNetwork {
       @Override
       public void onHangUp(Consumer<byte[]> listener) {
         lastWords.put(address, listener);
+      }
+
+      @Override
+      public void doubt(String peer) {
+        doubted.add(peer);
       }
 
       @Override

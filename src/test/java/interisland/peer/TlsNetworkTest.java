@@ -106,7 +106,7 @@ class TlsNetworkTest {
         sender,
         receiver,
         () -> {
-          sender.doubt(address(receiver));
+          new Lanes(sender).forLog().doubt(address(receiver));
           return !lastWords.isEmpty();
         });
     received.clear();
