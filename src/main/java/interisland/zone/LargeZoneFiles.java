@@ -71,7 +71,7 @@ final class LargeZoneFiles {
       throws IOException {
     NavigableMap<Long, Shard> shards = new TreeMap<>();
     Base loaded = new Base(base, -1);
-    for (Shard shard : base.read(main, frames -> SavedZones.readShards(frames, base.parts()))) {
+    for (Shard shard : base.shards(main)) {
       shard.base = loaded;
       shards.put(shard.firstPlace(), shard);
     }

@@ -12,12 +12,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,11 +79,22 @@ record OwnFile(String name, long parts) {
     }
   }
 
-  <T> T read(Path main, Reading<T> reading) throws IOException {
+  /** Its shards, mapped. Only the operating system's own files can be. */
+  List<Shard> shards(Path main) throws IOException {
+    return main.getFileSystem().equals(FileSystems.getDefault())
+        ? Frames.map(beside(main), parts).stream().map(Shard::mapped).toList()
+        : read(main, frames -> SavedZones.readShards(frames, parts));
+  }
+
+  private Path beside(Path main) {
     if (!name.matches(PREFIX + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
       throw new MalformedException(main + " needs a file that is not beside it: " + name);
     }
-    Path file = main.resolveSibling(name);
+    return main.resolveSibling(name);
+  }
+
+  <T> T read(Path main, Reading<T> reading) throws IOException {
+    Path file = beside(main);
     try (InputStream stream = Files.newInputStream(file)) {
       return reading.from(new Frames.Reader(stream, file));
     } catch (EOFException e) {

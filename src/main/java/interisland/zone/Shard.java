@@ -4,8 +4,11 @@ import static interisland.zone.OffHeap.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import interisland.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Wire;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -60,6 +63,9 @@ final class Shard {
   /** Set by whichever thread saves or loads it. */
   volatile LargeZoneFiles.@Nullable Base base;
 
+  /** If set, the block is in a checkpoint's file, and takes no entries. */
+  private final Frames.@Nullable Mapped mapped;
+
   private final boolean secret;
   private final int slots;
   private final int capacity;
@@ -84,6 +90,7 @@ final class Shard {
   /** Copies a block that {@link ShardImage#pack} or {@link #save} made. */
   Shard(byte[] block, int length, boolean secret, OffHeap.Place place) {
     this.secret = secret;
+    mapped = null;
     depth = Wire.u32(block, 0);
     prefix = Wire.u32(block, 4);
     usedSlots = Wire.u32(block, 8);
@@ -96,9 +103,49 @@ final class Shard {
     MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, length);
   }
 
+  /** Reads a block where it lies, in its file or else in a copy of the shard's capacity. */
+  private Shard(MemorySegment block, Frames.@Nullable Mapped mapped) {
+    this.mapped = mapped;
+    secret = false;
+    depth = block.get(INT, 0);
+    prefix = block.get(INT, 4);
+    usedSlots = block.get(INT, 8);
+    slots = block.get(INT, 12);
+    capacity = block.get(INT, 16);
+    offsetMask = offsetMask(capacity);
+    packedEnd = Objects.checkIndex((int) block.byteSize(), capacity);
+    end = packedEnd;
+    address = block.address();
+  }
+
+  static Shard mapped(Frames.Mapped frame) {
+    return new Shard(frame.bytes(), frame);
+  }
+
+  boolean isMapped() {
+    return mapped != null;
+  }
+
+  /** A mapped shard in memory, with every slot and entry where it was. The copy is checked. */
+  Shard unmapped(OffHeap.Place place) {
+    Frames.Mapped frame = Objects.requireNonNull(mapped);
+    MemorySegment block = ALL.asSlice(OffHeap.allocate(capacity, place), packedEnd);
+    try {
+      frame.check(block.copyFrom(frame.bytes()));
+    } catch (MalformedException | InternalError e) {
+      OffHeap.free(block.address(), capacity, false);
+      throw new UncheckedIOException(new IOException(frame.file() + " changed under its map", e));
+    }
+    OffHeap.forget(frame.bytes());
+    Shard copy = new Shard(block, null);
+    copy.base = base;
+    return copy;
+  }
+
   /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
   private Shard(Shard old, int capacity, OffHeap.Place place) {
     this.capacity = capacity;
+    mapped = null;
     secret = old.secret;
     tagIndex = old.tagIndex;
     old.tagIndex = null;
@@ -352,7 +399,8 @@ final class Shard {
   boolean append(int found, long nameHash, Node entry, long version) {
     int size = entry.recordsTo();
     boolean fresh = found < 0;
-    if (size > capacity - end - MAX_APPEND_OVERHEAD
+    if (mapped != null
+        || size > capacity - end - MAX_APPEND_OVERHEAD
         || (fresh && usedSlots >= slots - slots / 5 - 1)) {
       return false;
     }
@@ -418,7 +466,7 @@ final class Shard {
   }
 
   void release() {
-    if (layouts.decrementAndGet() == 0) {
+    if (layouts.decrementAndGet() == 0 && mapped == null) {
       OffHeap.free(address, capacity, retired);
     }
   }
@@ -429,7 +477,7 @@ final class Shard {
 
   /** Notes that the table's writer has moved on, while a snapshot may yet read this. */
   void retire() {
-    if (!retired) {
+    if (!retired && mapped == null) {
       retired = true;
       OffHeap.retire(capacity);
     }
@@ -439,7 +487,9 @@ final class Shard {
   private int touchEntry(int word) {
     int offset = word & offsetMask;
     return ALL.get(JAVA_BYTE, address + offset)
-        + ALL.get(JAVA_BYTE, address + Math.min(offset + 60, capacity - 1));
+        + ALL.get(
+            JAVA_BYTE,
+            address + Math.min(offset + 60, (mapped == null ? capacity : packedEnd) - 1));
   }
 
   private int tagMask() {

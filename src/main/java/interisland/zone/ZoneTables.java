@@ -258,6 +258,10 @@ public final class ZoneTables implements ZoneEditor {
     freeze();
     for (SavedZones.Loaded zone : saved.zones()) {
       Name apex = zone.description().apex();
+      Tidier tidier = new Tidier(zone.contents().writer());
+      if (!tidier.isDone()) {
+        untidy.put(apex, tidier);
+      }
       requireNonNull(zones.get(apex.wire(), 0, apex.length())).savedAs = zone.savedAs();
     }
   }
@@ -277,7 +281,7 @@ public final class ZoneTables implements ZoneEditor {
     if (tidier.turn()) {
       requireNonNull(zones.get(apex.wire(), 0, apex.length())).moved(writer.freeze());
     }
-    return !Tidier.mayBeDue(writer);
+    return tidier.isDone();
   }
 
   private TableZones freeze() {

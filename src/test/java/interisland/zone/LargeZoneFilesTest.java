@@ -3,26 +3,28 @@ package interisland.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.jimfs.Jimfs;
 import interisland.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.store.Folders;
 import java.io.IOException;
-import java.nio.file.FileSystem;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
 
 class LargeZoneFilesTest {
@@ -31,7 +33,7 @@ class LargeZoneFilesTest {
   private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
   private static final Head HEAD = new Head(1, 2, new byte[] {3}, new byte[] {4});
 
-  private final FileSystem files = Jimfs.newFileSystem();
+  @TempDir private Path files;
   private final ZoneTables tables = new ZoneTables();
   private boolean deltas;
 
@@ -46,11 +48,6 @@ class LargeZoneFilesTest {
     tables.install(builder.finish(), INFO, HEAD);
   }
 
-  @AfterEach
-  void closeFiles() throws IOException {
-    files.close();
-  }
-
   @Test
   void anUnchangedZoneIsSharedWhileOthersChangeAndAfterALoad() throws IOException {
     Path first = save(tables, "first", null);
@@ -63,6 +60,30 @@ class LargeZoneFilesTest {
     Folders.delete(second);
     assertHolds(third, 1);
     assertThat(load(third).snapshot().confirmedAt("earth")).isEqualTo(77);
+  }
+
+  @Test
+  void aMappedZoneMovesIntoMemoryAndStillSharesItsFile() throws IOException {
+    Path first = save(tables, "first", null);
+    ZoneTables loaded = load(first);
+    TableZone zone = (TableZone) loaded.snapshot().get(APEX);
+    assertThat(zone.table().layout().shards()).allMatch(Shard::isMapped);
+    IntStream.range(0, 40).forEach(_ -> loaded.tidy());
+    assertThat(zone.table().layout().shards()).noneMatch(Shard::isMapped);
+    assertThat(Files.isSameFile(ownFile(first), ownFile(save(loaded, "second", first)))).isTrue();
+    Files.write(ownFile(first), new byte[0]);
+    assertThat(records(loaded).equals(records(tables))).isTrue();
+  }
+
+  @Test
+  void damageUnderAMapIsNeverCopied() throws IOException {
+    Path first = save(tables, "first", null);
+    ZoneTables loaded = load(first);
+    try (FileChannel file = FileChannel.open(ownFile(first), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(100), file.size() - 100);
+    }
+    assertThatThrownBy(() -> IntStream.range(0, 40).forEach(_ -> loaded.tidy()))
+        .hasMessageContaining("changed under its map");
   }
 
   @Test
@@ -196,7 +217,7 @@ class LargeZoneFilesTest {
   }
 
   private Path save(ZoneTables from, String name, @Nullable Path previous) throws IOException {
-    Path folder = Files.createDirectory(files.getPath(name));
+    Path folder = Files.createDirectory(files.resolve(name));
     from.save(folder.resolve("zones"), previous, deltas).run();
     return folder;
   }
