@@ -1,5 +1,6 @@
 package interisland.post;
 
+import interisland.state.Replica;
 import interisland.codec.ByteWriter;
 import interisland.link.Crate;
 import interisland.link.Sorter;
@@ -22,10 +23,12 @@ final class Circulars {
   /** A shorter body costs little more than a cover, and saves each last hop a second parcel. */
   private static final int WORTH_ENCLOSING_BYTES = 200;
 
+  private final Replica replica;
   private final Mail mail;
   private final Correspondents correspondents;
 
-  Circulars(Mail mail, Correspondents correspondents) {
+  Circulars(Replica replica, Mail mail, Correspondents correspondents) {
+    this.replica = replica;
     this.mail = mail;
     this.correspondents = correspondents;
   }
@@ -69,6 +72,8 @@ final class Circulars {
         body.length < WORTH_ENCLOSING_BYTES
             ? null
             : known.keyring().encrypt(occasion(heads.firstKey(), channel), pieces);
+    boolean once = text != null && replica.format() > 1;
+    long shared = once ? correspondents.bodies.keep(pieces, heads.size()) : 0;
     List<Crate.Addressee> sheets = new ArrayList<>();
     heads.forEach(
         (to, head) -> {
@@ -78,7 +83,10 @@ final class Circulars {
             sheet = mail.append(them, channel, join(head, body), true);
           } else {
             sheet = new Sheet.Cover(mail.append(them, channel, head, false), text.chain());
-            for (int i = 0; i < pieces.size(); i++) {
+            if (once) {
+              correspondents.bodies.append(them, channel, shared, pieces.size());
+            }
+            for (int i = 0; !once && i < pieces.size(); i++) {
               var _ = mail.append(them, channel, pieces.get(i), i == pieces.size() - 1);
             }
           }

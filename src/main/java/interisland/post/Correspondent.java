@@ -15,6 +15,10 @@ final class Correspondent {
     /** When the first unacknowledged piece became the first, or was last sent again. */
     public long stalledSince;
 
+    /** How many {@link SharedBodies} it holds. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public long shares;
+
     public long delivered;
     public Ranges received = new Ranges();
 

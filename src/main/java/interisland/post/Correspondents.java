@@ -17,6 +17,7 @@ final class Correspondents {
   private static final int OUTBOX = 4;
   private static final int INBOX = 5;
 
+  final SharedBodies bodies;
   private final Replica replica;
   private final Map<String, Correspondent> all = new TreeMap<>();
   private final Map<String, Correspondent> changed = new TreeMap<>();
@@ -24,6 +25,7 @@ final class Correspondents {
 
   Correspondents(Replica replica) {
     this.replica = replica;
+    bodies = new SharedBodies(replica.store());
   }
 
   void reload() {
@@ -103,6 +105,9 @@ final class Correspondents {
 
   /** Drops the letters of both directions. */
   void restart(Correspondent them, boolean outgoingRenewed) {
+    for (Post.Channel channel : Mail.CHANNELS) {
+      bodies.release(them, channel, them.on(channel).settled(), them.on(channel).next);
+    }
     replica.store().deletePrefix(key(OUTBOX, them).toBytes());
     restartIncoming(them, false);
     them.channels = freshStreams();

@@ -132,10 +132,8 @@ final class Mail {
     if (streams.unacknowledged.isEmpty()) {
       streams.stalledSince = replica.time();
     }
-    byte[] stored = new ByteWriter().u8(last ? 1 : 0).raw(bytes).toBytes();
-    replica.store().put(outboxKey(them, channel, streams.next), stored);
     streams.unacknowledged.add(streams.next);
-    return new Sheet.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes);
+    return putInOutbox(them, new Sheet.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }
 
   void resend(String to, Post.Channel channel, long from, long end) {
@@ -145,11 +143,25 @@ final class Mail {
     }
     for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
       for (long number = run.from(); number < run.to(); number++) {
-        byte[] stored = requireNonNull(replica.store().get(outboxKey(them, channel, number)));
-        byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
-        post(them, new Sheet.Piece(them.outgoingRenewed, channel, number, stored[0] == 1, bytes));
+        post(them, unacknowledged(them, channel, number));
       }
     }
+  }
+
+  /** A piece of a shared body enters the outbox only when it is sent again. */
+  private Sheet.Piece unacknowledged(Correspondent them, Post.Channel channel, long number) {
+    byte[] stored = replica.store().get(outboxKey(them, channel, number));
+    if (stored == null) {
+      return putInOutbox(them, correspondents.bodies.piece(them, channel, number));
+    }
+    byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
+    return new Sheet.Piece(them.outgoingRenewed, channel, number, stored[0] == 1, bytes);
+  }
+
+  private Sheet.Piece putInOutbox(Correspondent them, Sheet.Piece piece) {
+    byte[] stored = new ByteWriter().u8(piece.last() ? 1 : 0).raw(piece.bytes()).toBytes();
+    replica.store().put(outboxKey(them, piece.channel(), piece.number()), stored);
+    return piece;
   }
 
   void acknowledge(String island) {
@@ -332,6 +344,7 @@ final class Mail {
       }
       if (them.on(channel).settled() > settled) {
         them.on(channel).stalledSince = replica.time();
+        correspondents.bodies.release(them, channel, settled, them.on(channel).settled());
       }
     }
   }

@@ -93,7 +93,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new Correspondents(replica);
     this.mail = new Mail(replica, correspondents, this::topology, custody, this::offer);
-    this.circulars = new Circulars(mail, correspondents);
+    this.circulars = new Circulars(replica, mail, correspondents);
   }
 
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */

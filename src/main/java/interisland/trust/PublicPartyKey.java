@@ -50,7 +50,7 @@ public final class PublicPartyKey {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bytes);
+    return id; // it is asked for at each datagram
   }
 
   @Override

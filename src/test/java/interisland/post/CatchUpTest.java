@@ -45,6 +45,41 @@ class CatchUpTest {
   }
 
   @Test
+  void aDrainTakesAFewCommandsASecond() {
+    Conjunction run = new Conjunction(6, Noise.NONE, Noise.NONE, 3);
+    double seconds = run.catchUp();
+    assertThat((double) run.mars.commands / seconds).isLessThan(6);
+  }
+
+  @Test
+  void parcelsThatAreOnlyInMemoryStayWithTheOrbiter() {
+    Conjunction run = new Conjunction(7, Noise.NONE, Noise.NONE, 3);
+    run.space.run(OPENS + LIGHT_TIME - SECOND);
+    run.mars.loseMajority(10 * MINUTE);
+    run.space.run(2 * MINUTE);
+    long pieces = (long) Conjunction.LETTERS * Conjunction.LETTER_BYTES / Mail.PIECE_BYTES;
+    assertThat(run.orbiter.relay.parcels()).isGreaterThanOrEqualTo(pieces);
+    assertThat(run.catchUp()).isLessThan(11 * 60);
+  }
+
+  @Test
+  void bothEndsUpgradeInMidDrainAndLearnOfIt() {
+    Conjunction run = new Conjunction(8, loss(0.05, 50), loss(0.05, 50), 3);
+    run.earth.useFormat1();
+    run.mars.useFormat1();
+    run.space.run(OPENS + 30 * SECOND);
+    run.earth.upgrade();
+    run.space.run(LIGHT_TIME - 15 * SECOND);
+    run.mars.upgrade();
+    assertThat(run.catchUp()).isLessThan(75);
+    assertThat(run.mars.post().format("earth")).isEqualTo(2);
+    assertThat(run.earth.post().format("mars")).isOne();
+    run.space.run(3 * LIGHT_TIME);
+    assertThat(run.earth.post().format("mars")).isEqualTo(2);
+    assertThat(run.earth.status().heldParcels()).isZero();
+  }
+
+  @Test
   void whatTheLastHopLosesIsRepairedFromTheOrbiter() {
     Conjunction run = new Conjunction(3, Noise.NONE, loss(0.3, 1), 1);
     run.space.run(OPENS + LIGHT_TIME + 20 * SECOND);

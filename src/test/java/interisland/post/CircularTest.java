@@ -1,5 +1,6 @@
 package interisland.post;
 
+import interisland.store.Keyspace;
 import static interisland.post.Conjunction.loss;
 import static interisland.post.Space.DAY;
 import static interisland.post.Space.HOUR;
@@ -125,6 +126,37 @@ class CircularTest {
     fan.write(1, size);
     fan.allRead(1, 15 * SECOND);
     assertThat(fan.space.direction("hub", "r").largest).isLessThanOrEqualTo(1460);
+  }
+
+  @Test
+  void theSourceKeepsOneBodyForAllAndNoneOnceAllHaveIt() {
+    Fan fan = new Fan(30);
+    fan.space.setDown("r", "o7", true);
+    fan.space.setDown("s", "o7", true);
+    fan.write(5, SIZE);
+    fan.space.run(100);
+    assertThat(stored(fan.hub)).as("in custody, and to send again").isLessThan(5 * SIZE * 5 / 2);
+    fan.space.run(20 * SECOND);
+    assertThat(stored(fan.hub)).isGreaterThan(5 * SIZE);
+    fan.space.setDown("r", "o7", false);
+    fan.allRead(5, 10 * MINUTE);
+    fan.space.run(10 * MINUTE);
+    assertThat(stored(fan.hub)).isLessThan(SIZE / 4);
+  }
+
+  private static long stored(Island island) {
+    long[] bytes = {0};
+    island
+        .gateways
+        .getFirst()
+        .store
+        .scanPrefix(
+            new byte[] {(byte) Keyspace.POST.code()},
+            (key, value) -> {
+              bytes[0] += key.length + value.length;
+              return true;
+            });
+    return bytes[0];
   }
 
   @Test

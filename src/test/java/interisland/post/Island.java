@@ -1,5 +1,6 @@
 package interisland.post;
 
+import interisland.state.Formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.consensus.ReplicatedLog;
@@ -130,6 +131,21 @@ final class Island {
     gateways.add(gateways.removeFirst());
     leader = null;
     raft.schedule(ELECTION_MS, () -> leader = gateways.getFirst());
+  }
+
+  void useFormat1() {
+    gateways.forEach(gateway -> Formats.lower(gateway.state));
+  }
+
+  /** Every gateway does so between the same two commands. */
+  void upgrade() {
+    gateways.forEach(gateway -> gateway.host.execute(() -> Formats.raise(gateway.state)));
+  }
+
+  /** Nothing commits for this long. */
+  void loseMajority(long millis) {
+    leader = null;
+    raft.schedule(millis, () -> leader = gateways.getFirst());
   }
 
   void destroy() {
