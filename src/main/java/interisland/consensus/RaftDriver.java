@@ -206,7 +206,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   /** See {@link Followers#appliedByMajority}. */
   long appliedByMajority() {
-    return appliedByMajority;
+    // No follower is heard again once the last has been removed.
+    boolean alone = state.committedGroupMembers().getVotingMembers().size() == 1;
+    return alone ? Long.MAX_VALUE : appliedByMajority;
   }
 
   private void heard(Member follower, Followers.Fitness fitness) {
