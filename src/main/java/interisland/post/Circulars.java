@@ -1,10 +1,10 @@
 package interisland.post;
 
-import interisland.state.Replica;
 import interisland.codec.ByteWriter;
 import interisland.link.Crate;
 import interisland.link.Sorter;
 import interisland.link.Topology;
+import interisland.state.Replica;
 import interisland.trust.Chain;
 import java.util.ArrayList;
 import java.util.List;

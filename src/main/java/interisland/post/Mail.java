@@ -133,7 +133,8 @@ final class Mail {
       streams.stalledSince = replica.time();
     }
     streams.unacknowledged.add(streams.next);
-    return putInOutbox(them, new Sheet.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
+    return putInOutbox(
+        them, new Sheet.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }
 
   void resend(String to, Post.Channel channel, long from, long end) {

@@ -1,11 +1,11 @@
 package interisland.post;
 
-import interisland.link.Ranges;
-import interisland.link.Custody;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
+import interisland.link.Custody;
+import interisland.link.Ranges;
 import interisland.store.Keyspace;
 import interisland.store.Store;
 import java.util.ArrayList;

@@ -71,6 +71,8 @@ class CatchUpTest {
     run.earth.upgrade();
     run.space.run(LIGHT_TIME - 15 * SECOND);
     run.mars.upgrade();
+    run.space.run(SECOND);
+    assertThat(run.mars.post().format("earth")).isOne();
     assertThat(run.catchUp()).isLessThan(75);
     assertThat(run.mars.post().format("earth")).isEqualTo(2);
     assertThat(run.earth.post().format("mars")).isOne();

@@ -1,6 +1,5 @@
 package interisland.post;
 
-import interisland.store.Keyspace;
 import static interisland.post.Conjunction.loss;
 import static interisland.post.Space.DAY;
 import static interisland.post.Space.HOUR;
@@ -21,6 +20,7 @@ import interisland.link.Crate;
 import interisland.link.Parcel;
 import interisland.post.Post.Channel;
 import interisland.post.Space.Hours;
+import interisland.store.Keyspace;
 import interisland.trust.Keyring;
 import java.util.ArrayList;
 import java.util.Arrays;

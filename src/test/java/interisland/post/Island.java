@@ -1,11 +1,12 @@
 package interisland.post;
 
-import interisland.state.Formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.consensus.Member;
 import interisland.consensus.ReplicatedLog;
 import interisland.health.Alarms;
 import interisland.state.Command;
+import interisland.state.Formats;
 import interisland.state.IslandState;
 import interisland.state.Subject;
 import interisland.store.Keyspace;
@@ -309,6 +310,12 @@ final class Island {
     @Override
     public Role role() {
       return equals(leader) ? Role.LEADER : Role.FOLLOWER;
+    }
+
+    /** Never the voters, so that only a test raises the format. */
+    @Override
+    public List<Member> votersIfAllRead(int format) {
+      return List.of(new Member("other", "other:1"));
     }
 
     @Override
