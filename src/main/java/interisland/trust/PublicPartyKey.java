@@ -45,7 +45,7 @@ public final class PublicPartyKey {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PublicPartyKey key && Arrays.equals(bytes, key.bytes);
+    return other instanceof PublicPartyKey key && id == key.id && Arrays.equals(bytes, key.bytes);
   }
 
   @Override
