@@ -673,6 +673,89 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Resolvers"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/names:
+    get:
+      summary: List names held on demand, a page at a time
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: under, in: query, required: true, schema: {type: string}, description: "The names at and below this one."}
+        - {name: absent, in: query, schema: {type: boolean}, description: "Only those that do not exist."}
+        - {name: from, in: query, schema: {type: string}, description: "The last page's next. A page may be empty."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next: {type: [string, "null"]}
+                  names:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        zone: {type: string}
+                        verdict: {type: string}
+                        used: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/names/drop:
+    post:
+      summary: Stop holding names
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: under, in: query, required: true, schema: {type: string}, description: "The names at and below this one."}
+        - {name: absent, in: query, schema: {type: boolean}, description: "Only those that do not exist."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dropped: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/overrides:
+    get:
+      summary: List overrides
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  overrides: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/overrides/set:
+    post:
+      summary: Override a name on this island
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      requestBody:
+        description: "Its records as text, or none to end the override."
+        content:
+          application/json:
+            schema: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  overrides: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/preload:
     post:
       summary: Fetch names without tickets
@@ -787,12 +870,13 @@ components:
         serial: {type: integer}
         stale: {type: boolean}
     Pending:
-      description: "expected_at is null if the plan has no route."
+      description: "expected_at is null if the plan has no route, or with link_silent if the link is known not to work."
       type: object
       properties:
         status: {type: string}
         ticket: {type: string}
         expected_at: {type: [string, "null"]}
+        link_silent: {type: boolean}
         name: {type: string}
         type: {type: string}
     Applied:

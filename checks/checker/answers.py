@@ -16,6 +16,7 @@ from checker.workload import held_whole, step_of, zone_of
 LATE_S = 0.05
 TICKS_PER_S = 10
 NOT_READY, STALE_ANSWER, STALE_NXDOMAIN, NO_AUTHORITY = 14, 3, 19, 22
+NOT_SUPPORTED = 21
 PENDING = re.compile(r"pending ticket=(\w+) expected=\S+")
 STALE = re.compile(r"stale age=(\d+)s")
 
@@ -140,8 +141,12 @@ class Reader:
                 return "refused"
         if reply.flags & dns.TRUNCATED:
             return "truncated"
+        referral = [each for each in reply.others if each[2] == "NS" and each[0] not in ORIGINS]
+        # A query that asks for recursion gets a referral as SERVFAIL, with the cause.
+        notes = [each for each in notes if not referral or each[0] != NOT_SUPPORTED]
         if (
             reply.rcode == dns.SERVFAIL
+            and not referral
             and notes
             and not held_whole(self.islands[node], zone_of(name))
         ):
@@ -151,7 +156,7 @@ class Reader:
                 return "pending"
             if code in (0, None):
                 return "miss refused"
-        if reply.rcode not in (dns.NOERROR, dns.NXDOMAIN):
+        if reply.rcode not in (dns.NOERROR, dns.SERVFAIL if referral else dns.NXDOMAIN):
             add("P8 a lookup failed for no stated cause", node, sent, name, reply)
             return "failed"
         absent = reply.rcode == dns.NXDOMAIN
@@ -161,7 +166,6 @@ class Reader:
             if not age or int(age[1]) < STALE_AFTER_S or not right_code:
                 add("P8 a stale mark is wrong", node, sent, name, reply)
         serials = {each[0]: int(each[3]) for each in reply.others if each[2] == "SOA"}
-        referral = [each for each in reply.others if each[2] == "NS" and each[0] not in ORIGINS]
         records = [dns.text(each) for each in reply.answers + referral]
         self.answer(node, sent, got, name, kind, absent, records, serials, bool(notes))
         return "stale" if notes else "answered"

@@ -45,6 +45,8 @@ final class Commands {
           SecondaryCommands.class,
           ResolverCommand.class,
           PreloadCommand.class,
+          NamesCommand.class,
+          OverrideCommand.class,
           CheckCommand.class,
           InitCommand.class,
           FormCommand.class,

@@ -87,6 +87,12 @@ public final class LocalZones {
     return Stream.of(forward, four, six).flatMap(some -> some);
   }
 
+  static Rr soa(Name apex, int ttl) {
+    ByteWriter data = new ByteWriter().raw(LOCALHOST.wire()).raw(Name.of("nobody.invalid.").wire());
+    data.u32(1).u32(3600).u32(1200).u32(604_800).u32(ttl);
+    return new Rr(apex, Type.SOA, ttl, data.toBytes());
+  }
+
   private static Zones build() {
     byte[] four = InetAddress.ofLiteral("127.0.0.1").getAddress();
     byte[] six = InetAddress.ofLiteral("::1").getAddress();
@@ -99,12 +105,10 @@ public final class LocalZones {
             new Rr(below, Type.AAAA, TTL_S, six),
             new Rr(Name.of("1.0.0.127.in-addr.arpa."), Type.PTR, TTL_S, LOCALHOST.wire()),
             new Rr(Name.of(LOOPBACK_6 + ".ip6.arpa."), Type.PTR, TTL_S, LOCALHOST.wire()));
-    ByteWriter soa = new ByteWriter().raw(LOCALHOST.wire()).raw(Name.of("nobody.invalid.").wire());
-    soa.u32(1).u32(3600).u32(1200).u32(604_800).u32(TTL_S);
     ZoneTables tables = new ZoneTables();
     for (Name apex : apexes().map(Name::of).toList()) {
       ZoneBuilder builder = new ZoneBuilder(apex);
-      builder.add(new Rr(apex, Type.SOA, TTL_S, soa.toBytes()));
+      builder.add(soa(apex, TTL_S));
       builder.add(new Rr(apex, Type.NS, TTL_S, LOCALHOST.wire()));
       loopback.stream().filter(record -> record.owner().isWithin(apex)).forEach(builder::add);
       tables.install(

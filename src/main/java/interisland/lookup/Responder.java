@@ -34,6 +34,7 @@ public final class Responder {
   static final int MAX_TEXT_BYTES = 220;
 
   private static final byte[] OUTSIDE = text("the name is in no island's zones");
+  private static final byte[] DELEGATED = text("delegated to servers that no island can ask");
   private static final byte[] TOO_LARGE = text("the answer is larger than a DNS message");
 
   private final Walk walk;
@@ -142,9 +143,13 @@ public final class Responder {
   private Outcome reply(Query query, Status status) {
     int flags = available(query) | (walk.isAuthoritative() ? ReplyWriter.AA : 0);
     int rcode =
-        status == Status.NXDOMAIN
-            ? Rcode.NXDOMAIN
-            : status == Status.TOO_LONG ? Rcode.YXDOMAIN : Rcode.NOERROR;
+        switch (status) {
+          case NXDOMAIN -> Rcode.NXDOMAIN;
+          case TOO_LONG -> Rcode.YXDOMAIN;
+          // A stub would take a referral for a denial.
+          case REFERRAL -> (query.flags & Query.RD) == 0 ? Rcode.NOERROR : Rcode.SERVFAIL;
+          default -> Rcode.NOERROR;
+        };
     if (!write(query, flags, rcode, true)
         && !(status == Status.REFERRAL && write(query, flags, rcode, false))) {
       if (query.tcp) {
@@ -175,6 +180,9 @@ public final class Responder {
                 ? ExtendedErrorCodeOption.STALE_NXDOMAIN_ANSWER
                 : ExtendedErrorCodeOption.STALE_ANSWER,
             staleText());
+      }
+      if (rcode == Rcode.SERVFAIL) {
+        out.extendedError(ExtendedErrorCodeOption.NOT_SUPPORTED, DELEGATED);
       }
     } else if (walk.isStale()) {
       out.note(staleText());

@@ -32,6 +32,7 @@ final class Walk {
   private final boolean inFormat1;
   private final Link first = new Link();
   private final List<Zone> zonesRead = new ArrayList<>();
+  private final byte[] scratch = new byte[Name.MAX_BYTES];
   private Link[] links = {first};
   private int count;
   private Status status = Status.REFUSED;
@@ -66,14 +67,24 @@ final class Walk {
   Status run(Zones zones, int type, boolean acrossZones, boolean everySet, long now) {
     count = 1;
     staleAgeMs = -1;
+    Zone overrides = zones.get(Overrides.APEX);
     Status ended = null;
     while (ended == null) {
       Link link = last();
-      Zone zone = zoneFor(zones, link, type);
+      boolean overridden = overrides != null && Overrides.find(overrides, link, scratch);
+      Zone zone = overridden ? overrides : zoneFor(zones, link, type);
       if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
         ended = Status.OK;
+      } else if (overridden) {
+        note(requireNonNull(zone), link);
+        ended = select(link, type, everySet);
+      } else if (zone != null && zone.equals(overrides)) {
+        ended = count == 1 ? Status.REFUSED : Status.OK;
       } else if (zone != null) {
         ended = read(zone, link, type, everySet);
+        if (ended == Status.REFERRAL && acrossZones && !inFormat1) {
+          ended = resolveBelowCut(zones, zone, link, type, everySet);
+        }
       } else if (isUnlisted(zones, link)) {
         ended = Status.MISS;
       } else {
@@ -240,16 +251,31 @@ final class Walk {
     if (kind == null) {
       return Status.MISS;
     }
-    link.zone = zone;
-    if (!zonesRead.contains(zone)) {
-      zonesRead.add(zone);
-    }
+    note(zone, link);
     return switch (kind) {
       case EXISTS -> readRecords(zone, link, type, everySet);
       case ABSENT -> Status.NXDOMAIN;
       case DELEGATED -> readCut(link, type);
       case REDIRECTED -> redirect(link, type);
     };
+  }
+
+  private void note(Zone zone, Link link) {
+    link.zone = zone;
+    if (!zonesRead.contains(zone)) {
+      zonesRead.add(zone);
+    }
+  }
+
+  /** A resolver that does not know the delegating zone denies every name, so that is no answer. */
+  private @Nullable Status resolveBelowCut(
+      Zones zones, Zone zone, Link link, int type, boolean everySet) {
+    Zone resolver = Delegations.resolverOf(zones, zone, link.toName());
+    if (resolver == null) {
+      return Status.REFERRAL;
+    }
+    Kind kind = find(resolver, link);
+    return read(kind == null || kind == Kind.EXISTS ? resolver : zone, link, type, everySet);
   }
 
   private @Nullable Status readRecords(Zone zone, Link link, int type, boolean everySet) {
@@ -264,6 +290,10 @@ final class Walk {
       }
       return Status.OK;
     }
+    return select(link, type, everySet);
+  }
+
+  private @Nullable Status select(Link link, int type, boolean everySet) {
     if ((type == Type.ANY && everySet) ? link.selectAll() : link.select(type)) {
       return Status.OK;
     }

@@ -4,6 +4,7 @@ import interisland.access.Access;
 import interisland.admin.DirectoryRoutes;
 import interisland.admin.FeedRoutes;
 import interisland.admin.HealthWatch;
+import interisland.admin.NameRoutes;
 import interisland.admin.OutsideRoutes;
 import interisland.admin.UpstreamRoutes;
 import interisland.admin.ZoneRoutes;
@@ -60,6 +61,7 @@ final class Api {
         new FeedRoutes(island, gateway.fence()),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access),
+        new NameRoutes(island, gateway.fence()),
         new OutsideRoutes(island, gateway.fence()),
         new DnsQueryRoutes(gateway.answerer()),
         new ContactRoutes(island.state(), island.directory()),

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
-import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
@@ -34,7 +33,6 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
-  private static final int UDP_BYTES = 1232;
   private static final int RECORD_OVERHEAD_BYTES = 8;
 
   /**
@@ -90,7 +88,8 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
           part.records.stream()
               .mapToInt(record -> record.data().length + RECORD_OVERHEAD_BYTES)
               .sum();
-      if (part.absent || part.isAlias()) {
+      // Some servers deny a whole name for a type that it lacks (RFC 4074), so that is no data.
+      if (part.isAlias()) {
         failures.put(type, "its replies about the name disagree");
       } else if (bytes + size > MAX_VERDICT_BYTES) {
         failures.put(type, "the name has over " + (MAX_VERDICT_BYTES >> 10) + " KiB of records");
@@ -109,8 +108,7 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
   private CompletableFuture<Part> ask(int type) {
     Message query = client.newQuery(name, type);
     query.getHeader().setFlag(Flags.RD);
-    query.addRecord(new OPTRecord(UDP_BYTES, 0, 0), Section.ADDITIONAL);
-    return client.ask(way.resolver(), query).thenApply(reply -> read(reply, type));
+    return client.askWithEdns(way.resolver(), query).thenApply(reply -> read(reply, type));
   }
 
   private Part read(Message reply, int type) {

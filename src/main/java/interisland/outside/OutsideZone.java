@@ -7,6 +7,7 @@ import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.lookup.Delegations;
 import interisland.partial.Partials;
 import interisland.partial.Turn;
 import interisland.state.Replica;
@@ -30,7 +31,6 @@ import org.xbill.DNS.Type;
  * is failing. The state loop owns it.
  */
 final class OutsideZone {
-  private static final Name SOA_NAME = Name.of("interisland.invalid.");
   private static final int SOA_EXPIRE_S = 1_209_600;
 
   /**
@@ -194,7 +194,8 @@ final class OutsideZone {
 
   private static Rr soa(WayOut way, int serial) {
     int ttl = way.minTtlS();
-    ByteWriter data = new ByteWriter().raw(SOA_NAME.wire()).raw(SOA_NAME.wire());
+    byte[] server = Delegations.RESOLVER_SERVER.wire();
+    ByteWriter data = new ByteWriter().raw(server).raw(server);
     return new Rr(
         way.apex(),
         Type.SOA,

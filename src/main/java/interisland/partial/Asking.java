@@ -191,7 +191,7 @@ final class Asking {
       return;
     }
     Post.Channel channel = bulk ? Post.Channel.BULK : Post.Channel.REQUEST;
-    Runnable send = () -> post.send(island, channel, origin.writeLetter(maxBytes, format, bulk));
+    Runnable send = () -> post.send(island, channel, origin.writeLetter(maxBytes, format));
     if (fillsLetter(origin)) {
       stride.slice(replica, send);
     } else {

@@ -147,10 +147,12 @@ final class Origin {
   }
 
   /** Takes queued requests for one letter in the format that the origin reads. */
-  byte[] writeLetter(int maxBytes, int format, boolean bulk) {
+  byte[] writeLetter(int maxBytes, int format) {
     ByteWriter letter = Request.startLetter(format, Math.max(1, replica.time()));
     long sent = requestsSent(store);
     int names = 0;
+    // A letter is read only once it is whole, so even in one lane light requests have their own.
+    boolean heavy = unsent.hasNext(true, 2);
     do {
       Request request = unsent.take();
       if (request.kind() == Request.Kind.ASK) {
@@ -163,9 +165,7 @@ final class Origin {
         sent++;
       }
       letter.raw((format == 1 ? request.withoutTurn() : request).toBytes());
-    } while (++names < NAMES_PER_LETTER
-        && letter.size() < maxBytes
-        && unsent.hasNext(bulk, format));
+    } while (++names < NAMES_PER_LETTER && letter.size() < maxBytes && unsent.hasNext(heavy, 2));
     store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
     return letter.toBytes();
   }

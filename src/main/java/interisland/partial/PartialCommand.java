@@ -2,6 +2,7 @@ package interisland.partial;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.state.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,12 @@ public sealed interface PartialCommand extends Command<Boolean> {
 
   /** Queues more of the names that must be asked for again. */
   record AskAgain(String origin) implements PartialCommand {}
+
+  /** Lets go of held names, on an operator's order. */
+  record Drop(List<HeldName> names) implements PartialCommand {}
+
+  /** See {@link interisland.lookup.Overrides#set}. */
+  record SetOverride(Name name, List<Rr> records) implements PartialCommand {}
 
   /** Starts to follow an origin's zone list. */
   record Follow(String origin) implements PartialCommand {}

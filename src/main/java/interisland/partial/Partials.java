@@ -2,12 +2,15 @@ package interisland.partial;
 
 import interisland.codec.ByteReader;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.feed.Feeds;
 import interisland.ledger.Ledger;
 import interisland.lookup.Answer;
+import interisland.lookup.Delegations;
 import interisland.lookup.Expectation;
 import interisland.lookup.LocalZones;
 import interisland.lookup.Lookup;
+import interisland.lookup.Overrides;
 import interisland.partial.PartialCommand.HeldName;
 import interisland.post.Post;
 import interisland.state.Chore;
@@ -84,6 +87,7 @@ public final class Partials implements Subject<PartialCommand> {
   private static final long ALARM_PAUSE_MS = 5000;
 
   private final Replica replica;
+  private final Post post;
   private final Expectations expectations;
   private final ZoneLists lists;
   private final Holdings holdings;
@@ -115,6 +119,7 @@ public final class Partials implements Subject<PartialCommand> {
 
   public Partials(Replica replica, Ledger ledger, Post post, ZoneLists lists) {
     this.replica = replica;
+    this.post = post;
     expectations = new Expectations(replica, post);
     this.lists = lists;
     holdings = new Holdings(replica.store());
@@ -194,15 +199,21 @@ public final class Partials implements Subject<PartialCommand> {
   private @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn, boolean newWaiter) {
     Zones zones = replica.zones().snapshot();
     Name anchor = anchor(zones, name, type);
-    Zone zone = zones.enclosing(anchor);
+    Zone zone = source(zones, anchor);
     String island = islandOf(zones, anchor);
     if (island == null) {
+      return null;
+    }
+    boolean own = island.equals(replica.island());
+    if (!own && !Objects.equals(zone, zones.enclosing(anchor)) && post.format(island) == 1) {
+      // That origin would only repeat the delegation.
+      listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
     }
     if (!confirm && isWithheld(zone, name)) {
       return new Fetch(island);
     }
-    if (zone != null && island.equals(replica.island())) {
+    if (zone != null && own) {
       if (zone.whole() || resolver.wanted(zone.apex(), name, turn)) {
         return new Fetch(island);
       }
@@ -227,11 +238,19 @@ public final class Partials implements Subject<PartialCommand> {
     Name anchor = anchor(zones, name, type);
     String island = islandOf(zones, anchor);
     Origin origin = island == null ? null : asking.find(island);
-    Zone zone = zones.enclosing(anchor);
+    Zone zone = source(zones, anchor);
     if (replica.island().equals(island)) {
       return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
     }
     return isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
+  }
+
+  /** The zone that a missing name must come into. */
+  private @Nullable Zone source(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    boolean shown = zone != null && !zone.info().withheld() && replica.format() > 1;
+    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
+    return resolver == null ? zone : resolver;
   }
 
   /** The name is here, and shows as soon as its zone has caught up. */
@@ -347,7 +366,9 @@ public final class Partials implements Subject<PartialCommand> {
    */
   public void restored() {
     for (Zone zone : replica.zones().snapshot().all()) {
-      if (!zone.whole() && !zone.info().origin().equals(replica.island())) {
+      if (zone.apex().equals(Overrides.APEX)) {
+        Overrides.advance(replica.zones(), replica.time());
+      } else if (!zone.whole() && !zone.info().origin().equals(replica.island())) {
         replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
       }
     }
@@ -398,6 +419,12 @@ public final class Partials implements Subject<PartialCommand> {
           answering.answer(
               answer.island(), resolver, writer -> writer.writeInBulk(answer.maxBytes()));
       case PartialCommand.Mark _ -> subscriptions.markMore();
+      case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
+      case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
+        boolean changed = Overrides.set(replica.zones(), name, records, replica.time());
+        listeners.forEach(listener -> listener.arrived(name, Arrival.OTHER));
+        return changed;
+      }
       case PartialCommand.Follow follow -> lists.follow(asking.origin(follow.origin()).island);
       case PartialCommand.AskAgain again -> asking.askMoreAgain(again.origin());
       case PartialCommand.BeginSweep begin -> answering.beginSweep(begin);
@@ -414,14 +441,20 @@ public final class Partials implements Subject<PartialCommand> {
     for (HeldName held : review.idle()) {
       Holdings.Holding holding = holdings.get(held);
       if (holding != null && now - holding.usedAt() > Holdings.IDLE_MS) {
-        // The name stays, and stays current, until the origin's reply drops it.
         holdings.put(held, holding.origin(), now);
-        if (!holding.origin().equals(replica.island())) {
-          asking.origin(holding.origin()).forget(held.apex(), held.name());
-        } else if (!subscriptions.isWatched(held.apex(), held.name())) {
-          resolver.unused(held.apex(), held.name());
-        }
+        letGo(held, false);
       }
+    }
+  }
+
+  /** Another island's name stays, and stays current, until its origin's reply drops it. */
+  private void letGo(HeldName held, boolean evenIfWatched) {
+    Holdings.Holding holding = holdings.get(held);
+    if (holding != null && !holding.origin().equals(replica.island())) {
+      asking.origin(holding.origin()).forget(held.apex(), held.name());
+    } else if (holding != null
+        && (evenIfWatched || !subscriptions.isWatched(held.apex(), held.name()))) {
+      resolver.unused(held.apex(), held.name());
     }
   }
 

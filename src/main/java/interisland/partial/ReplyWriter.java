@@ -3,6 +3,7 @@ package interisland.partial;
 import interisland.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.lookup.LocalZones;
 import interisland.partial.Section.Item;
 import interisland.partial.Watches.State;
 import interisland.partial.Watches.Subscription;
@@ -194,7 +195,10 @@ final class ReplyWriter {
         subscriber.change(zone.apex(), served -> served.names++);
       }
       if (state == null || asked) {
-        tell(subscription, zone, state, asked, turn, depth);
+        // Below a delegation, it is the resolver's verdict that ends the wait.
+        boolean answers =
+            asked && (zone.apex().isRoot() || resolving(homes.getFirst(), name) == null);
+        tell(subscription, zone, state, answers, turn, depth);
       }
     }
   }
@@ -345,7 +349,22 @@ final class ReplyWriter {
         homes.add(zone);
       }
     }
+    Zone resolver = homes.isEmpty() ? null : resolving(homes.getFirst(), name);
+    if (resolver != null && !homes.contains(resolver)) {
+      homes.add(resolver);
+    }
     return homes;
+  }
+
+  /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */
+  private @Nullable Zone resolving(Zone zone, Name name) {
+    Zone root = format > 1 && !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
+    Verdict verdict = root == null ? null : zone.verdict(name);
+    return verdict != null
+            && verdict.kind() == Verdict.Kind.DELEGATED
+            && !LocalZones.covers(Name.ROOT, name)
+        ? root
+        : null;
   }
 
   /** A hidden zone's names belong to the zone above it. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
@@ -30,6 +31,8 @@ import org.xbill.DNS.TSIGRecord;
  * @param clock real time, which signatures carry
  */
 public record DnsClient(Dialer dialer, Clock clock) {
+  private static final int UDP_BYTES = 1232;
+
   public Message newQuery(Name name, int type) {
     Message query = new Message(dialer.newId());
     query.addRecord(
@@ -39,6 +42,17 @@ public record DnsClient(Dialer dialer, Clock clock) {
 
   /** Asks over UDP, and over TCP if the reply does not fit. NXDOMAIN is no error. */
   public CompletableFuture<Message> ask(Server server, Message query) {
+    return ask(server, query, null);
+  }
+
+  /** The same with EDNS, and again without it if the server cannot read that (RFC 6891, 7). */
+  public CompletableFuture<Message> askWithEdns(Server server, Message query) {
+    Message extended = query.clone();
+    extended.addRecord(new OPTRecord(UDP_BYTES, 0, 0), Section.ADDITIONAL);
+    return ask(server, extended, query);
+  }
+
+  private CompletableFuture<Message> ask(Server server, Message query, @Nullable Message plain) {
     Signed request = sign(server, query);
     boolean notifies = query.getHeader().getOpcode() == Opcode.NOTIFY;
     return dialer
@@ -46,6 +60,10 @@ public record DnsClient(Dialer dialer, Clock clock) {
         .thenCompose(
             bytes -> {
               Message reply = parse(bytes);
+              if (plain != null
+                  && (reply.getRcode() == Rcode.FORMERR || reply.getRcode() == Rcode.NOTIMP)) {
+                return ask(server, plain);
+              }
               if (!reply.getHeader().getFlag(Flags.TC)) {
                 request.check(reply, bytes);
                 return CompletableFuture.completedFuture(reply);

@@ -145,6 +145,24 @@ class OutsideTest {
   }
 
   @Test
+  void aResolverThatRejectsEdnsAndDeniesNamesForMissingTypesIsUnderstood() {
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getOPT() != null) {
+            reply = ScriptedDialer.reply(request, Rcode.FORMERR, List.of());
+          } else if (reply.getSection(Section.ANSWER).isEmpty()) {
+            reply.getHeader().setRcode(Rcode.NXDOMAIN);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "other.earth.", "none.earth.");
+    assertThat(status("other.earth.", Type.A)).isEqualTo(Status.OK);
+    assertThat(status("other.earth.", Type.AAAA)).isEqualTo(Status.NODATA);
+    assertThat(status("none.earth.", Type.AAAA)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
   void anAliasExistsThoughItsTargetDoesNot() {
     publish("alias.earth. 5 IN CNAME gone.earth.");
     fetch(mars, "alias.earth.");

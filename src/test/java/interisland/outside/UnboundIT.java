@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -85,6 +86,64 @@ class UnboundIT {
     }
   }
 
+  @Test
+  void delegatedNamesAreResolvedPrivateOnesStayAndAnOperatorOverridesListsAndDrops()
+      throws IOException {
+    try (StockServer unbound = new StockServer(RunningLab.folder("unbound-names"));
+        RunningLab lab = RunningLab.up("names", scenario(unbound))) {
+      serve(unbound, "192.0.2.1");
+      lab.nsupdate("earth-1", "earth.", "update add sub.earth. 60 NS ns.example.").ok();
+      for (String node : List.of("tharsis-1", "earth-2")) {
+        eventually(
+            () -> assertThat(lab.dig(node, "+short", "www.sub.earth.")).isEqualTo("192.0.2.7\n"));
+        eventually(
+            () -> assertThat(lab.dig(node, "no.sub.earth.")).contains("SERVFAIL", "delegated"));
+        assertThat(lab.dig(node, "+norecurse", "www.sub.earth."))
+            .contains("NOERROR", "ns.example.");
+        assertThat(lab.dig(node, "+dnssec", "-x", "10.1.2.3"))
+            .contains("NXDOMAIN")
+            .doesNotContain("flags: do");
+      }
+
+      eventually(
+          () -> assertThat(lab.dig("tharsis-1", "alias.example.", "AAAA")).contains("db8::1"));
+      assertThat(tharsis(lab, "override", "set", "Target.Example", "AAAA fd00::7").ok())
+          .contains("target.example. 300 IN AAAA fd00::7");
+      assertThat(lab.dig("tharsis-1", "+short", "alias.example.", "AAAA"))
+          .isEqualTo("target.example.\nfd00::7\n");
+      assertThat(lab.dig("earth-1", "+short", "target.example.", "AAAA")).contains("db8::1");
+      assertThat(lookUp(lab, "target.example.", "A").toString())
+          .contains("nodata", "override.invalid.");
+      assertThat(
+              tharsis(lab, "override", "set", "x.example", "CNAME a.example.", "A 10.0.0.1").err())
+          .contains("CNAME");
+      lab.command("lab", "kill", "tharsis-1").ok();
+      lab.restart("tharsis-1");
+      eventually(
+          () -> assertThat(lab.dig("tharsis-1", "target.example.", "AAAA")).contains("fd00::7"));
+      assertThat(tharsis(lab, "override", "remove", "target.example").ok())
+          .contains("No overrides");
+      assertThat(lab.dig("tharsis-1", "target.example.", "AAAA")).contains("db8::1");
+
+      eventually(() -> assertThat(lab.dig("tharsis-1", "junk.example.")).contains("NXDOMAIN"));
+      assertThat(tharsis(lab, "names", "list", "example.").ok())
+          .contains("junk.example.", "absent", "alias.example.")
+          .doesNotContain("sub.earth.");
+      assertThat(tharsis(lab, "names", "list", "--limit", "1").ok()).contains("There are more");
+      assertThat(tharsis(lab, "names", "drop", "example.", "--absent").ok())
+          .contains("dropped: 1.");
+      eventually(
+          () ->
+              assertThat(tharsis(lab, "names", "list").ok())
+                  .contains("alias.example.")
+                  .doesNotContain("junk.example.", "in-addr"));
+    }
+  }
+
+  private static Shell.Result tharsis(RunningLab lab, String... words) {
+    return lab.command(Stream.concat(Stream.of(words), Stream.of("--island", "tharsis")).toArray());
+  }
+
   private static String scenario(StockServer unbound) {
     return """
         speed = 20
@@ -127,6 +186,7 @@ class UnboundIT {
         local-data: "www.example. 1 LOC 52 0 0 N 4 0 0 E 0m"
         local-data: "alias.example. 1 CNAME target.example."
         local-data: "target.example. 1 AAAA 2001:db8::1"
+        local-data: "www.sub.earth. 1 A 192.0.2.7"
         local-data: "early.example. 1 A 192.0.2.9"
       %s
       remote-control:

@@ -72,6 +72,9 @@ record Reply(
           case Rcode.NXDOMAIN -> Status.NXDOMAIN;
           case Rcode.REFUSED -> Status.REFUSED;
           default -> {
+            if (authority == Type.NS) {
+              yield Status.REFERRAL;
+            }
             if (!text.startsWith(PENDING)) {
               throw new Violation(Invariant.NO_CRASH, "a lookup failed: " + message);
             }
