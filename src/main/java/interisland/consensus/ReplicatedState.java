@@ -114,7 +114,8 @@ final class ReplicatedState {
   /** Takes the effects that follow {@link #mark}, at which a stretch must just have ended. */
   void redo(Effects effects) {
     ByteReader in = effects.contents();
-    store.redo(in);
+    int from = in.skip(in.count(in.remaining()));
+    store.redo(effects.bytes(), from, in.position());
     machine.redo(in.raw(effects.start() + effects.length() - in.position()));
     mark = effects.to();
   }

@@ -1,7 +1,7 @@
 package interisland.consensus;
 
-import interisland.codec.ByteReader;
 import interisland.health.Refusal;
+import interisland.store.NotedWrites;
 import interisland.store.Store;
 import java.nio.file.Path;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -23,9 +23,10 @@ final class SwappableStore implements Store {
     return noted;
   }
 
-  /** See {@link NotedWrites#redo}. These writes are not noted again. */
-  void redo(ByteReader in) {
-    NotedWrites.redo(in, store());
+  /** These writes are not noted again. */
+  @Override
+  public void redo(byte[] writes, int from, int to) {
+    store().redo(writes, from, to);
   }
 
   /** Closes the old store once its readers have left. */

@@ -28,9 +28,6 @@ final class PendingWrites {
   /** A batch as RocksDB logs it: 8 bytes for its own use, a count, and the tagged writes. */
   private static final int BATCH_HEADER_BYTES = 12;
 
-  private static final int DELETE_TAG = 0;
-  private static final int PUT_TAG = 1;
-
   /** A null value is a deletion. Writes are equal, and are ordered, by their keys alone. */
   static final class Write implements Comparable<Write> {
     private final byte[] key;
@@ -118,6 +115,19 @@ final class PendingWrites {
     database.deleteRange(options, from, to);
   }
 
+  synchronized void redo(byte[] noted, int from, int to) throws RocksDBException {
+    flush();
+    Arrays.fill(recent, null);
+    ByteWriter out = beginBatch(NotedWrites.count(noted, from, to), to - from);
+    try (WriteBatch batch = new WriteBatch(out.raw(noted, from, to - from).finish())) {
+      database.write(options, batch);
+    }
+  }
+
+  private static ByteWriter beginBatch(int count, int bytes) {
+    return new ByteWriter(BATCH_HEADER_BYTES + bytes).u64(0).u32(Integer.reverseBytes(count));
+  }
+
   /** The key's latest write, or null if the database must be asked. */
   synchronized @Nullable Write get(byte[] key) {
     Write wanted = new Write(key);
@@ -147,11 +157,10 @@ final class PendingWrites {
 
   /** One native call takes the whole batch, in place of one for each write. */
   private byte[] serialize(Write[] sorted) {
-    ByteWriter out = new ByteWriter(BATCH_HEADER_BYTES + bytes + 4 * sorted.length);
-    out.u64(0).u32(Integer.reverseBytes(sorted.length));
+    ByteWriter out = beginBatch(sorted.length, bytes + 4 * sorted.length);
     for (Write write : sorted) {
       byte[] value = write.value;
-      out.u8(value == null ? DELETE_TAG : PUT_TAG).sized(write.key);
+      out.u8(value == null ? NotedWrites.DELETE : NotedWrites.PUT).sized(write.key);
       if (value != null) {
         out.sized(value);
       }

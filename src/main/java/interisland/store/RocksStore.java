@@ -158,6 +158,12 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void redo(byte[] writes, int from, int to) {
+    filters.clear();
+    run(() -> pending.redo(writes, from, to));
+  }
+
+  @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
     runFlushed(
         () -> {

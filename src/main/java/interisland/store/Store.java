@@ -32,6 +32,11 @@ public interface Store extends AutoCloseable {
   /** Visits keys and values in order, up to and not including {@code to}, while it returns true. */
   void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
+  /** Makes the {@link NotedWrites} that lie between two places in an array. */
+  default void redo(byte[] writes, int from, int to) {
+    NotedWrites.redoEach(writes, from, to, this);
+  }
+
   void sync();
 
   /** Writes a durable copy into a new folder, which {@link Disk#openCopy} opens. */
