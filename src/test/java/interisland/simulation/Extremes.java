@@ -20,7 +20,7 @@ final class Extremes {
       Set.of(Type.SOA, Type.NS, Type.CNAME, Type.DNAME, Type.DS, Type.RRSIG, Type.DNSKEY);
 
   private static final int PRIVATE_TYPE = 65280;
-  private static final int LARGEST_DATA = 65_000;
+  private static final int LARGEST_DATA = 64_000;
   private static final int NAMES_UNDER_WILDCARD = 600;
   private static final long CHURN_MS = 300;
   private static final long PATIENCE_MS = 100_000;
@@ -66,15 +66,16 @@ final class Extremes {
   /** Names just under the limit of a verdict, and an apex that has two, asked for together. */
   void largeNames() {
     converge();
-    offer(List.of(blob(name("large"), PRIVATE_TYPE, random.nextInt(9000, 20_000))));
+    offer(List.of(blob(name("large"), PRIVATE_TYPE, random.nextInt(25_000, LARGEST_DATA))));
     offer(blobs(zone.apex, 8));
     parent(zone).ifPresent(parent -> offer(parent, delegation()));
-    world.run(1000);
-    world.space.cutOff(zone.origin, true);
-    askEverywhere(name("large"));
-    askEverywhere(zone.apex);
-    world.run(1000);
-    world.space.cutOff(zone.origin, false);
+    converge();
+    requireTaken(zone.apex);
+    // Requests that closely follow another wait, and so share a message.
+    for (Name asked : List.of(name("first"), name("large"), zone.apex)) {
+      askEverywhere(asked);
+      world.run(60);
+    }
   }
 
   /** A wildcard changes faster than a link can carry every name under it, and a host misses. */
@@ -83,6 +84,7 @@ final class Extremes {
     churn();
     IntStream.range(0, NAMES_UNDER_WILDCARD).forEach(i -> askEverywhere(name("n" + i + ".hot")));
     converge();
+    requireTaken(name("*.hot"));
     for (int i = 0; i < 10; i++) {
       churn();
     }
@@ -100,6 +102,13 @@ final class Extremes {
     if (waiting.isPresent()) {
       throw new Violation(
           Invariant.P6_TICKET_ANSWERED_ONCE, "a hot wildcard starves " + waiting.get());
+    }
+  }
+
+  /** Were these sound records refused, the rest would test nothing. */
+  private void requireTaken(Name owner) {
+    if (zone.head().at(owner).stream().noneMatch(record -> record.type() == PRIVATE_TYPE)) {
+      throw new Violation(Invariant.PROGRESS, zone.origin + " took no records for " + owner);
     }
   }
 
