@@ -152,3 +152,19 @@ the scheduler 8%, the memory store 9%, checkpoints 7%), so only shorter runs wou
 The first 19 of `checks/plant` were caught by their own invariant, 15 of them by seed 7 or earlier. The slowest were a dead peer
 that is waited for (seed 54), a loss at a relay that is not made good (33), a node that stays out (14), and an
 acknowledgement before the sync (10, after four seeds had broken another invariant).
+
+## Unusual input
+
+The faults that broke 276fc31 came from input, and no seed drew any. `Extremes` and the longer clock steps were written
+against interfaces that 276fc31 also has, and run on it, with the generator's records replayed from a file.
+
+| kind | seeds that fail on 276fc31 | as |
+|---|---|---|
+| a record that a partial replica cannot parse | 11 of the 21 that draw odd records, up to seed 153 | `MalformedException` |
+| a reply over the size of a message | 3 of 40 that draw large names (404, 479, 579) | "a letter of 1066482 bytes is too long" |
+| a hot wildcard | seed 30, of the first six that draw one | a ticket still pending after 100 s |
+| a clock step | 13 of the first 154 | a lost ticket, a gap in an inbox, a held name dropped |
+
+Only some seeds can fail: the island must hold the zone in part, and the large reply needs a nested zone whose apex nobody has asked for.
+The large names found nothing at first, through 100 seeds. Their records were of 65,000 bytes, the origin refused them at its
+limit of 64,000, and an offer may be refused. Those phases now fail if their sound records were not taken.
