@@ -28,9 +28,9 @@ final class Staging {
    * How long other updates of the zone wait for its next part, as its node may be dead. It doubles
    * each time that one of them makes the upload start over, so that a slow one still ends.
    */
-  private static final long HOLD_NANOS = 500_000_000;
+  private static final long HOLD_NANOS = 250_000_000;
 
-  private static final int MAX_DOUBLINGS = 5;
+  private static final int MAX_DOUBLINGS = 6;
 
   private static final byte[] SLOT = Keyspace.UPDATE.key(0).toBytes();
 
