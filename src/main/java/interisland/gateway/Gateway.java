@@ -115,8 +115,6 @@ public final class Gateway {
     desk = new BatchingDesk(island.tickets(), journal, fence);
     cluster.gatherBeforeFreshCheckpoints(island.tickets()::drainJournals);
     island.tickets().useSecret(secret);
-    island.tickets().keepUpWith(fence);
-    island.partials().keepUpWith(fence);
     counter = new Counter(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
     refresher = new Refresher(state, island.upstream());

@@ -7,7 +7,6 @@ import interisland.post.Post;
 import interisland.state.Chore;
 import interisland.state.Command;
 import interisland.state.Replica;
-import interisland.state.Stride;
 import interisland.store.Page;
 import interisland.zone.Zone;
 import java.util.Collection;
@@ -29,9 +28,8 @@ final class Asking {
   private static final String REPAIRING = "replica-repairing";
 
   /** Paces full requests and parked replies, of which a blackout leaves thousands. */
-  final Stride stride;
-
   private final Replica replica;
+
   private final Post post;
   private final Holdings holdings;
   private final ReplyReader reader;
@@ -51,7 +49,6 @@ final class Asking {
     again = new AskingAgain(replica, post);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
     repairs = new Repairs(replica);
-    stride = new Stride(replica.loop(), this::lead);
     post.listen(Post.Channel.REPLY, new Replies());
   }
 
@@ -106,7 +103,8 @@ final class Asking {
   }
 
   void askMoreAgain(String island) {
-    stride.slice(replica, () -> again.step(origin(island)));
+    again.step(origin(island));
+    replica.makeView();
   }
 
   /** Says which origins leave this island's names wrong or unanswered. It changes no state. */
@@ -141,7 +139,8 @@ final class Asking {
   }
 
   void release(String island) {
-    stride.slice(replica, () -> reader.release(origin(island)));
+    reader.release(origin(island));
+    replica.makeView();
   }
 
   void askAllAgain() {
@@ -191,12 +190,10 @@ final class Asking {
       return;
     }
     Post.Channel channel = bulk ? Post.Channel.BULK : Post.Channel.REQUEST;
-    Runnable send = () -> post.send(island, channel, origin.writeLetter(maxBytes, format));
     if (fillsLetter(origin)) {
-      stride.slice(replica, send);
-    } else {
-      send.run();
+      replica.makeView();
     }
+    post.send(island, channel, origin.writeLetter(maxBytes, format));
     requestsSent = Origin.requestsSent(replica.store());
   }
 
@@ -206,9 +203,7 @@ final class Asking {
 
   private @Nullable Command<?> nextRelease(String island) {
     Origin origin = origins.get(island);
-    return origin != null && reader.canRelease(origin) && stride.mayStep()
-        ? new PartialCommand.Release(island)
-        : null;
+    return origin != null && reader.canRelease(origin) ? new PartialCommand.Release(island) : null;
   }
 
   private @Nullable Command<?> nextAsk(String island) {
@@ -217,14 +212,14 @@ final class Asking {
       return null;
     }
     if (again.isDue(origin)) {
-      return stride.mayStep() ? new PartialCommand.AskAgain(island) : null;
+      return new PartialCommand.AskAgain(island);
     }
     long now = replica.loop().nanos();
     boolean bulk = origin.unsent.hasNext(true, post.format(island));
     boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
     boolean due = fillsLetter(origin) || (rested && !origin.unsent.isEmpty());
     long room = due ? post.room(island, bulk ? Post.Channel.BULK : Post.Channel.REQUEST) : 0;
-    if (room <= 0 || (fillsLetter(origin) && !stride.mayStep())) {
+    if (room <= 0) {
       return null;
     }
     quietUntil.put(island, now + QUIET_NANOS);

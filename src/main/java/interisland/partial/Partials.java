@@ -16,7 +16,6 @@ import interisland.post.Post;
 import interisland.state.Chore;
 import interisland.state.Replica;
 import interisland.state.Subject;
-import interisland.state.Views;
 import interisland.store.Keyspace;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -158,14 +157,6 @@ public final class Partials implements Subject<PartialCommand> {
     replica.loop().repeat(UsageReview.PAUSE_MS, new UsageReview(replica, usage)::step);
     replica.loop().repeat(ALARM_PAUSE_MS, asking::showAlarms);
     replica.loop().repeat(Expectations.LOOK_MS, () -> expectations.look(asking.origins()));
-  }
-
-  /**
-   * Has the leader work through a backlog of names no faster than its followers. Call it before the
-   * start.
-   */
-  public void keepUpWith(Views views) {
-    asking.stride.keepUpWith(views);
   }
 
   /** Where this node's lookups note the held names that they read. Any thread may use it. */

@@ -17,11 +17,6 @@ public interface Views {
   /** The newest view built here. It is not for clients until {@link #readAtLeast} reaches it. */
   View latest();
 
-  /** The highest position that this node has built, and every peer that is alive and building. */
-  default long builtByAll() {
-    return latest().position();
-  }
-
   /** Whether a read would succeed now, as far as this node knows. */
   boolean mayAnswer();
 }

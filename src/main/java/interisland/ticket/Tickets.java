@@ -17,10 +17,8 @@ import interisland.partial.Turn;
 import interisland.state.Chore;
 import interisland.state.Command;
 import interisland.state.Replica;
-import interisland.state.Stride;
 import interisland.state.Subject;
 import interisland.state.View;
-import interisland.state.Views;
 import interisland.store.Disk;
 import interisland.store.Keyspace;
 import interisland.ticket.TicketCommand.Issued;
@@ -66,7 +64,6 @@ public final class Tickets implements Subject<TicketCommand> {
   final Turnover turnover;
   private final Audit audit;
   private final Chore chore;
-  private final Stride stride;
   private @Nullable Loaded loaded;
   private @Nullable Journal journal;
   private volatile byte @Nullable [] nodeSecret;
@@ -85,15 +82,9 @@ public final class Tickets implements Subject<TicketCommand> {
     turnover = new Turnover(this);
     audit = new Audit(replica, partials);
     chore = new Chore(replica, this::due);
-    stride = new Stride(replica.loop(), chore::lead);
     Arrivals arrivals = new Arrivals();
     partials.listen(arrivals);
     ledger.listen(arrivals);
-  }
-
-  /** Has the leader answer tickets no faster than they can be shown. Call it before the start. */
-  public void keepUpWith(Views views) {
-    stride.keepUpWith(views);
   }
 
   /** Sets up a new island, before its log runs. A restored one keeps what it has. */
@@ -245,7 +236,10 @@ public final class Tickets implements Subject<TicketCommand> {
       case TicketCommand.Fold fold -> results.addAll(fold(fold));
       case TicketCommand.Close close -> loaded().eras.close(close);
       case TicketCommand.Drained drained -> loaded().eras.drained(drained);
-      case TicketCommand.Resolve _ -> stride.slice(replica, resolution::resolveSlice);
+      case TicketCommand.Resolve _ -> {
+        resolution.resolveSlice();
+        replica.makeView();
+      }
       case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
@@ -418,7 +412,8 @@ public final class Tickets implements Subject<TicketCommand> {
   private void sweep() {
     Counts counts = book().counts;
     if (counts.isSweepDue(replica.elapsed())) {
-      stride.slice(replica, () -> counts.sweepSlice(replica.elapsed(), book()::holdsAnswer));
+      counts.sweepSlice(replica.elapsed(), book()::holdsAnswer);
+      replica.makeView();
     }
   }
 
@@ -444,7 +439,7 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private @Nullable Command<?> due() {
     if (loaded().resolution.isDue()) {
-      return stride.mayStep() ? new TicketCommand.Resolve() : null;
+      return new TicketCommand.Resolve();
     }
     long now = replica.clock().elapsed();
     if (book().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
@@ -453,7 +448,7 @@ public final class Tickets implements Subject<TicketCommand> {
           : turnover.closing();
     }
     boolean sweep = replica.format() > 1 && issued > 0 && book().counts.isSweepDue(now);
-    return sweep && stride.mayStep() ? new TicketCommand.Sweep() : null;
+    return sweep ? new TicketCommand.Sweep() : null;
   }
 
   /** Zones may be installed at founding before the tickets are, when nothing can be waiting. */

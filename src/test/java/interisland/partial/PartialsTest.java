@@ -8,7 +8,6 @@ import interisland.dns.Serials;
 import interisland.lookup.Answer.Status;
 import interisland.post.MemoryPost;
 import interisland.post.Post;
-import interisland.state.HeldBackViews;
 import interisland.ticket.Island;
 import interisland.zone.Zone;
 import java.util.ArrayList;
@@ -47,15 +46,14 @@ class PartialsTest {
         () ->
             IntStream.range(0, names)
                 .forEach(i -> mars.partials.want(Name.of("n" + i + ".earth"), Type.A, false)));
-    HeldBackViews views = new HeldBackViews(mars.replica);
-    mars.partials.keepUpWith(views);
+    mars.replica.appliedByMajority = mars.replica.state.position();
     world.link(true);
     world.settle();
     long asked = mars.partials.requestsSent();
     assertThat(asked).isBetween(1000L, names - 1L);
     assertThat(mars.zone("earth.").size()).isLessThan(asked);
 
-    views.letGo();
+    mars.replica.appliedByMajority = Long.MAX_VALUE;
     world.settle();
     assertThat(mars.partials.requestsSent()).isEqualTo(names + 1);
     assertThat(mars.zone("earth.").size()).isEqualTo(names + 1);
@@ -63,10 +61,6 @@ class PartialsTest {
 
   @Test
   void smallRepliesThatARelayHeldBehindALargeOneAreTakenInTogether() {
-    HeldBackViews views = new HeldBackViews(mars.replica);
-    views.letGo();
-    views.slowest = -1;
-    mars.partials.keepUpWith(views);
     mars.replica.entry(
         () ->
             IntStream.range(0, 500)

@@ -32,6 +32,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
   /** While set, as without a majority, commands get no answer. */
   public boolean stalled;
 
+  /** How far the island's other nodes have applied. */
+  public long appliedByMajority = Long.MAX_VALUE;
+
   private long position;
 
   public LocalReplica(String island, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
@@ -118,6 +121,11 @@ public final class LocalReplica implements ReplicatedLog, Views {
   @Override
   public Role role() {
     return Role.LEADER;
+  }
+
+  @Override
+  public boolean majorityKeepsUp() {
+    return appliedByMajority >= position - 24;
   }
 
   @Override

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
 import interisland.post.Post;
-import interisland.state.HeldBackViews;
-import interisland.state.Stride;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -82,16 +80,12 @@ class TicketsTest {
             .mapToObj(i -> mars.desk.issue(host(i), Name.of("www.earth"), Type.A, false))
             .toList();
     mars.replica.await(futures.getLast());
-    HeldBackViews views = new HeldBackViews(mars.replica);
-    mars.tickets.keepUpWith(views);
+    mars.replica.appliedByMajority = mars.replica.state.position();
     world.link(true);
     world.settle();
     assertThat(mars.tickets.open()).isBetween(1L, 9_999L);
-    assertThat(mars.replica.latest().position())
-        .as("each slice makes a view")
-        .isGreaterThanOrEqualTo(views.lastAwaited + Stride.SLICES);
 
-    views.letGo();
+    mars.replica.appliedByMajority = Long.MAX_VALUE;
     world.settle();
     assertThat(mars.tickets.open()).isZero();
   }
