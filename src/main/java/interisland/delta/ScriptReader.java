@@ -20,6 +20,12 @@ public final class ScriptReader {
   /** The most edits that one transaction may hold. */
   public static final int MAX_EDITS = 8_000_000;
 
+  /** All scripts together, since a few bytes can make each as large as one may be. */
+  private static final int MAX_BYTES = Edits.MAX_BYTES + (8 << 20);
+
+  /** What even an empty script adds to history. */
+  private static final int SCRIPT_BYTES = 64;
+
   private static final int MAX_DATA_BYTES = 0xffff;
 
   private final byte[][] fields;
@@ -34,6 +40,7 @@ public final class ScriptReader {
 
   private int spelledLength;
   private long editsRead;
+  private long bytesRead;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ScriptReader(byte[][] fields) {
@@ -62,6 +69,10 @@ public final class ScriptReader {
       newOwner(held, i == 0);
     }
     editsRead += 1 + edits.count();
+    bytesRead += SCRIPT_BYTES + edits.size();
+    if (bytesRead > MAX_BYTES) {
+      throw new MalformedException("its transactions expand to more than " + MAX_BYTES + " bytes");
+    }
     return edits;
   }
 

@@ -71,7 +71,10 @@ final class Sender {
   void pump(Feed feed) {
     List<Subscriber> waiting = new ArrayList<>(feed.subscribers.values());
     waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
-    waiting.forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
+    // The others wait for a letter or an order, which wakes the feed.
+    waiting.stream()
+        .filter(subscriber -> feed.listed() && subscriber.state.epoch == feed.epoch())
+        .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
     while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
       Round round = new Round(context.post(), List.copyOf(waiting));
       waiting.removeIf(subscriber -> !round.hasRoom(subscriber, Lane.QUICK));
