@@ -105,7 +105,7 @@ public final class ConfigWatch {
         was,
         now,
         each -> each.orders().stream().map(Cbor::encode).map(ByteBuffer::wrap).toList(),
-        "a primary, secondary or resolver" + use.formatted("primary`, `secondary` or `resolver"));
+        "hide, or a primary, secondary or resolver" + use.formatted("hide`, `primary`, `secondary` or `resolver"));
     note(
         edits,
         old,

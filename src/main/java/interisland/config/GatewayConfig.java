@@ -1,5 +1,7 @@
 package interisland.config;
 
+import interisland.feed.FeedCommand;
+import java.util.ArrayList;
 import interisland.access.Access;
 import interisland.access.Network;
 import interisland.consensus.Member;
@@ -19,7 +21,7 @@ import java.util.Set;
  *
  * @param peer where this node listens for its peers, on TCP and UDP
  * @param replicate patterns of the remote zones that are pushed here whole
- * @param orders what it says of primaries, secondaries and resolvers
+ * @param orders what it says of hidden zones, primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
  * @param islandSecret the root of the keys of the read fence and of tickets
@@ -69,13 +71,22 @@ public record GatewayConfig(
         members,
         ZoneSource.readAll(top),
         readReplicate(top).stream().map(ZonePattern::of).toList(),
-        ExistingDns.read(top, secrets.tsigKeys()),
+        orders(top, secrets),
         top.key("secrets")
             .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
         secrets.secret(),
         secrets.peerTls());
+  }
+
+  private static List<Command<?>> orders(Section top, Secrets.Island secrets) {
+    List<Command<?>> orders = new ArrayList<>(ExistingDns.read(top, secrets.tsigKeys()));
+    List<ZonePattern> hidden = top.list("hide", item -> item.parsed(ZonePattern::of));
+    if (!hidden.isEmpty()) {
+      orders.addFirst(new FeedCommand.Hide(hidden));
+    }
+    return List.copyOf(orders);
   }
 
   static List<String> readReplicate(Section section) {

@@ -1,5 +1,6 @@
 package interisland.cli;
 
+import interisland.feed.FeedCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.access.TsigKey;
@@ -61,6 +62,14 @@ class CommandsTest {
     GatewayConfig gateway = NodeConfig.read(folder.resolve("earth-2.toml")).gateway().orElseThrow();
     assertThat(gateway.peer()).isEqualTo(Addresses.parse("127.0.0.2:7053"));
     assertThat(gateway.replicate()).containsExactly(ZonePattern.of("*.tharsis."));
+  }
+
+  @Test
+  void aConfigHidesZonesFromTheFoundingOn() throws IOException {
+    initEarth();
+    edit("earth-1.toml", "replicate =", "hide = ['*.earth.']\nreplicate =");
+    assertThat(NodeConfig.read(folder.resolve("earth-1.toml")).gateway().orElseThrow().orders())
+        .containsExactly(new FeedCommand.Hide(List.of(ZonePattern.of("*.earth."))));
   }
 
   @Test
