@@ -105,7 +105,8 @@ public final class ConfigWatch {
         was,
         now,
         each -> each.orders().stream().map(Cbor::encode).map(ByteBuffer::wrap).toList(),
-        "hide, or a primary, secondary or resolver" + use.formatted("hide`, `primary`, `secondary` or `resolver"));
+        "hide, or a primary, secondary or resolver"
+            + use.formatted("hide`, `primary`, `secondary` or `resolver"));
     note(
         edits,
         old,

@@ -1,15 +1,15 @@
 package interisland.config;
 
-import interisland.feed.FeedCommand;
-import java.util.ArrayList;
 import interisland.access.Access;
 import interisland.access.Network;
 import interisland.consensus.Member;
 import interisland.dns.ZonePattern;
+import interisland.feed.FeedCommand;
 import interisland.peer.PeerCredentials;
 import interisland.state.Command;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

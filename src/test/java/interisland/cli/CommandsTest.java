@@ -1,6 +1,5 @@
 package interisland.cli;
 
-import interisland.feed.FeedCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.access.TsigKey;
@@ -10,6 +9,7 @@ import interisland.config.GatewayConfig;
 import interisland.config.NodeConfig;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
+import interisland.feed.FeedCommand;
 import interisland.lab.Shell;
 import java.io.IOException;
 import java.io.PrintWriter;

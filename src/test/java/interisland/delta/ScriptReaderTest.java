@@ -1,11 +1,11 @@
 package interisland.delta;
 
-import interisland.zone.Namesakes;
-import interisland.dns.Name;
-import interisland.dns.Rr;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.codec.MalformedException;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Namesakes;
 import org.junit.jupiter.api.Test;
 
 class ScriptReaderTest {
