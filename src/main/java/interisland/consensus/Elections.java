@@ -3,6 +3,7 @@ package interisland.consensus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -20,6 +21,14 @@ final class Elections {
     void schedule(long delayMs, Runnable task);
   }
 
+  private static final long BEAT_MILLIS = 1000;
+
+  /** Each heartbeat wakes every node, which is most of an idle island's work. */
+  private static final long IDLE_BEAT_MILLIS = 1700;
+
+  /** Within {@link RaftClock}'s longest step. */
+  private static final long LOOK_MILLIS = 1300;
+
   private static final long FIRST_TURN_MS = 3;
   private static final long TURN_MS = 20;
 
@@ -34,6 +43,8 @@ final class Elections {
   private @Nullable Member formerLeader;
   private int yieldedInTerm = -1;
   private long yieldsUntil;
+  private long leaderHeardAt;
+  private long lastAtBeat;
 
   Elections(RaftNodeImpl node, RaftClock clock, Timer timer) {
     this.node = node;
@@ -72,6 +83,9 @@ final class Elections {
 
   /** Hears of each message that arrives, and says whether MicroRaft is to have it. */
   boolean admits(Member sender, RaftMessage message) {
+    if (message instanceof AppendEntriesRequest && message.getTerm() >= state.term()) {
+      leaderHeardAt = clock.millis();
+    }
     if (message instanceof PreVoteRequest && message.getTerm() > state.term()) {
       suspect(sender); // a leader that stands again has stepped down
     }
@@ -107,6 +121,19 @@ final class Elections {
 
   private void yieldAWhile() {
     yieldsUntil = clock.millis() + 2 * node.getConfig().getLeaderElectionTimeoutMillis();
+  }
+
+  /** How long until a leader sends heartbeats, or a follower looks whether they are overdue. */
+  long untilBeat() {
+    if (state.leaderState() != null) {
+      boolean idle = lastAtBeat == state.log().lastLogOrSnapshotIndex();
+      lastAtBeat = state.log().lastLogOrSnapshotIndex();
+      return idle ? IDLE_BEAT_MILLIS : BEAT_MILLIS;
+    }
+    long overdueAt =
+        leaderHeardAt + TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
+    long left = overdueAt - clock.millis();
+    return left > 0 ? Math.min(left, LOOK_MILLIS) : BEAT_MILLIS;
   }
 
   /** How long one of MicroRaft's timers is to wait, given how long it asked to. */

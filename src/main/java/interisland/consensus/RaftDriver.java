@@ -59,7 +59,10 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
   private record Gist(int term, long last, long committed) {}
 
-  /** In {@link RaftClock}'s time: a heartbeat every 0.1 s, and 0.4 s of silence for an election. */
+  /**
+   * In {@link RaftClock}'s time: 0.4 s of silence for an election. {@link Elections} times the
+   * heartbeats.
+   */
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
           .setLeaderHeartbeatPeriodSecs(1)
@@ -78,6 +81,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private static final int MAX_UNCOMMITTED_ENTRIES = 64;
   private static final int MAX_ENTRIES_FROM_DISK = 256;
   private static final long QUIET_NANOS = 50_000_000;
+
+  private static final long BEAT_JITTER_MS = 20;
 
   /** MicroRaft sends an append again after four. */
   private static final int BACKOFF_ROUNDS_A_BEAT = 3;
@@ -285,15 +290,17 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
       backoffRound = task;
       return;
     }
-    long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
-    loop.schedule(
-        millis + random.nextLong(millis / 3 + 1),
-        () -> {
-          if (task instanceof HeartbeatTask) {
+    if (task instanceof HeartbeatTask) {
+      loop.schedule(
+          clock.realMillis(elections.untilBeat()) + random.nextLong(BEAT_JITTER_MS),
+          () -> {
             countBackoff();
-          }
-          step(task);
-        });
+            step(task);
+          });
+      return;
+    }
+    long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
+    loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
   }
 
   /** Appends that go unanswered are timed by the heartbeat, as a timer would cost two wake-ups. */
