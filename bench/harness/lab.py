@@ -22,7 +22,7 @@ LIGHT_S = 1320
 UNTHROTTLED_BITS_PER_S = 1e9
 POST_BYTES = 2 << 20
 
-# Heartbeats and spare repair never quite stop. A link is idle under this share of its rate, or of
+# Heartbeats and their repair never quite stop. A link is idle under this share of its rate, or of
 # the standard rate if it is faster.
 IDLE_SHARE = 0.01
 STANDARD_BITS_PER_S = 2e6
@@ -193,8 +193,9 @@ class Lab:
         self.second_zero = min(self.second_zero, asked - math.ceil(seconds))
 
     def link_bytes(self) -> dict[str, int]:
+        """Without spare repair, which only fills a link that is idle."""
         links = call(f"{self.endpoints['emulator']}/v1/links")
-        return {f"{link['from']}>{link['to']}": link["bytes"] for link in links}
+        return {f"{at['from']}>{at['to']}": at["bytes"] - at.get("spare_bytes", 0) for at in links}
 
 
 class Traffic:

@@ -57,6 +57,7 @@ public final class LinkHealth {
   public static void addTo(Metrics metrics, NeighbourStatus link) {
     String[] label = {"neighbour", link.neighbour()};
     metrics.counter("link_sent_bytes", "Bundle bytes sent by this node.", link.sentBytes(), label);
+    metrics.counter("link_spare_bytes", "Of those, spare repair.", link.spareBytes(), label);
     metrics.counter(
         "link_received_bytes", "Bundle bytes received by this node.", link.receivedBytes(), label);
     metrics.gauge("link_loss_ratio", "The loss that repair is sized for.", link.loss(), label);

@@ -28,6 +28,7 @@ import java.util.function.Function;
  * @param link where it listens for bundles
  * @param neighbours for each party that it has contacts with, its addresses, of which one at a time
  *     is sent to
+ * @param spareShare the most of a contact's rate that spare repair may take
  * @param http where it serves HTTP, which a relay need not do
  * @param partyKeys the party's private keys, oldest first
  * @param gateway absent for a relay
@@ -40,6 +41,7 @@ public record NodeConfig(
     Path data,
     InetSocketAddress link,
     Map<String, List<InetSocketAddress>> neighbours,
+    double spareShare,
     Optional<InetSocketAddress> http,
     Federation federation,
     List<PartyKey> partyKeys,
@@ -93,6 +95,7 @@ public record NodeConfig(
         top.key("data").path(),
         top.key("link").address(),
         neighbours(top),
+        top.optional("spare_share").map(value -> value.number(0, 1)).orElse(1.0),
         top.optional("http").map(Section.Value::address),
         federation,
         secrets.partyKeys(),

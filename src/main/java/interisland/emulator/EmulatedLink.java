@@ -1,5 +1,6 @@
 package interisland.emulator;
 
+import interisland.link.Wire;
 import interisland.time.LabClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,6 +35,7 @@ final class EmulatedLink implements AutoCloseable {
   private final Map<String, Long> droppedBy = new TreeMap<>();
   private long bundles;
   private long bytes;
+  private long spareBytes;
 
   EmulatedLink(EmulatorConfig.Link config, LinkModel model, LabClock clock, LongAdder heldBytes)
       throws IOException {
@@ -69,6 +71,7 @@ final class EmulatedLink implements AutoCloseable {
   private synchronized void offer(byte[] datagram) {
     bundles++;
     bytes += datagram.length;
+    spareBytes += Wire.isSpare(datagram) ? datagram.length : 0;
     if (heldBytes.sum() > MAX_HELD_BYTES) {
       droppedBy.merge("emulator_full", 1L, Long::sum);
       return;
@@ -101,6 +104,7 @@ final class EmulatedLink implements AutoCloseable {
         config.to(),
         bundles,
         bytes,
+        spareBytes,
         droppedBy.values().stream().mapToLong(Long::longValue).sum(),
         new TreeMap<>(droppedBy),
         downlinks.stream().mapToInt(Downlink::inFlight).max().orElse(0),

@@ -7,6 +7,7 @@ import java.util.Map;
  *
  * @param bundles the datagrams offered, dropped ones included
  * @param bytes their payload bytes
+ * @param spareBytes the part of those that was spare repair
  * @param droppedBy the datagrams dropped, by cause
  * @param open whether the plan has a contact open now
  * @param down whether an operator has taken the link down
@@ -17,6 +18,7 @@ public record LinkReport(
     String to,
     long bundles,
     long bytes,
+    long spareBytes,
     long dropped,
     Map<String, Long> droppedBy,
     int inFlight,

@@ -23,6 +23,9 @@ final class Envelopes {
   static final int IP_AND_UDP_BYTES = 28;
   private static final int SERVICE = 1;
 
+  /** Nodes that cannot read spare repair ignore this service, so nobody need ask them first. */
+  static final int SPARE_SERVICE = 2;
+
   /** Outlasts a conjunction in an agent's store, and still takes only four bytes. */
   private static final long LIFETIME_MS = Duration.ofDays(45).toMillis();
 
@@ -44,7 +47,8 @@ final class Envelopes {
     byte[] tag = topology.keyring().mac(neighbour, body, 0, body.length);
     return Bundle.of(
             Endpoint.ipn(topology.number(topology.self()), SERVICE),
-            Endpoint.ipn(topology.number(neighbour), SERVICE),
+            Endpoint.ipn(
+                topology.number(neighbour), frame instanceof Frame.Spare ? SPARE_SERVICE : SERVICE),
             now,
             sequence++ & 0xffff,
             LIFETIME_MS,
@@ -60,7 +64,8 @@ final class Envelopes {
     } catch (MalformedException _) {
       return Optional.empty(); // keepalives, and damage on the way, which repair makes up for
     }
-    if (whole.isEmpty() || whole.get().destination().service() != SERVICE) {
+    long service = whole.map(bundle -> bundle.destination().service()).orElse(0L);
+    if (whole.isEmpty() || (service != SERVICE && service != SPARE_SERVICE)) {
       return Optional.empty();
     }
     Bundle bundle = whole.get();

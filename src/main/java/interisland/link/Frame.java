@@ -47,6 +47,25 @@ sealed interface Frame {
   }
 
   /**
+   * A {@link Repair} of one stripe: the symbols from the start on that are 2 ^ shift apart. With a
+   * count of 1 it is that symbol again.
+   */
+  record Spare(int session, long start, int shift, int count, int seed, int lengths, byte[] sum)
+      implements Frame {
+    static final int MAX_SEED = 0xfff;
+    private static final int SEED_BITS = 12;
+
+    long last() {
+      return start + ((count - 1L) << shift);
+    }
+
+    /** With the symbols numbered by their places in the stripe. */
+    Repair inStripe() {
+      return new Repair(session, start >> shift, count, seed, lengths, sum);
+    }
+  }
+
+  /**
    * The receiver's account of a session.
    *
    * @param arrived how many symbols came by themselves
@@ -83,6 +102,14 @@ sealed interface Frame {
               .u16(repair.seed())
               .u16(repair.lengths())
               .raw(repair.sum());
+      case Spare spare ->
+          out.u8(VERSION << 4 | 7)
+              .u32(spare.session())
+              .varint(spare.start())
+              .varint(spare.count())
+              .u16(spare.shift() << Spare.SEED_BITS | spare.seed())
+              .u16(spare.lengths())
+              .raw(spare.sum());
       case Report report ->
           out.u8(VERSION << 4 | 2)
               .u32(report.session())
@@ -135,8 +162,21 @@ sealed interface Frame {
       case 4 -> new Probe(true);
       case 5 -> new News(outages(new ByteReader(rest(in))));
       case 6 -> new Query();
+      case 7 -> spare(in);
       default -> throw new MalformedException("a frame is of an unknown kind");
     };
+  }
+
+  private static Spare spare(ByteReader in) {
+    int session = in.u32();
+    long start = Ranges.number(in);
+    int count = windowSize(in);
+    int both = in.u16();
+    int shift = both >> Spare.SEED_BITS;
+    if (count > StripeEncoder.MAX_STRIPE || StripeEncoder.MAX_STRIPE << shift > Span.MAX_SYMBOLS) {
+      throw new MalformedException("a spare repair covers too much");
+    }
+    return new Spare(session, start, shift, count, both & Spare.MAX_SEED, in.u16(), rest(in));
   }
 
   private static int windowSize(ByteReader in) {

@@ -1,5 +1,7 @@
 package interisland.link;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one session: it decodes, and accounts for what has been made durable. */
@@ -30,10 +32,14 @@ final class Inbound {
     boolean accept(long sequence, byte[] parcel);
   }
 
+  private record Symbol(long sequence, byte[] parcel) {}
+
   private final int session;
   private final Intake intake;
   private final Ranges unsaved = new Ranges();
   private final Ranges kept = new Ranges();
+  private final Deque<Symbol> unread = new ArrayDeque<>();
+  private StripeDecoder stripes = new StripeDecoder(this::learn);
   private @Nullable Decoder decoder;
   private long floor;
   private long expected = -1;
@@ -67,9 +73,10 @@ final class Inbound {
     if (source.floor() > floor) {
       floor = source.floor();
       kept.remove(0, floor);
+      stripes.span.dropBelow(floor);
     }
-    offer(sequence, source.parcel());
-    decoder(now).source(sequence, source.parcel());
+    learn(sequence, source.parcel());
+    readAll(now);
   }
 
   void repair(Frame.Repair repair, long now) {
@@ -78,7 +85,21 @@ final class Inbound {
       asked = true;
       askedAt = now;
     }
-    decoder(now).repair(repair);
+    if (kept.firstAbsent(repair.start()) < repair.start() + repair.count()) {
+      decoder(now).repair(repair);
+      readAll(now);
+    }
+  }
+
+  /** Reports may have been cut off too, so one follows if the last is older than the pause. */
+  void spare(Frame.Spare spare, long now, long pauseMs) {
+    savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
+    activeAt = now;
+    if (!kept.isEmpty() && Math.abs(now - reportedAt) >= pauseMs) {
+      reportsOwed = Math.max(reportsOwed, 1);
+    }
+    stripes.repair(spare, kept);
+    readAll(now);
   }
 
   void settled(long sequence, boolean durable, long now) {
@@ -140,10 +161,34 @@ final class Inbound {
     decoder = null;
   }
 
+  /** Frees those that only spare repair may mention. */
+  void forget() {
+    if (stripes.span.size() > 0) {
+      stripes = new StripeDecoder(this::learn);
+    }
+  }
+
+  Span span() {
+    return stripes.span;
+  }
+
+  private void learn(long sequence, byte[] parcel) {
+    unread.add(new Symbol(sequence, parcel));
+  }
+
+  /** What either decoder works out may help the other. */
+  private void readAll(long now) {
+    for (Symbol symbol = unread.poll(); symbol != null; symbol = unread.poll()) {
+      offer(symbol.sequence(), symbol.parcel());
+      decoder(now).source(symbol.sequence(), symbol.parcel());
+      stripes.source(symbol.sequence(), symbol.parcel());
+    }
+  }
+
   private Decoder decoder(long now) {
     activeAt = now;
     if (decoder == null) {
-      decoder = new Decoder(this::offer);
+      decoder = new Decoder(this::learn);
     }
     return decoder;
   }

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Moves parcels between one party's custody and its neighbours'. Every node of the party receives;
@@ -50,6 +51,9 @@ public final class Link {
 
   /** Crates sorted again in one step: about 700 kB, which may become 64 times as much. */
   private static final int MAX_ASTRAY = 512;
+
+  /** Symbols that all large spans hold together: about 180 MB. */
+  private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
 
   private final Surroundings node;
   private final Custody custody;
@@ -191,7 +195,9 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    activate(neighbour);
+    if (!(opened.frame() instanceof Frame.Spare) || neighbour.receiver.hasWork()) {
+      activate(neighbour);
+    }
     return Optional.of(neighbour.name);
   }
 
@@ -315,14 +321,19 @@ public final class Link {
     if (wait > 0) {
       return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
     }
-    Frame frame = neighbour.next(window, now);
+    Frame frame = neighbour.next(window, now, node.wire().spareShare());
     if (frame == null) {
-      return neighbour.receiver.isPressed() ? BUSY_POLL_MS : POLL_MS;
+      double spareIn = Math.ceil(neighbour.sender.spareWaitMs(window, neighbour.timing) / speed);
+      return neighbour.receiver.isPressed()
+          ? BUSY_POLL_MS
+          : (long) Math.clamp(spareIn, BUSY_POLL_MS, POLL_MS);
     }
     byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
     pacer.sent(window, datagram.length);
-    neighbour.sent(datagram.length);
-    if (frame instanceof Frame.Source || frame instanceof Frame.Repair) {
+    neighbour.sent(frame, datagram.length);
+    if (frame instanceof Frame.Source
+        || frame instanceof Frame.Repair
+        || frame instanceof Frame.Spare) {
       node.wire().send(window.to(), datagram);
     } else {
       node.wire().answer(window.to(), datagram);
@@ -340,12 +351,22 @@ public final class Link {
             neighbour ->
                 neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
     active.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    shareMemory();
     if (leading) {
       reportProgress();
       if (tickAt == Long.MAX_VALUE) {
         tickIn(0);
       }
     }
+  }
+
+  private void shareMemory() {
+    List<Span> large =
+        neighbours.values().stream()
+            .flatMap(each -> Stream.concat(Stream.of(each.sender.span()), each.receiver.spans()))
+            .filter(span -> span.size() >= Encoder.MAX_WINDOW)
+            .toList();
+    large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
   }
 
   private void reportProgress() {

@@ -5,12 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Both directions of the hop to one custodian. The link loop owns it. */
 final class Neighbour {
+  /** Spare repair brings at most so many reports in a round trip. */
+  private static final int REPORTS_A_ROUND_TRIP = 16;
+
   final String name;
   final Receiver receiver;
   Sender sender;
   Timing timing;
   private final Outages outages;
   private long sentBytes;
+  private long spareBytes;
   private long receivedBytes;
   private long heardAt;
 
@@ -28,6 +32,13 @@ final class Neighbour {
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
+      case Frame.Spare spare ->
+          receiver
+              .session(spare.session())
+              .spare(
+                  spare,
+                  now,
+                  Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
       case Frame.Probe _ -> receiver.probed();
@@ -37,14 +48,16 @@ final class Neighbour {
   }
 
   /** What should leave next in this open window, if anything. */
-  @Nullable Frame next(Window window, long now) {
+  @Nullable Frame next(Window window, long now, double spareShare) {
     Frame first = outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
-    return first != null ? first : sender.next(window, timing, now);
+    first = first != null ? first : sender.next(window, timing, now);
+    return first != null ? first : sender.spare(window, timing, spareShare);
   }
 
-  void sent(int bytes) {
+  void sent(Frame frame, int bytes) {
     sentBytes += bytes;
+    spareBytes += frame instanceof Frame.Spare ? bytes : 0;
   }
 
   boolean hasWork() {
@@ -58,6 +71,7 @@ final class Neighbour {
         sender.unconfirmed(),
         sender.resent(),
         sentBytes,
+        spareBytes,
         receivedBytes,
         sender.loss(),
         heardAt,

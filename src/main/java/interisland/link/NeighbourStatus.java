@@ -7,6 +7,7 @@ package interisland.link;
  * @param queuedParcels waiting to leave; a parcel is at most {@link Parcel#MAX_BYTES}
  * @param unconfirmedParcels sent, and not yet reported as durable
  * @param resentParcels given up as lost and queued again
+ * @param spareBytes the part of those sent that was spare repair
  * @param loss the share of datagrams that repair is now sized for
  * @param heardAt the mission time of its last bundle, or 0
  * @param silent whether it is taken for dead, and routed round
@@ -17,6 +18,7 @@ public record NeighbourStatus(
     long unconfirmedParcels,
     long resentParcels,
     long sentBytes,
+    long spareBytes,
     long receivedBytes,
     double loss,
     long heardAt,

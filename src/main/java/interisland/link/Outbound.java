@@ -39,7 +39,10 @@ final class Outbound {
   private final Ranges unconfirmed = new Ranges();
   private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
   private final Respite<Long> respite = new Respite<>(CHEAP_SYMBOLS);
+  final Span span = new Span();
+  private final StripeEncoder stripes;
   Encoder encoder;
+  private long repeatAt;
   private @Nullable Flight growing;
   private long arrived = -1;
   private long missed;
@@ -51,6 +54,7 @@ final class Outbound {
     this.session = session;
     this.outcomes = outcomes;
     this.encoder = new Encoder(session, 0);
+    this.stripes = new StripeEncoder(session, span);
   }
 
   Frame.Source send(Lane lane, long index, byte[] parcel, long now) {
@@ -67,6 +71,10 @@ final class Outbound {
     }
     unconfirmed.add(sequence);
     encoder.add(parcel, now);
+    span.add(sequence, parcel);
+    if (Boolean.getBoolean("spare.repeats")) {
+      span.keepLast(0);
+    }
     return new Frame.Source(session, sequence, unconfirmed.first(), parcel);
   }
 
@@ -192,6 +200,30 @@ final class Outbound {
         : encoder.repairBelow(runs.get(turn % runs.size()).to());
   }
 
+  /** How many unconfirmed symbols are outside the span, so that only a repeat can cover them. */
+  long uncoded() {
+    return span.size() == 0 ? unconfirmed.size() : unconfirmed.count(0, span.start());
+  }
+
+  /** The next of the {@link #uncoded} symbols in turn, or null if its parcel need not go. */
+  Frame.@Nullable Spare repeat(Custody custody) {
+    closeFlight();
+    long below = span.size() == 0 ? Ranges.LIMIT : span.start();
+    long next = unconfirmed.firstFrom(repeatAt);
+    long sequence = next < below ? next : unconfirmed.first();
+    repeatAt = sequence + 1;
+    Flight flight = requireNonNull(flights.floorEntry(sequence)).getValue();
+    byte[] parcel = custody.read(flight.lane(), flight.indexOf(sequence));
+    return parcel == null
+        ? null
+        : new Frame.Spare(session, sequence, 0, 1, 0, parcel.length, parcel);
+  }
+
+  /** Some unconfirmed symbol must be in the span. */
+  Frame.Spare spare() {
+    return stripes.repair();
+  }
+
   long unconfirmed() {
     return unconfirmed.size();
   }
@@ -216,6 +248,7 @@ final class Outbound {
       }
     }
     encoder.retireBelow(unconfirmed.first());
+    span.dropBelow(Math.min(unconfirmed.first(), span.end()));
   }
 
   private void endIfSettled(Flight flight) {

@@ -138,6 +138,12 @@ public final class Ranges {
     return runs.isEmpty() ? LIMIT : runs.firstKey();
   }
 
+  /** The lowest number from this one on, or {@link #LIMIT} if there is none. */
+  long firstFrom(long from) {
+    Long next = runs.higherKey(from);
+    return contains(from) ? from : next == null ? LIMIT : next;
+  }
+
   /** One past the highest number, or 0 if there is none. */
   long end() {
     var last = runs.lastEntry();

@@ -1,11 +1,13 @@
 package interisland.link;
 
 import interisland.plan.Window;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that comes from one neighbour. Every gateway of an island runs it; the leader reports. */
@@ -18,6 +20,9 @@ final class Receiver {
 
   /** Reports take at most one part in so many of a thin return link. */
   private static final int REPORT_SHARE = 3;
+
+  /** Spare repair goes on in later contacts, but only from the neighbour's present session. */
+  private static final long REMEMBER_MS = Duration.ofDays(3).toMillis();
 
   private final String neighbour;
   private final Predicate<Arrival> intake;
@@ -81,6 +86,21 @@ final class Receiver {
   }
 
   void restBefore(long time) {
-    sessions.values().stream().filter(session -> session.activeAt() < time).forEach(Inbound::rest);
+    long latest = Long.MIN_VALUE;
+    for (Inbound session : sessions.values()) {
+      latest = Math.max(latest, session.activeAt());
+    }
+    for (Inbound session : sessions.values()) {
+      if (session.activeAt() < time) {
+        session.rest();
+        if (session.activeAt() < Math.max(latest, time - REMEMBER_MS)) {
+          session.forget();
+        }
+      }
+    }
+  }
+
+  Stream<Span> spans() {
+    return sessions.values().stream().map(Inbound::span);
   }
 }

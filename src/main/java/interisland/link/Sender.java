@@ -40,6 +40,8 @@ final class Sender implements Outbound.Outcomes {
   /** Lanes of equal priority take turns of this many parcels. */
   private static final int TURN = 16;
 
+  private static final double GOLDEN = 0.618_033_988_749_895;
+
   private static final long PROBE_REAL_MS = 250;
   private static final int PROBE_BYTES = 100;
 
@@ -51,6 +53,7 @@ final class Sender implements Outbound.Outcomes {
   private final Backlog backlog;
   private final Supplier<Progress> progress;
   private final Redundancy redundancy = new Redundancy();
+  private final SpareSchedule schedule = new SpareSchedule();
   private final Outbound current;
   private final Map<Integer, Outbound> sessions = new LinkedHashMap<>();
   private @Nullable Outbound inherited;
@@ -58,6 +61,7 @@ final class Sender implements Outbound.Outcomes {
   private List<Lane> lanes = new ArrayList<>();
   private long contactStart = Long.MIN_VALUE;
   private long taken;
+  private long spares;
   private long answeredAt;
   private long probedAt;
   private long resent;
@@ -85,6 +89,7 @@ final class Sender implements Outbound.Outcomes {
           .computeIfAbsent(flight.session(), session -> new Outbound(neighbour, session, this))
           .inherit(flight, held.getOrDefault(flight.lane(), new Ranges()));
     }
+    schedule.sent(unconfirmed());
     Flight latest = Collections.max(flights, Comparator.comparingLong(Flight::sentAt));
     inherited = requireNonNull(sessions.get(latest.session()));
     inherited.resume(custody, INHERITED_WINDOW);
@@ -108,6 +113,7 @@ final class Sender implements Outbound.Outcomes {
     if (unanswered) {
       setSilent(true);
     }
+    schedule.forgetBefore(unconfirmed());
     behind = !lanes.isEmpty() && current.isBehindBy(MAX_BEHIND, timing, now);
     return unanswered;
   }
@@ -118,6 +124,7 @@ final class Sender implements Outbound.Outcomes {
       redundancy.contactOpened();
     }
     redundancy.passTime(now, window.bitsPerSecond());
+    schedule.passTime(window, now, timing.clock().speed());
     boolean shortHop = timing.isShort();
     if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
       probedAt = now;
@@ -161,7 +168,51 @@ final class Sender implements Outbound.Outcomes {
     inherited = null;
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
-    return covered > 0 && !patient ? spare(ending, quiet, now) : null;
+    if (Boolean.getBoolean("spare.alone") && !shortHop && !ending) {
+      return null;
+    }
+    return covered > 0 && !patient ? tail(ending, quiet, now) : null;
+  }
+
+  /**
+   * What a link that has nothing {@link #next} may carry. A short hop asks instead, and an agent
+   * would queue it ahead of later parcels.
+   */
+  Frame.@Nullable Spare spare(Window window, Timing timing, double share) {
+    if (!takesSpare(window, timing)
+        || !schedule.isDue(window, share, timing.clock().speed())
+        || unconfirmed() == 0) {
+      return null;
+    }
+    // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
+    long turn = (long) (spares++ * GOLDEN % 1 * unconfirmed());
+    Frame.Spare spare = spare(turn);
+    schedule.spareSent(spare == null ? 0 : spare.sum().length);
+    return spare;
+  }
+
+  private Frame.@Nullable Spare spare(long turn) {
+    long uncoded = 0;
+    for (Outbound session : sessions.values()) {
+      uncoded += session.uncoded();
+      if (turn < uncoded) {
+        return session.repeat(custody);
+      }
+    }
+    return current.spare();
+  }
+
+  /** Mission time until {@link #spare} may have more. */
+  double spareWaitMs(Window window, Timing timing) {
+    return takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean takesSpare(Window window, Timing timing) {
+    return !timing.isShort() && window.to().equals(neighbour);
+  }
+
+  Span span() {
+    return current.span;
   }
 
   void report(Frame.Report report, long now) {
@@ -238,6 +289,7 @@ final class Sender implements Outbound.Outcomes {
       byte[] parcel = custody.read(lane, index.getAsLong());
       if (parcel != null) {
         taken++;
+        schedule.sent(1);
         redundancy.sourceSent(now, Parcel.read(parcel), timing.roundTrip(), fresh);
         return current.send(lane, index.getAsLong(), parcel, now);
       }
@@ -246,7 +298,7 @@ final class Sender implements Outbound.Outcomes {
     return null;
   }
 
-  private @Nullable Frame spare(boolean ending, boolean quiet, long now) {
+  private @Nullable Frame tail(boolean ending, boolean quiet, long now) {
     if (redundancy.tailDone()) {
       current.encoder.retireBelow(Ranges.LIMIT);
       return null;
@@ -278,6 +330,7 @@ final class Sender implements Outbound.Outcomes {
 
   private void setSilent(boolean now) {
     silent = now;
+    schedule.setSilent(now);
     backlog.setSilent(neighbour, now);
   }
 

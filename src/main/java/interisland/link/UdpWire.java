@@ -45,6 +45,7 @@ public final class UdpWire implements Wire, AutoCloseable {
   private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
+  private volatile double spareShare = 1;
 
   private UdpWire(
       DatagramChannel channel, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms) {
@@ -77,6 +78,16 @@ public final class UdpWire implements Wire, AutoCloseable {
     chosen.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
     unlisted.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
     neighbours = addresses;
+  }
+
+  /** Any thread may call. */
+  public void capSpare(double share) {
+    spareShare = share;
+  }
+
+  @Override
+  public double spareShare() {
+    return spareShare;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package interisland.link;
 
+import interisland.bundle.Bundle;
+import interisland.codec.MalformedException;
+
 /** Carries datagrams to neighbouring parties, or loses them. The link loop calls it. */
 @FunctionalInterface
 public interface Wire {
@@ -13,4 +16,18 @@ public interface Wire {
 
   /** That party does not answer, so try another of its addresses if it has any. */
   default void silent(String party) {}
+
+  /** The most of a contact's rate that spare repair may take, from 0 to 1. */
+  default double spareShare() {
+    return 1;
+  }
+
+  /** Whether a datagram is spare repair, for those who count a link's bytes. */
+  static boolean isSpare(byte[] datagram) {
+    try {
+      return Bundle.decode(datagram).destination().service() == Envelopes.SPARE_SERVICE;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
 }

@@ -53,6 +53,7 @@ public final class GatewayProcess {
     Lanes lanes = new Lanes(peers);
     FencePort fencePort = new FencePort(own.peer());
     UdpWire wire = UdpWire.open(config.link(), config.neighbours(), alarms);
+    wire.capSpare(config.spareShare());
     Loop linkLoop = new ThreadLoop("link");
     Member self =
         own.members().stream()
@@ -108,6 +109,7 @@ public final class GatewayProcess {
                 peers.use(changed.peerTls());
                 gateway.useSecret(changed.islandSecret());
                 own.access().use(changed.access());
+                wire.capSpare(next.spareShare());
                 linkLoop.execute(() -> wire.use(next.neighbours()));
               });
       while (true) {

@@ -55,6 +55,7 @@ public final class RelayProcess {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> failure.complete(cause));
     UdpWire wire = UdpWire.open(config.link(), config.neighbours(), alarms);
+    wire.capSpare(config.spareShare());
     RocksDisk disk = new RocksDisk(Files.createDirectories(config.data()));
     Store store = disk.open(config.data().resolve("parcels"));
     ThreadLoop loop = new ThreadLoop("link");
@@ -92,6 +93,7 @@ public final class RelayProcess {
                     loop,
                     () -> {
                       wire.use(next.neighbours());
+                      wire.capSpare(next.spareShare());
                       directory.take(next.federation(), next.partyKeys());
                     }));
     while (!failure.isDone()) {

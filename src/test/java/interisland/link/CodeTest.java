@@ -68,6 +68,7 @@ class CodeTest {
         switch (frame) {
           case Frame.Source source -> inbound.source(source, 0);
           case Frame.Repair repair -> inbound.repair(repair, 0);
+          case Frame.Spare spare -> inbound.spare(spare, 0, 0);
           case Frame.Report report -> Ranges.read(report.kept());
           case Frame.Probe _, Frame.News _, Frame.Query _ -> inbound.report(0, false);
         }

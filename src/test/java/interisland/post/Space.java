@@ -38,6 +38,10 @@ final class Space {
     final List<NoisyContact> contacts = new ArrayList<>();
     @Nullable LinkModel model;
     long bytes;
+
+    /** Not among the bytes. */
+    long spareBytes;
+
     long parcels;
     long largest;
     long refused;
@@ -53,6 +57,7 @@ final class Space {
   final List<Contact> contacts = new ArrayList<>();
   final List<byte[]> recorded = new ArrayList<>();
   boolean recording;
+  double spareShare = 1;
   Federation federation = new Federation(List.of(), List.of());
   Routes routes = new Routes(List.of());
   private final Scheduler.Host ether = scheduler.newHost();
@@ -156,12 +161,31 @@ final class Space {
   }
 
   Wire wire(String from) {
+    Wire wire = uncapped(from);
+    return new Wire() {
+      @Override
+      public void send(String party, byte[] datagram) {
+        wire.send(party, datagram);
+      }
+
+      @Override
+      public double spareShare() {
+        return spareShare;
+      }
+    };
+  }
+
+  private Wire uncapped(String from) {
     return (to, datagram) -> {
       Direction direction = direction(from, to);
       if (direction.model == null) {
         direction.model = new LinkModel(direction.contacts, List.of(), List.of(), random.split());
       }
-      direction.bytes += datagram.length;
+      if (Wire.isSpare(datagram)) {
+        direction.spareBytes += datagram.length;
+      } else {
+        direction.bytes += datagram.length;
+      }
       direction.parcels += Bundle.decode(datagram).payload()[0] == SOURCE_FRAME ? 1 : 0;
       direction.largest = Math.max(direction.largest, datagram.length);
       direction.model.setDown(direction.down || direction.drop.getAsBoolean());

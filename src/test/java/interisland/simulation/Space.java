@@ -120,7 +120,7 @@ public final class Space {
   private void carry(Direction direction, int sender, byte[] datagram) {
     world.record(datagram);
     tap.accept(direction.from, datagram);
-    direction.bytes += datagram.length;
+    direction.bytes += Wire.isSpare(datagram) ? 0 : datagram.length;
     direction.model.setDown(direction.down);
     int aim = direction.aim;
     Runnable arrive =
