@@ -34,6 +34,7 @@ public final class Query {
   static final int QR = 0x8000;
   static final int OPCODE = 0x7800;
   static final int RD = 0x0100;
+  static final int DO = 0x8000;
 
   private static final int MIN_UDP_BYTES = 512;
   private static final int TYPE_AND_CLASS_BYTES = 4;
@@ -55,6 +56,7 @@ public final class Query {
   int type;
   boolean tcp;
   boolean edns;
+  boolean dnssecOk;
   boolean wantsVersion;
   int maxReplyBytes;
 
@@ -73,6 +75,7 @@ public final class Query {
     nameLength = 0;
     type = 0;
     edns = false;
+    dnssecOk = false;
     wantsVersion = false;
     signed = false;
     maxReplyBytes = overTcp ? MAX_TCP_BYTES : MIN_UDP_BYTES;
@@ -114,6 +117,7 @@ public final class Query {
     copy.type = type;
     copy.tcp = tcp;
     copy.edns = edns;
+    copy.dnssecOk = dnssecOk;
     copy.wantsVersion = wantsVersion;
     copy.maxReplyBytes = maxReplyBytes;
     copy.fault = fault;
@@ -193,6 +197,7 @@ public final class Query {
       return MALFORMED;
     }
     edns = true;
+    dnssecOk = (Wire.u16(message, fields + 6) & DO) != 0;
     if (!tcp) {
       maxReplyBytes = Math.clamp(Wire.u16(message, fields + 2), MIN_UDP_BYTES, MAX_UDP_BYTES);
     }

@@ -132,8 +132,7 @@ final class ReplyWriter implements RecordSink {
   void opt(Query query, int rcode) {
     reserve(0);
     bytes[at++] = 0;
-    // DO stays clear. Echoed, it has systemd-resolved wait for proofs and reject every answer.
-    int ttl = rcode >>> 4 << 24;
+    int ttl = (rcode >>> 4 << 24) | (query.dnssecOk ? Query.DO : 0);
     optionsAt = fields(Type.OPT, Query.MAX_UDP_BYTES, ttl);
     endOption();
   }

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
 
 /**
  * Turns queries into replies. One thread uses it. A reply is in {@link #bytes} until the next one
@@ -169,7 +170,8 @@ public final class Responder {
     out.endSection();
     walk.glue(out, optionalGlue);
     walk.versions(out);
-    if (query.edns) {
+    // Of all replies to a DS query, only one without EDNS has systemd-resolved stop validating.
+    if (query.edns && !(query.dnssecOk && query.type == Type.DS && walk.isNegative())) {
       out.opt(query, rcode);
       if (query.wantsVersion) {
         out.zoneVersion(Walk.soa(walk.zonesRead().getFirst()));

@@ -198,7 +198,7 @@ final class Walk {
     sink.accept(record, Math.min(record.ttl(), maxTtl()));
   }
 
-  private boolean isNegative() {
+  boolean isNegative() {
     return status == Status.NODATA || status == Status.NXDOMAIN;
   }
 

@@ -100,9 +100,11 @@ class UnboundIT {
             () -> assertThat(lab.dig(node, "no.sub.earth.")).contains("SERVFAIL", "delegated"));
         assertThat(lab.dig(node, "+norecurse", "www.sub.earth."))
             .contains("NOERROR", "ns.example.");
-        assertThat(lab.dig(node, "+dnssec", "-x", "10.1.2.3"))
-            .contains("NXDOMAIN")
-            .doesNotContain("flags: do");
+        assertThat(lab.dig(node, "-x", "10.1.2.3")).contains("NXDOMAIN");
+        assertThat(lab.dig(node, "+dnssec", "sub.earth.", "DS"))
+            .contains("NOERROR")
+            .doesNotContain("EDNS: version");
+        assertThat(lab.dig(node, "sub.earth.", "DS")).contains("NOERROR", "EDNS: version");
       }
 
       eventually(
