@@ -64,6 +64,16 @@ final class SwappableStore implements Store {
   }
 
   @Override
+  public byte @Nullable [] peek(byte[] key) {
+    swap.readLock().lock();
+    try {
+      return store().peek(key);
+    } finally {
+      swap.readLock().unlock();
+    }
+  }
+
+  @Override
   public byte @Nullable [] probe(byte[] key) {
     return store().probe(key);
   }

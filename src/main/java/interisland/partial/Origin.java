@@ -115,7 +115,7 @@ final class Origin {
 
   /** Null unless the name is outstanding. Any thread may call. */
   @Nullable Wanted wanted(Name name) {
-    byte[] row = store.get(key(name));
+    byte[] row = store.peek(key(name));
     return row == null ? null : Wanted.read(row);
   }
 

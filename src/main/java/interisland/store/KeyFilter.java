@@ -32,12 +32,11 @@ final class KeyFilter {
   private final Store store;
   private final byte[] table;
   private final int size;
-  private final CRC32C checksum = new CRC32C();
-  private @Nullable LongBuffer words;
+  private volatile @Nullable LongBuffer words;
   private long bitsSet;
 
   /** The first key that has not been learned, or null once all have. */
-  private byte @Nullable [] unlearned;
+  private volatile byte @Nullable [] unlearned;
 
   private boolean tooLarge;
   private int probes;
@@ -56,12 +55,13 @@ final class KeyFilter {
 
   /** Must hear of every key that is put into its table. */
   void add(byte[] key) {
-    if (words == null) {
+    LongBuffer known = words;
+    if (known == null) {
       return;
     }
     long hash = hash(key);
-    long word = words.get(index(hash));
-    words.put(index(hash), word | bits(hash));
+    long word = known.get(index(hash));
+    known.put(index(hash), word | bits(hash));
     bitsSet += Long.bitCount(bits(hash) & ~word);
     if (bitsSet > 3L * size * Long.SIZE / 4) {
       // Many of its keys may have been deleted, so it starts again, unless it never got to the end.
@@ -72,16 +72,24 @@ final class KeyFilter {
 
   /** True only if the key is not in the store. */
   boolean rulesOut(byte[] key, long nanos) {
+    byte[] from = unlearned;
     if (words == null) {
       beginIfBusy(nanos);
-    } else if (unlearned != null && ++probes % PROBES_A_LESSON == 0) {
-      learn(unlearned);
+    } else if (from != null && ++probes % PROBES_A_LESSON == 0) {
+      learn(from);
     }
-    if (words == null || (unlearned != null && Arrays.compareUnsigned(key, unlearned) >= 0)) {
+    return rulesOut(key);
+  }
+
+  /** The same for any thread, by what has been learned so far. */
+  boolean rulesOut(byte[] key) {
+    LongBuffer known = words;
+    byte[] from = unlearned;
+    if (known == null || (from != null && Arrays.compareUnsigned(key, from) >= 0)) {
       return false;
     }
     long hash = hash(key);
-    return (bits(hash) & ~words.get(index(hash))) != 0;
+    return (bits(hash) & ~known.get(index(hash))) != 0;
   }
 
   private void beginIfBusy(long nanos) {
@@ -90,9 +98,10 @@ final class KeyFilter {
       probes = 0;
     }
     if (++probes >= BUSY_PROBES && !tooLarge) {
+      // In this order, no other thread takes the empty filter for a complete one.
+      unlearned = table;
       words = ByteBuffer.allocateDirect(size * Long.BYTES).asLongBuffer();
       bitsSet = 0;
-      unlearned = table;
       probes = 0;
     }
   }
@@ -103,8 +112,8 @@ final class KeyFilter {
     unlearned = page.next();
   }
 
-  private long hash(byte[] key) {
-    checksum.reset();
+  private static long hash(byte[] key) {
+    CRC32C checksum = new CRC32C();
     checksum.update(key, 0, key.length);
     return checksum.getValue() * GOLDEN_RATIO;
   }

@@ -6,11 +6,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -41,7 +41,7 @@ final class RocksStore implements Store {
   private final WriteOptions writes = new WriteOptions();
   private final PendingWrites pending;
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
-  private final List<KeyFilter> filters = new ArrayList<>();
+  private final List<KeyFilter> filters = new CopyOnWriteArrayList<>();
   private @Nullable SyncMark mark;
   private boolean closed;
 
@@ -114,6 +114,12 @@ final class RocksStore implements Store {
       filters.add(filter);
     }
     return filter.rulesOut(key, System.nanoTime()) ? null : get(key);
+  }
+
+  @Override
+  public byte @Nullable [] peek(byte[] key) {
+    KeyFilter filter = filterOf(key);
+    return filter != null && filter.rulesOut(key) ? null : get(key);
   }
 
   private @Nullable KeyFilter filterOf(byte[] key) {

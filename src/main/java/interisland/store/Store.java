@@ -22,6 +22,13 @@ public interface Store extends AutoCloseable {
     return get(key);
   }
 
+  /**
+   * Like {@link #probe}, for any other thread. It may miss a write that is being made at the time.
+   */
+  default byte @Nullable [] peek(byte[] key) {
+    return get(key);
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

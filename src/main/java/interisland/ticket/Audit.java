@@ -17,6 +17,9 @@ import java.util.Set;
 final class Audit {
   private static final int TICKETS_AT_ONCE = 50;
 
+  /** A step costs a read at random for each ticket. */
+  private static final long PAUSE_NANOS = 450_000_000;
+
   private final Replica replica;
   private final Partials partials;
 
@@ -24,10 +27,12 @@ final class Audit {
   private long floor;
 
   private long next;
+  private long steppedAt;
 
   Audit(Replica replica, Partials partials) {
     this.replica = replica;
     this.partials = partials;
+    steppedAt = replica.loop().nanos();
   }
 
   /** Looks at some more tickets, and returns the awaited names of those that are stuck. */
@@ -36,6 +41,11 @@ final class Audit {
       floor = book.issued() + 1;
       return List.of();
     }
+    long now = replica.loop().nanos();
+    if (now - steppedAt < PAUSE_NANOS) {
+      return List.of();
+    }
+    steppedAt = now;
     long start = next > book.issued() ? floor : Math.max(next, floor);
     boolean allAnswered = start == floor;
     Set<Name> stuck = new LinkedHashSet<>();

@@ -89,7 +89,7 @@ final class TicketBook {
 
   /** The same for any thread. */
   static @Nullable Ticket latest(Store store, byte[] fingerprint) {
-    return get(store, number(store.get(latestKey(fingerprint))));
+    return get(store, number(store.peek(latestKey(fingerprint))));
   }
 
   /** The stamp is as in {@link Ticket}, and {@code renewed} says that there is a latest. */
