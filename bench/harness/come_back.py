@@ -1,5 +1,6 @@
 """The steps of bench/come-back."""
 
+import os
 import re
 import shutil
 import time
@@ -7,16 +8,18 @@ from argparse import Namespace
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from harness.lab import BLACKOUT_S, CONTACT, UNTHROTTLED_BITS_PER_S, WINDOW_S, Lab, listed
 from harness.load import ATTEMPTS, Figures, Load, Tally, threads_for, workload_options
-from harness.machine import Layout, Server, await_true, format_cpus, note
+from harness.machine import NODES, Layout, Server, await_true, format_cpus, note
 from harness.workload import ON_DEMAND_ZONE, Workload
 
 WARM_UP_S = 8
 FLOOD_AWAY_S = 15
 BETWEEN_S = 3
+TURN_S = 10
 PATIENCE_S = 300
 
 SCENARIO = """\
@@ -65,6 +68,15 @@ def written_bytes(server: Server) -> int:
     """All that it has passed to write calls, which for a follower is nearly all for files."""
     text = Path(f"/proc/{server.pid}/io").read_text()
     return int(re.findall(r"^wchar: (\d+)", text, re.M)[0])
+
+
+def judged(load: Load, timed_s: int) -> Figures:
+    """Ends the load. All of it is checked, and its first seconds are timed."""
+    whole = load.stop(WARM_UP_S)
+    seen = Tally(whole.seconds[:timed_s], WARM_UP_S, whole.replies_dropped).figures()
+    shown = ("worst_window_p99_ms", "longest_silence_ms", "generator_kept_up")
+    checked = {"wrong_answers": whole.count("wrong"), "older_serials": whole.count("older")}
+    return {key: seen[key] for key in shown} | checked
 
 
 class Trial:
@@ -145,21 +157,45 @@ class Trial:
         figures = {
             "away_s_return_s_still_draining": returns,
             "written_per_edit": round((written_bytes(bystander) - before) / edits),
-            "drained_share": round(
-                (leader.serial() - first) / (self.workload.last_serial - first), 2
-            ),
+            "drained_share": self._share(leader.serial() - first),
             "peak_mib": [server.peak_mib() for server in self.lab.servers()],
         }
         timed = int(load.elapsed())
         figures["whole_island_s"] = self.whole_island()
-        last = self.workload.last_serial
-        await_true("the drain's end", lambda: leader.serial() == last, PATIENCE_S)
         figures["empty_disk_s"] = self.away(1, emptied=True)
-        whole = load.stop(WARM_UP_S)
-        seen = Tally(whole.seconds[:timed], WARM_UP_S, whole.replies_dropped).figures()
-        shown = ("worst_window_p99_ms", "longest_silence_ms", "generator_kept_up")
-        checked = {"wrong_answers": whole.count("wrong"), "older_serials": whole.count("older")}
-        return figures | {key: seen[key] for key in shown} | checked
+        figures["copy_zones_s"] = self.copy_zones(leader)
+        return figures | judged(load, timed)
+
+    def copy_zones(self, server: Server) -> float:
+        """From the page cache to this same disk, synced."""
+        began = time.monotonic()
+        with (self.lab.folder / "copy").open("wb") as copy:
+            newest = max((self.lab.folder / server.name / "data" / "checkpoints").iterdir())
+            for file in newest.glob("zone*"):
+                with suppress(FileNotFoundError), file.open("rb") as zone:
+                    shutil.copyfileobj(zone, copy, 1 << 20)
+            os.fsync(copy.fileno())
+        return round(time.monotonic() - began, 2)
+
+    def in_turn(self, load: Load) -> Figures:
+        """Each gateway in turn is killed and started at once, whether or not the last is back."""
+        self.lab.skip_to(BLACKOUT_S)
+        began, returns = load.elapsed(), []
+        with ThreadPoolExecutor() as pool:
+            for turn in range(self.options.in_turn // TURN_S):
+                load.sleep_until(began + turn * TURN_S)
+                victim = self.lab.servers()[turn % NODES]
+                victim.kill()
+                returns.append(pool.submit(self.first_answer, victim))
+        load.sleep_until(began + self.options.in_turn)
+        drained = max(server.serial() for server in self.lab.servers()) - self.workload.first_serial
+        return {
+            "return_s": [each.result() for each in returns],
+            "drained_share": self._share(drained),
+        } | judged(load, int(load.elapsed()))
+
+    def _share(self, serials: int) -> float:
+        return round(serials / (self.workload.last_serial - self.workload.first_serial), 2)
 
     def _edits_up_to(self, serial: int) -> int:
         with self.workload.edits.open() as lines:
@@ -179,6 +215,8 @@ def run(options: Namespace, workload: Workload, home: Path) -> Figures:
         with trial.lookups() as load:
             load.start()
             load.sleep_until(WARM_UP_S)
+            if options.in_turn:
+                return figures | trial.in_turn(load)
             if options.misses:
                 with trial.misses(2, rate=options.misses, attempts=ATTEMPTS) as flood:
                     flood.start()

@@ -70,7 +70,7 @@ final class Applier {
   private boolean sound;
   private long bytesSinceCheckpoint;
   private long savedReplayNanos;
-  private @Nullable Return returning;
+  private volatile @Nullable Return returning;
   private boolean watchingForLull;
   private boolean lull;
   private long checkpointed;
@@ -148,22 +148,11 @@ final class Applier {
 
   /** From the raft loop: tells the {@link Return} something, if it is under way. */
   void onReturn(Consumer<Return> news) {
-    if (!returned) {
-      around
-          .state()
-          .execute(
-              () -> {
-                if (returning != null) {
-                  news.accept(returning);
-                  wake();
-                }
-              });
+    Return way = returning;
+    if (way != null) {
+      news.accept(way);
+      wake();
     }
-  }
-
-  /** From the raft loop. */
-  void received(long after, byte[] frames) {
-    onReturn(way -> way.received(after, Effects.parse(state.cluster(), frames)));
   }
 
   /** From the raft loop. */
@@ -234,6 +223,7 @@ final class Applier {
     if (!returned) {
       returning =
           new Return(
+              state.cluster(),
               around.state()::nanos,
               after -> around.raft().execute(() -> listener.wantsEffects(after)));
       LOG.info("at {} by its own effects", applied);
@@ -255,7 +245,7 @@ final class Applier {
       wake();
       return false;
     }
-    way.askIfDue(applied);
+    way.askForTheRest(applied);
     if (way.isOver()) {
       LOG.info("at {} by the leader's effects, with the log committed to {}", applied, limit);
       returning = null;
@@ -281,7 +271,8 @@ final class Applier {
     if (source == null || !sound || awaitingRuling || !source.equals(newestLog)) {
       return;
     }
-    if (returning != null && !isEntryDue(source, returning, limit)) {
+    Return way = returning;
+    if (way != null && !isEntryDue(source, way, limit)) {
       return;
     }
     if (applied < limit) {

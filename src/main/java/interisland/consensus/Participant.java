@@ -474,7 +474,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case Message.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new Message.Fetch(random.nextLong(), false));
       case Message.WantEffects want -> peers.send(from, answer(want));
-      case Message.EffectFrames(long after, byte[] frames) -> applier.received(after, frames);
+      case Message.EffectFrames(long after, byte[] frames) ->
+          applier.onReturn(way -> way.received(after, frames));
       case Message.Shortcut(long checkpoint)
           when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
           catchUp.from(from, new Message.Fetch(random.nextLong(), false));

@@ -9,12 +9,13 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's way from its start to its island's present, by the leader's {@link Effects}. It asks for
- * them until the leader has next to none left, and the node opens its session only then. The state
- * loop owns it.
+ * them until the leader has next to none left, and the node opens its session only then. The raft
+ * loop gathers them while the state loop redoes the last, so that the slower that is, the fewer
+ * times the machine has to reload.
  */
 final class Return {
   /** The most that waits here, unless one answer is larger. */
-  private static final int WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_BYTES = 24 << 20;
 
   /** Once no more than this is missing, the log is as quick. */
   private static final int LAST_BYTES = 256 << 10;
@@ -24,6 +25,7 @@ final class Return {
   /** Ticks that waited behind a long task come together, and count as one. */
   private static final long LEAST_TICK_NANOS = 400_000_000;
 
+  private final long cluster;
   private final LongSupplier nanos;
   private final LongConsumer ask;
   private final Deque<Effects> waiting = new ArrayDeque<>();
@@ -31,29 +33,30 @@ final class Return {
   private long reached;
   private long asked = -1;
   private boolean askedWithNoneWaiting;
-  private boolean atEnd;
+  private boolean atEnd = true;
   private boolean ended;
   private int silentTicks;
   private long tickedNanos;
 
   /** {@code ask} asks the leader for the effects after a position. */
-  Return(LongSupplier nanos, LongConsumer ask) {
+  Return(long cluster, LongSupplier nanos, LongConsumer ask) {
+    this.cluster = cluster;
     this.nanos = nanos;
     this.ask = ask;
   }
 
   /** Whether the rest is to be applied from the log. */
-  boolean isOver() {
+  synchronized boolean isOver() {
     return ended && waiting.isEmpty();
   }
 
   /** The leader has no effects for this node, which goes on with those that it has. */
-  void end() {
+  synchronized void end() {
     ended = true;
   }
 
   /** Asks again, as a message may be lost, and gives up on a leader that does not answer. */
-  void tick() {
+  synchronized void tick() {
     if (asked >= 0 && !ended && nanos.getAsLong() - tickedNanos >= LEAST_TICK_NANOS) {
       ended = ++silentTicks > PATIENCE_TICKS;
       send();
@@ -61,17 +64,18 @@ final class Return {
   }
 
   /** The question went to nobody, or another leader has come. */
-  void askAgain() {
+  synchronized void askAgain() {
     silentTicks = 0;
     if (asked >= 0 && !ended) {
       send();
     }
   }
 
-  void received(long after, List<Effects> effects) {
+  synchronized void received(long after, byte[] frames) {
     if (after != asked) {
       return;
     }
+    List<Effects> effects = Effects.parse(cluster, frames);
     long bytes = effects.stream().mapToLong(each -> each.length()).sum();
     waiting.addAll(effects);
     waitingBytes += bytes;
@@ -80,11 +84,11 @@ final class Return {
     ended |= atEnd && askedWithNoneWaiting && bytes < LAST_BYTES;
     asked = -1;
     silentTicks = 0;
-    askIfDue(after);
+    askAhead();
   }
 
   /** The committed effects that lead on from a position without a gap. */
-  List<Effects> take(long applied, long committed) {
+  synchronized List<Effects> take(long applied, long committed) {
     List<Effects> run = new ArrayList<>();
     long at = applied;
     while (!waiting.isEmpty()
@@ -98,22 +102,28 @@ final class Return {
         at = next.to().position();
       }
     }
-    if (!run.isEmpty() && !atEnd) {
-      askIfDue(at);
-    }
+    askAhead();
     return run;
   }
 
   /** Whether the next entry must come from the log, because the effects start later. */
-  boolean hasGapAfter(long applied) {
+  synchronized boolean hasGapAfter(long applied) {
     return !waiting.isEmpty() && waiting.element().from() > applied;
   }
 
-  /** At the leader's end it waits for all to be redone, so that the next answer is the rest. */
-  void askIfDue(long applied) {
-    if (asked < 0 && !ended && (atEnd ? waiting.isEmpty() : waitingBytes < WINDOW_BYTES)) {
+  /** Called when nothing is being redone, so that the answer is all that the node still lacks. */
+  synchronized void askForTheRest(long applied) {
+    if (asked < 0 && !ended && waiting.isEmpty()) {
       asked = Math.max(applied, reached);
-      askedWithNoneWaiting = waiting.isEmpty();
+      askedWithNoneWaiting = true;
+      send();
+    }
+  }
+
+  private void askAhead() {
+    if (asked < 0 && !ended && !atEnd && waitingBytes < WINDOW_BYTES) {
+      asked = reached;
+      askedWithNoneWaiting = false;
       send();
     }
   }
