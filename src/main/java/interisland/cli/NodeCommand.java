@@ -3,7 +3,6 @@ package interisland.cli;
 import interisland.config.Addresses;
 import interisland.config.NodeConfig;
 import interisland.node.GatewayProcess;
-import interisland.node.HeapSizer;
 import interisland.relay.RelayProcess;
 import java.io.IOException;
 import java.net.BindException;
@@ -33,7 +32,6 @@ final class NodeCommand implements Callable<Integer> {
         .unaddressedNeighbours()
         .forEach(name -> LOG.warn("[neighbours] has no address for {}", name));
     try {
-      HeapSizer.start();
       if (config.gateway().isPresent()) {
         GatewayProcess.run(config);
       } else {

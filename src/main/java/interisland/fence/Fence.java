@@ -38,7 +38,6 @@ public final class Fence implements Views {
   private final AtomicBoolean stepQueued = new AtomicBoolean();
   private final long beatChannel;
   private volatile long beats;
-  private volatile Consumer<Boolean> lagWatcher = _ -> {};
   private volatile Consumer<List<PassedQuery>> answerer =
       queries -> queries.forEach(PassedQuery::fail);
 
@@ -73,12 +72,6 @@ public final class Fence implements Views {
   /** Takes each new view, in order, from the state loop. */
   public void publish(View view) {
     register.add(view);
-    lagWatcher.accept(register.farBehind(loop.nanos()));
-  }
-
-  /** Sets what hears after each view, on the state loop, whether the node is still far behind. */
-  public void watchLag(Consumer<Boolean> watcher) {
-    lagWatcher = watcher;
   }
 
   /**

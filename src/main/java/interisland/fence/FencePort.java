@@ -1,7 +1,6 @@
 package interisland.fence;
 
 import interisland.udp.Batch;
-import interisland.udp.RightOfWay;
 import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
 import java.io.IOException;
@@ -20,9 +19,6 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   private static final int BATCH = 16;
   private static final int MAX_DATAGRAM_BYTES = Fence.MAX_PASSED_BYTES + 256;
 
-  /** The shortest that Linux allows, so that a probe interrupts even a lookup worker. */
-  private static final long SLICE_NANOS = 100_000;
-
   private final UdpSocket socket;
   private final PeerAddresses addresses = new PeerAddresses();
   private @Nullable Thread thread;
@@ -36,7 +32,7 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
   }
 
   private void run(Fence fence) {
-    RightOfWay way = RightOfWay.over(() -> Urgency.claimMost(SLICE_NANOS));
+    Urgency.LOOKUPS.claim();
     Batch batch = new Batch(BATCH, MAX_DATAGRAM_BYTES);
     while (!socket.isStopped()) {
       socket.awaitAndReceive(batch);
@@ -47,7 +43,6 @@ public final class FencePort implements FenceNetwork, AutoCloseable {
         }
       }
       socket.sendReplies(batch);
-      way.review(System.nanoTime());
     }
   }
 

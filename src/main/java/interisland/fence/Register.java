@@ -35,8 +35,6 @@ final class Register {
   /** How long the floor may be above the newest view before queries go to a peer. */
   private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final long FAR_BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   /** A starting node that trails its peers by less has caught up. They may never wait for it. */
   private static final long NEARLY_LEVEL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -294,16 +292,7 @@ final class Register {
   }
 
   boolean leftBehind(long now) {
-    return behindFor(BEHIND_NANOS, now);
-  }
-
-  /** Whether the node will answer nothing itself until it has caught up. */
-  boolean farBehind(long now) {
-    return offer == null || behindFor(FAR_BEHIND_NANOS, now);
-  }
-
-  private boolean behindFor(long nanos, long now) {
     long since = behindSince;
-    return since != NOT_BEHIND && now - since >= nanos;
+    return since != NOT_BEHIND && now - since >= BEHIND_NANOS;
   }
 }

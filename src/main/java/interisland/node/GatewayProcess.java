@@ -18,7 +18,6 @@ import interisland.server.DnsServer;
 import interisland.time.Loop;
 import interisland.time.ThreadLoop;
 import interisland.trust.Curves;
-import interisland.udp.Collector;
 import interisland.udp.Urgency;
 import interisland.upstream.SocketDialer;
 import java.io.IOException;
@@ -65,8 +64,8 @@ public final class GatewayProcess {
             new Gateway.Identity(
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
             new Surroundings(
-                urgentLoop("raft", () -> Urgency.claim(Urgency.SHORT_SLICE)),
-                urgentLoop("state", () -> Urgency.claim(Urgency.LONG_SLICE)),
+                urgentLoop("raft"),
+                urgentLoop("state"),
                 pool("checkpoint"),
                 Founder.disk(config),
                 lanes.forLog(),
@@ -74,18 +73,17 @@ public final class GatewayProcess {
                 config.clock(),
                 alarms),
             new Gateway.Ports(
-                urgentLoop("fence", () -> Urgency.claimMost(Urgency.SHORT_SLICE)),
+                urgentLoop("fence"),
                 fencePort,
                 linkLoop,
                 wire,
                 new ThreadLoop("exchange"),
-                urgentLoop("tickets", () -> Urgency.claim(Urgency.SHORT_SLICE)),
+                urgentLoop("tickets"),
                 lanes.forJournals(),
                 pool("background"),
                 Clock.systemUTC(),
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
-    gateway.fence().watchLag(Urgency.gear());
     gateway.start();
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
@@ -99,7 +97,6 @@ public final class GatewayProcess {
           config.party().name(),
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
-      Collector.hasten();
       ConfigWatch watch =
           new ConfigWatch(
               config,
@@ -123,9 +120,9 @@ public final class GatewayProcess {
   }
 
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
-  private static Loop urgentLoop(String name, Runnable claim) {
+  private static Loop urgentLoop(String name) {
     Loop loop = new ThreadLoop(name);
-    loop.execute(claim);
+    loop.execute(Urgency.WRITES::claim);
     return loop;
   }
 

@@ -199,7 +199,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       secure.setNeedClientAuth(true);
       secure.startHandshake();
       handshaking.remove(socket);
-      Urgency.claim(Urgency.SHORT_SLICE);
+      Urgency.WRITES.claim();
       socket.setSoTimeout(0);
       secure.getOutputStream().write(Outbound.WELCOME);
       DataInputStream in = new DataInputStream(new BufferedInputStream(secure.getInputStream()));

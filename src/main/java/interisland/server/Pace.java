@@ -11,7 +11,7 @@ final class Pace {
   static final long MAX_GAP_NANOS = Long.getLong("trial.gap", 4000) * 1000;
 
   /** A larger batch saves little, and might overflow a socket of Linux's usual size. */
-  static final int ENOUGH_QUERIES = Integer.getInteger("trial.enough", 192);
+  static final int ENOUGH_QUERIES = 192;
 
   /** Shared among a batch's queries, so that a light load soon finds out whether it is steady. */
   private static final long PROBE_NANOS = 1_000_000;

@@ -75,7 +75,7 @@ final class TcpWorker implements AutoCloseable {
   }
 
   private void run() {
-    Urgency.claim(Urgency.LONG_SLICE);
+    Urgency.WRITES.claim();
     try (selector;
         probes) {
       while (!stopped) {

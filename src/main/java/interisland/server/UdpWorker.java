@@ -10,8 +10,6 @@ import interisland.udp.Batch;
 import interisland.udp.Clocks;
 import interisland.udp.Envelope;
 import interisland.udp.Poller;
-import interisland.udp.RightOfWay;
-import interisland.udp.Seats;
 import interisland.udp.SharedPort;
 import interisland.udp.UdpSocket;
 import interisland.udp.Urgency;
@@ -49,7 +47,6 @@ final class UdpWorker {
   /** Lookups with the answerer while the node is behind. More are refused. */
   static final int MAX_HANDED_OVER = 512;
 
-  private static final long SLICE_NANOS = 500_000;
   private static final int FLOOR_SLOTS = 64;
 
   private static final int QUERIES = 0;
@@ -104,18 +101,13 @@ final class UdpWorker {
   }
 
   private void run() {
-    if (!Boolean.getBoolean("trial.noSeats")) {
-      Seats.take(place, port.outlets().size());
-    }
-    RightOfWay way =
-        RightOfWay.over(() -> Urgency.claimAt(Integer.getInteger("trial.nice", -5), SLICE_NANOS));
+    Urgency.LOOKUPS.claim();
     while (!socket.isStopped()) {
       if (lobby.size() > 0 || crew.needs(place, System.nanoTime())) {
         turn();
       } else {
         LockSupport.park();
       }
-      way.review(System.nanoTime());
     }
     probeSocket.closeAfter(List.of());
   }

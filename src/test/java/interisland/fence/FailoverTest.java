@@ -136,24 +136,6 @@ class FailoverTest {
     assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(shown));
   }
 
-  @Test
-  void aNodeKnowsWhileItIsFarBehind() {
-    List<Boolean> heard = new ArrayList<>();
-    FenceIsland.Node slow = island.node("b");
-    slow.fence.watchLag(heard::add);
-    update(10);
-    slow.host.pause();
-    slow.applyMicros = 30_000;
-    slow.fetchesCheckpoints = false;
-    update(150);
-    island.scheduler.runFor(1000);
-    slow.host.resume();
-
-    load(1000);
-
-    assertThat(heard).startsWith(false).containsSequence(true, true, true).endsWith(true, false);
-  }
-
   /** Commits every 10 ms for so long, and a waits for each to show. */
   private void update(int millis) {
     for (int ms = 0; ms < millis; ms += 10) {
