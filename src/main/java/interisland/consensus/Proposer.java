@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import interisland.time.Gathering;
 import interisland.consensus.Operation.Item;
 import interisland.health.Refusal;
 import java.util.ArrayDeque;
@@ -35,6 +36,7 @@ final class Proposer {
   private static final int EAGER_BATCHES = 2;
 
   private static final int MAX_BATCHES = 4;
+  private static final int MAX_PAUSE_MS = 16;
   private static final int TICK_MS = 100;
 
   /** So much work is worth an entry at once. */
@@ -67,7 +69,9 @@ final class Proposer {
   private final AtomicBoolean pumpDue = new AtomicBoolean();
 
   private final Deque<Sent> sent = new ArrayDeque<>();
-  private final Pace pace = new Pace();
+  private final Gathering gathering;
+  private volatile long lastCameNanos;
+  private long pausedUntilNanos;
   private volatile boolean pausing;
   private int firstCommandSent;
   private long nonce;
@@ -85,6 +89,8 @@ final class Proposer {
     this.random = new SplittableRandom(around.random().nextLong());
     this.toLeader = toLeader;
     this.progress = progress;
+    pausedUntilNanos = around.state().nanos();
+    gathering = new Gathering(MAX_PAUSE_MS, pausedUntilNanos);
     nonce = random.nextLong();
   }
 
@@ -109,6 +115,7 @@ final class Proposer {
     }
     queuedCommands.incrementAndGet();
     queuedBytes.addAndGet(length);
+    lastCameNanos = around.state().nanos();
     queue.add(new Proposal(item, result));
     if ((!pausing || queuedBytes.get() >= LARGE_BYTES) && !pumpDue.getAndSet(true)) {
       around
@@ -193,7 +200,7 @@ final class Proposer {
   }
 
   private boolean pauses() {
-    long waitMs = pace.waitMs(around.state().nanos());
+    long waitMs = Math.ceilDiv(pausedUntilNanos - around.state().nanos(), 1_000_000);
     if (waitMs > 0 && !pausing) {
       pausing = true;
       around
@@ -245,7 +252,8 @@ final class Proposer {
         new Sent(
             new Operation.Batch(self, session, nextBatch++, around.clock().now(), items).encode(),
             ends);
-    pace.sent(items.size() > 1 || !sent.isEmpty(), around.state().nanos());
+    long now = around.state().nanos();
+    pausedUntilNanos = now + gathering.pauseMs(lastCameNanos, now) * 1_000_000;
     sent.add(batch);
     toLeader.accept(batch.operation());
   }
