@@ -1,6 +1,5 @@
 package interisland.consensus;
 
-import interisland.time.Gathering;
 import interisland.consensus.Operation.Item;
 import interisland.health.Refusal;
 import java.util.ArrayDeque;
@@ -36,12 +35,7 @@ final class Proposer {
   private static final int EAGER_BATCHES = 2;
 
   private static final int MAX_BATCHES = 4;
-  private static final int MAX_PAUSE_MS = 16;
   private static final int TICK_MS = 100;
-
-  /** So much work is worth an entry at once. */
-  private static final int LARGE_BYTES = 16 << 10;
-
   private static final int FIRST_RESEND_TICKS = 3;
   private static final int PATIENCE_TICKS = 50;
 
@@ -69,10 +63,6 @@ final class Proposer {
   private final AtomicBoolean pumpDue = new AtomicBoolean();
 
   private final Deque<Sent> sent = new ArrayDeque<>();
-  private final Gathering gathering;
-  private volatile long lastCameNanos;
-  private long pausedUntilNanos;
-  private volatile boolean pausing;
   private int firstCommandSent;
   private long nonce;
   private long session;
@@ -89,8 +79,6 @@ final class Proposer {
     this.random = new SplittableRandom(around.random().nextLong());
     this.toLeader = toLeader;
     this.progress = progress;
-    pausedUntilNanos = around.state().nanos();
-    gathering = new Gathering(MAX_PAUSE_MS, pausedUntilNanos);
     nonce = random.nextLong();
   }
 
@@ -115,9 +103,8 @@ final class Proposer {
     }
     queuedCommands.incrementAndGet();
     queuedBytes.addAndGet(length);
-    lastCameNanos = around.state().nanos();
     queue.add(new Proposal(item, result));
-    if ((!pausing || queuedBytes.get() >= LARGE_BYTES) && !pumpDue.getAndSet(true)) {
+    if (!pumpDue.getAndSet(true)) {
       around
           .state()
           .execute(
@@ -189,30 +176,13 @@ final class Proposer {
   private void pump() {
     while (session != 0
         && !queue.isEmpty()
-        && sent.size() < (hasFullBatch() ? MAX_BATCHES : EAGER_BATCHES)
-        && (queuedBytes.get() >= LARGE_BYTES || !pauses())) {
+        && sent.size() < (hasFullBatch() ? MAX_BATCHES : EAGER_BATCHES)) {
       sendBatch();
     }
     if (!ticking && (hasWork() || (voter && session == 0))) {
       ticking = true;
       around.state().schedule(TICK_MS, this::tick);
     }
-  }
-
-  private boolean pauses() {
-    long waitMs = Math.ceilDiv(pausedUntilNanos - around.state().nanos(), 1_000_000);
-    if (waitMs > 0 && !pausing) {
-      pausing = true;
-      around
-          .state()
-          .schedule(
-              waitMs,
-              () -> {
-                pausing = false;
-                pump();
-              });
-    }
-    return waitMs > 0;
   }
 
   private boolean hasFullBatch() {
@@ -252,8 +222,6 @@ final class Proposer {
         new Sent(
             new Operation.Batch(self, session, nextBatch++, around.clock().now(), items).encode(),
             ends);
-    long now = around.state().nanos();
-    pausedUntilNanos = now + gathering.pauseMs(lastCameNanos, now) * 1_000_000;
     sent.add(batch);
     toLeader.accept(batch.operation());
   }

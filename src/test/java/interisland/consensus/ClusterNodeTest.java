@@ -119,22 +119,19 @@ class ClusterNodeTest {
   }
 
   @Test
-  void aCrowdOfSmallCommandsGathersAndALoneOrLargeOneDoesNot() {
+  void commandsGatherOnlyWhileTwoEntriesAreUnderWay() {
     island.assertConverges();
     Node node = island.followers().getFirst();
-    long began = island.scheduler.millis();
-    island.write(node, 200);
-    assertThat(island.scheduler.millis() - began).isLessThan(200 * 5);
-
+    island.network.setDelayMicros(5000, 5000);
     long before = island.highestApplied();
     List<CompletableFuture<Object>> results = new ArrayList<>();
     for (int i = 0; i < 2000; i++) {
       results.add(node.propose(100));
       island.run(1);
     }
-    island.await("a large one", node.propose(100_000)::isDone, 10);
+    island.await("the last", results.getLast()::isDone, 60);
     assertThat(results).allMatch(result -> result.state() == Future.State.SUCCESS);
-    assertThat(island.highestApplied() - before).isBetween(120L, 140L);
+    assertThat(island.highestApplied() - before).isBetween(100L, 210L);
   }
 
   @Test
