@@ -23,7 +23,14 @@ import java.util.stream.Stream;
 final class Agreement {
   /** No simulated fault can give cause for these. */
   private static final Set<String> NEVER =
-      Set.of("forked-history", "bad-letter", "peer-protocol", "old-epoch", "rolled-back");
+      Set.of(
+          "forked-history",
+          "bad-letter",
+          "peer-protocol",
+          "old-epoch",
+          "rolled-back",
+          "entry-failed",
+          "entry-skipped");
 
   private final Site site;
   private final Referee referee;
