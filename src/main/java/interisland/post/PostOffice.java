@@ -100,7 +100,7 @@ public final class PostOffice implements Post, Subject<PostCommand> {
   public void start(Wire wire, Loop linkLoop, RandomGenerator random) {
     surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);
     replica.loop().repeat(ROLE_POLL_MS, this::poll);
-    StreamAlarms alarms = new StreamAlarms(replica, this);
+    StreamAlarms alarms = new StreamAlarms(replica, this::outlook);
     replica.loop().repeat(ALARM_POLL_MS, () -> correspondents.all().forEach(alarms::check));
   }
 
@@ -370,6 +370,12 @@ public final class PostOffice implements Post, Subject<PostCommand> {
       }
     }
     return others.isEmpty() || transit.take(crate.only(others), arrival.neighbour(), sorter());
+  }
+
+  private Outlook outlook() {
+    Running now = running;
+    return new Outlook(
+        routes.get(), custody.silent(), now == null ? Set.of() : now.link.failedLinks());
   }
 
   private Sorter sorter() {

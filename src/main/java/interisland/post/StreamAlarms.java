@@ -2,17 +2,18 @@ package interisland.post;
 
 import interisland.health.Stalls;
 import interisland.state.Replica;
+import java.util.function.Supplier;
 
 /** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
 final class StreamAlarms {
   private final Replica replica;
-  private final Post post;
+  private final Supplier<Outlook> outlook;
   private final Stalls outgoing;
   private final Stalls incoming;
 
-  StreamAlarms(Replica replica, Post post) {
+  StreamAlarms(Replica replica, Supplier<Outlook> outlook) {
     this.replica = replica;
-    this.post = post;
+    this.outlook = outlook;
     outgoing = new Stalls(replica.alarms(), "unacknowledged");
     incoming = new Stalls(replica.alarms(), "stream-gap");
   }
@@ -49,7 +50,12 @@ final class StreamAlarms {
     if (waits) {
       long now = replica.clock().now();
       stalls.waiting(
-          island, progress, now, replica.loop().nanos(), at -> post.roundTrip(island, at), cause);
+          island,
+          progress,
+          now,
+          replica.loop().nanos(),
+          at -> outlook.get().roundTrip(replica.island(), island, at),
+          cause);
     } else {
       stalls.done(island);
     }

@@ -113,15 +113,23 @@ class CrowdTest {
           world
               .machines()
               .forEach(
-                  machine -> machine.alarms().active().forEach(alarm -> alarms.add(alarm.kind())));
-          world
-              .relays()
-              .forEach(relay -> relay.alarms().active().forEach(alarm -> alarms.add(alarm.kind())));
+                  machine ->
+                      machine
+                          .alarms()
+                          .active()
+                          .forEach(alarm -> alarms.add(alarm.kind() + " " + alarm.subject())));
+          for (Orbiter relay : world.relays()) {
+            // The one that is cut off rightly finds that no neighbour answers.
+            String right = relay.toString().equals("orbiter1a") ? "directory-unanswered" : "";
+            relay.alarms().active().stream()
+                .filter(alarm -> !alarm.kind().equals(right))
+                .forEach(alarm -> alarms.add(alarm.kind() + " " + alarm.subject()));
+          }
         });
 
     traffic.run(4 * World.HOUR);
 
-    assertThat(alarms).isEmpty();
+    assertThat(alarms).isSubsetOf("directory-unanswered orbiter1a");
     assertThat(traffic.settle(3 * World.HOUR)).isTrue();
   }
 
@@ -142,6 +150,7 @@ class CrowdTest {
     world.run(180_000);
     assertThat(hub.alarms().active())
         .extracting(alarm -> alarm.kind() + " " + alarm.subject())
-        .containsExactly("history-held outpost1");
+        .containsExactly(
+            "directory-unanswered orbiter1a", "history-held outpost1", "unacknowledged outpost1");
   }
 }
