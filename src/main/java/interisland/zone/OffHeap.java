@@ -28,7 +28,7 @@ final class OffHeap {
   private static final long LARGE_BYTES = 32 << 10;
   private static final long LONG_STRETCH_BYTES = 16 << 20;
   private static final long BLOCK_ALIGNMENT = 64;
-  private static final long MIN_RETIRED_ALLOWANCE_BYTES = 32 << 20;
+  private static final long MIN_RETIRED_ALLOWANCE_BYTES = 16 << 20;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle ALIGNED_ALLOC =
@@ -92,7 +92,7 @@ final class OffHeap {
    */
   static synchronized void retire(long bytes) {
     retiredBytes += bytes;
-    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 4);
+    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 8);
     if (retiredBytes - leastRetiredSinceCollection > allowance) {
       collectSoon();
     }

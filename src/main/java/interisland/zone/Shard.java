@@ -221,7 +221,7 @@ final class Shard {
 
   /** Whether it was made with more room than a calm table needs. */
   boolean isRoomy() {
-    return capacity - packedEnd > packedEnd / 8;
+    return capacity - packedEnd > packedEnd / 16;
   }
 
   int capacity() {
@@ -235,7 +235,7 @@ final class Shard {
   @Nullable Shard compacted(ShardImage.Room room, int nextEntryBytes, OffHeap.Place place) {
     int length = end - deadBytes;
     int entryBytes = length - HEADER_BYTES - slots * Integer.BYTES - usedSlots;
-    int wanted = room.capacity(length, prefix, nextEntryBytes);
+    int wanted = room.capacity(length, prefix, depth, nextEntryBytes);
     // Shorter offsets would need bits of the hashes that the slots do not have.
     boolean keepsIndex =
         usedSlots < slots - slots / 4 - 1

@@ -25,7 +25,7 @@ final class ShardImage {
     /** For a table that is loaded or tidied. */
     SERVING(32, 160),
     /** For a shard that has filled up, and so is likely to again. */
-    BUSY(3, 160),
+    BUSY(4, 160),
     BUILDING(1, 260);
 
     final int spareDivisor;
@@ -38,10 +38,12 @@ final class ShardImage {
 
     /**
      * Shards get from half to one and a half times the usual room. Changes fall evenly on them, so
-     * with equal room they would all fill up at once.
+     * with equal room they would all fill up at once. The room rises with the hash, as the
+     * addresses do, so the gaps that they leave join up.
      */
-    int capacity(long length, int prefix, int nextEntryBytes) {
-      long spare = length / spareDivisor * (SPREAD / 2 + (prefix + SPREAD / 2) % SPREAD) / SPREAD;
+    int capacity(long length, int prefix, int depth, int nextEntryBytes) {
+      long place = ((2L * prefix + 1) * SPREAD) >> (depth + 1);
+      long spare = length / spareDivisor * (SPREAD / 2 + place) / SPREAD;
       return Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
     }
   }
@@ -94,7 +96,7 @@ final class ShardImage {
     for (int i = 0; i < count; i++) {
       length += length(i) >= Shard.LONG_SIZE ? Integer.BYTES : 0;
     }
-    int capacity = room.capacity(length, prefix, nextEntryBytes);
+    int capacity = room.capacity(length, prefix, depth, nextEntryBytes);
     byte[] block = new byte[(int) length];
     ByteBuffer.wrap(block)
         .putInt(depth)
