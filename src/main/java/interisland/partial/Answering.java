@@ -66,11 +66,12 @@ final class Answering {
   }
 
   private List<Chore> choresFor(String island) {
-    ReplyPace pace = new ReplyPace(replica, post);
+    LinkShare share = new LinkShare(replica, post);
+    ReplyPace pace = new ReplyPace(replica, post, share);
     return List.of(
         chore(island, pace::next),
         chore(island, pace::nextInBulk),
-        chore(island, new SweepPace(replica, post, subscriptions)::next));
+        chore(island, new SweepPace(replica, post, share, subscriptions)::next));
   }
 
   private Chore chore(String island, Function<Subscriber, @Nullable PartialCommand> next) {

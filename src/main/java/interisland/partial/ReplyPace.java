@@ -16,15 +16,20 @@ final class ReplyPace {
   /** The least real time between letters that only move serials or carry a heartbeat. */
   private static final long QUIET_NANOS = 250_000_000;
 
+  /** The size of a reply that cannot wait for the turn of the changes that go with it. */
+  private static final int SMALL_BYTES = 1000;
+
   private final Replica replica;
   private final Post post;
+  private final LinkShare share;
   private long nextHeartbeat;
   private long wroteNanos;
   private int dueAtLastWrite;
 
-  ReplyPace(Replica replica, Post post) {
+  ReplyPace(Replica replica, Post post, LinkShare share) {
     this.replica = replica;
     this.post = post;
+    this.share = share;
     wroteNanos = replica.loop().nanos() - QUIET_NANOS;
   }
 
@@ -43,15 +48,18 @@ final class ReplyPace {
     boolean setBack = nextHeartbeat - now > HEARTBEAT_MS;
     boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
     int due = subscriber.due.size();
-    boolean busy =
-        subscriber.hasMarks()
-            || subscriber.requests().hasNext(false, post.format(subscriber.island))
-            || (due > 0 && due < dueAtLastWrite);
+    boolean asked = subscriber.requests().hasNext(false, post.format(subscriber.island));
     boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
-    if (subscriber.isLeaving() || (!busy && !(rested && (heartbeat || due > 0)))) {
+    boolean urgent =
+        asked || (due > 0 && due < dueAtLastWrite) || (rested && (heartbeat || due > 0));
+    if (subscriber.isLeaving() || !(urgent || subscriber.hasMarks())) {
       return null;
     }
     long room = post.room(subscriber.island, Post.Channel.REPLY);
+    if (room > 0 && subscriber.hasMarks()) {
+      int shared = share.take(subscriber);
+      room = shared > 0 ? shared : asked || (rested && heartbeat) ? Math.min(room, SMALL_BYTES) : 0;
+    }
     if (room <= 0) {
       return null;
     }

@@ -23,13 +23,15 @@ final class SweepPace {
 
   private final Replica replica;
   private final Post post;
+  private final LinkShare share;
   private final Subscriptions subscriptions;
   private Map<Name, Trend> trends = new HashMap<>();
   private long lookedAt;
 
-  SweepPace(Replica replica, Post post, Subscriptions subscriptions) {
+  SweepPace(Replica replica, Post post, LinkShare share, Subscriptions subscriptions) {
     this.replica = replica;
     this.post = post;
+    this.share = share;
     this.subscriptions = subscriptions;
     lookedAt = replica.loop().nanos();
   }
@@ -48,14 +50,16 @@ final class SweepPace {
     if (replica.format() == 1 || (sweep == null && !look && !resend)) {
       return null;
     }
-    long room = post.room(island, Post.Channel.REPLY);
-    if (room <= 0) {
-      return null;
-    }
     if (sweep != null) {
       lookedAt = now;
-      int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
-      return sweep.next(replica, subscriptions.watches, island, maxBytes, format);
+      int maxBytes = share.take(subscriber);
+      return maxBytes == 0
+          ? null
+          : sweep.next(replica, subscriptions.watches, island, maxBytes, format);
+    }
+    // Replies may have taken all of their own room, but a link that is closed starves nothing.
+    if (post.room(island, Post.Channel.CONTROL) <= 0) {
+      return null;
     }
     Name apex = look ? starved(subscriber) : null;
     lookedAt = look ? now : lookedAt;

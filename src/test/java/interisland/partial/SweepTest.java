@@ -61,8 +61,18 @@ class SweepTest {
       assertThat(second < 45 || ageMs("1.cdn.earth") >= changedAgoMs).isTrue();
       assertThat(ageMs("x.idle.earth")).isLessThan(130_000);
     }
+    world.network.deltasWait = true;
+    world.network.sent.clear();
+    earth.edit("earth.", "-" + wildcard(200), "+" + wildcard(201));
+    versions.put(202, earth.zone("earth."));
+    world.scheduler.runFor(5000);
+    assertThat(world.network.sent.stream().mapToLong(letter -> letter.bytes().length).sum())
+        .as("what the wildcard takes of the link while deltas wait")
+        .isBetween(1L, 5 * world.network.bytesPerSecond / 2);
+
+    world.network.deltasWait = false;
     world.scheduler.runFor(40_000);
-    assertThat(checkedSerial()).isEqualTo(201);
+    assertThat(checkedSerial()).isEqualTo(202);
     assertThat(mars.partials.names()).isEqualTo(NAMES + 2);
     assertThat(mars.replica.state.alarms().active()).isEmpty();
   }

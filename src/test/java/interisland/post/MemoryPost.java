@@ -31,6 +31,9 @@ public final class MemoryPost implements Post {
     /** What the BULK channel takes longer. */
     public long bulkDelayMs;
 
+    /** Whether deltas fill their own room. */
+    public boolean deltasWait;
+
     /** Which letters never arrive. */
     public Predicate<Letter> lost = _ -> false;
 
@@ -143,6 +146,7 @@ public final class MemoryPost implements Post {
   @Override
   public long room(String to, Channel channel) {
     if (!network.open.test(replica.state.island(), to)
+        || (network.deltasWait && channel == Channel.DELTA)
         || busyUntilNanos > replica.state.loop().nanos() + 500_000_000) {
       return 0;
     }
