@@ -2,6 +2,7 @@ package interisland.access;
 
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +24,11 @@ public interface Exchange {
 
     /** Sends one message without blocking. Ends when it has left, or fails if the client has. */
     CompletableFuture<?> send(byte[] message);
+
+    /** The same, but a datagram may wait for the loop's queued tasks, and leave with theirs. */
+    default Replies gatheredOn(Executor loop) {
+      return this;
+    }
   }
 
   /** Takes an UPDATE, AXFR, IXFR or NOTIFY. */

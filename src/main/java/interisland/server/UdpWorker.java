@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -259,7 +260,17 @@ final class UdpWorker {
     return new Batch(BATCH_SLOTS, MAX_DATAGRAM_BYTES);
   }
 
-  private record LateReplies(UdpSocket socket, Envelope envelope) implements Exchange.Replies {
+  private record LateReplies(UdpSocket socket, Envelope envelope, @Nullable Executor flusher)
+      implements Exchange.Replies {
+    LateReplies(UdpSocket socket, Envelope envelope) {
+      this(socket, envelope, null);
+    }
+
+    @Override
+    public Exchange.Replies gatheredOn(Executor loop) {
+      return new LateReplies(socket, envelope, loop);
+    }
+
     @Override
     public InetAddress client() {
       return envelope.remote().getAddress();
@@ -272,7 +283,11 @@ final class UdpWorker {
 
     @Override
     public CompletableFuture<?> send(byte[] message) {
-      socket.send(envelope, message);
+      if (flusher == null) {
+        socket.send(envelope, message);
+      } else if (socket.queue(envelope, message)) {
+        flusher.execute(socket::flush);
+      }
       return CompletableFuture.completedFuture(message);
     }
   }

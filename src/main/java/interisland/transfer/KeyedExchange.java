@@ -81,7 +81,7 @@ public final class KeyedExchange implements Exchange {
 
   @Override
   public CompletableFuture<?> handle(byte[] request, Replies replies) {
-    return admit(request, replies, this::dispatch);
+    return admit(request, replies.gatheredOn(loop), this::dispatch);
   }
 
   @Override

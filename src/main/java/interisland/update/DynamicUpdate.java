@@ -90,22 +90,20 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     List<Rr> records = updates.stream().map(Item::record).toList();
     long weight =
         new Weigher().weigh(recent, List.of(), records) - Pieces.bytes(List.of(), records);
+    Set<SetName> compared = new HashSet<>();
     for (Item item : prerequisites) {
-      weight += item.dclass() == DClass.IN ? 0 : Weigher.ofName(recent, item.record().owner());
+      Rr record = item.record();
+      if (item.dclass() != DClass.IN || compared.add(new SetName(record.owner(), record.type()))) {
+        weight += Weigher.ofName(recent, record.owner());
+      }
     }
-    return weight
-        + Stream.concat(
-                prerequisites.stream()
-                    .filter(item -> item.dclass() == DClass.IN)
-                    .map(item -> new SetName(item.record().owner(), item.record().type()))
-                    .distinct()
-                    .map(SetName::owner),
-                updates.stream()
-                    .filter(item -> item.dclass() == DClass.ANY)
-                    .skip(1)
-                    .map(item -> item.record().owner()))
-            .mapToLong(owner -> Weigher.ofName(recent, owner))
-            .sum();
+    int sets = 0;
+    for (Item item : updates) {
+      if (item.dclass() == DClass.ANY && sets++ > 0) {
+        weight += Weigher.ofName(recent, item.record().owner());
+      }
+    }
+    return weight;
   }
 
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
