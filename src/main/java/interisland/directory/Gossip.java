@@ -36,7 +36,10 @@ final class Gossip {
   private static final long MARGIN_MS = 30_000;
   private static final long MARGIN_REAL_MS = 3000;
   private static final int MAX_DOUBLINGS = 10;
-  private static final int REPEATS_BEFORE_ALARM = 3;
+
+  /** Two hours at least, as a notice may be waiting for its way round a dead relay. */
+  private static final int REPEATS_BEFORE_ALARM = 8;
+
   private static final String UNANSWERED = "directory-unanswered";
 
   /** Bounds the work of one command. */

@@ -123,7 +123,7 @@ class CrowdTest {
             String right = relay.toString().equals("orbiter1a") ? "directory-unanswered" : "";
             relay.alarms().active().stream()
                 .filter(alarm -> !alarm.kind().equals(right))
-                .forEach(alarm -> alarms.add(alarm.kind() + " " + alarm.subject()));
+                .forEach(alarm -> alarms.add(relay + " " + alarm.kind() + " " + alarm.subject()));
           }
         });
 
