@@ -51,6 +51,7 @@ final class Commands {
           InitCommand.class,
           FormCommand.class,
           NodeCommand.class,
+          StationCommand.class,
           MemberCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
