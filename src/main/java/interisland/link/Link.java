@@ -195,8 +195,10 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (!(opened.frame() instanceof Frame.Spare) || neighbour.receiver.hasWork()) {
-      activate(neighbour);
+    if (!isData(opened.frame()) || neighbour.receiver.isPressed()) {
+      activate(neighbour, BUSY_POLL_MS);
+    } else if (neighbour.receiver.hasWork()) {
+      activate(neighbour, POLL_MS);
     }
     return Optional.of(neighbour.name);
   }
@@ -208,16 +210,22 @@ public final class Link {
         .receiver
         .session(arrival.session())
         .settled(arrival.sequence(), durable, node.clock().now());
-    activate(neighbour);
+    activate(neighbour, BUSY_POLL_MS);
   }
 
   public List<NeighbourStatus> status() {
     return neighbours.values().stream().map(Neighbour::status).toList();
   }
 
-  private void activate(Neighbour neighbour) {
+  private void activate(Neighbour neighbour, long withinMs) {
     active.put(neighbour.name, neighbour);
-    tickIn(BUSY_POLL_MS);
+    tickIn(withinMs);
+  }
+
+  private static boolean isData(Frame frame) {
+    return frame instanceof Frame.Source
+        || frame instanceof Frame.Repair
+        || frame instanceof Frame.Spare;
   }
 
   private Neighbour neighbour(String name) {
@@ -331,9 +339,7 @@ public final class Link {
     byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
     pacer.sent(window, datagram.length);
     neighbour.sent(frame, datagram.length);
-    if (frame instanceof Frame.Source
-        || frame instanceof Frame.Repair
-        || frame instanceof Frame.Spare) {
+    if (isData(frame)) {
       node.wire().send(window.to(), datagram);
     } else {
       node.wire().answer(window.to(), datagram);

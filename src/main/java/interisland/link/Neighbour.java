@@ -8,11 +8,15 @@ final class Neighbour {
   /** Spare repair brings at most so many reports in a round trip. */
   private static final int REPORTS_A_ROUND_TRIP = 16;
 
+  /** With less of the link than this, spare repair takes the place of no other. */
+  private static final double RELIABLE_SHARE = 0.5;
+
   final String name;
   final Receiver receiver;
   Sender sender;
   Timing timing;
   private final Outages outages;
+  private boolean readsSpare;
   private long sentBytes;
   private long spareBytes;
   private long receivedBytes;
@@ -29,6 +33,7 @@ final class Neighbour {
   void receive(Frame frame, int bytes, long now) {
     receivedBytes += bytes;
     heardAt = now;
+    readsSpare |= frame instanceof Frame.Spare;
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
@@ -51,7 +56,10 @@ final class Neighbour {
   @Nullable Frame next(Window window, long now, double spareShare) {
     Frame first = outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
-    first = first != null ? first : sender.next(window, timing, now);
+    first =
+        first != null
+            ? first
+            : sender.next(window, timing, now, readsSpare && spareShare >= RELIABLE_SHARE);
     return first != null ? first : sender.spare(window, timing, spareShare);
   }
 

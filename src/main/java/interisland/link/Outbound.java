@@ -2,6 +2,7 @@ package interisland.link;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.plan.Window;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class Outbound {
   private final StripeEncoder stripes;
   Encoder encoder;
   private long repeatAt;
+  private long unansweredBelow;
   private @Nullable Flight growing;
   private long arrived = -1;
   private long missed;
@@ -72,9 +74,6 @@ final class Outbound {
     unconfirmed.add(sequence);
     encoder.add(parcel, now);
     span.add(sequence, parcel);
-    if (Boolean.getBoolean("spare.repeats")) {
-      span.keepLast(0);
-    }
     return new Frame.Source(session, sequence, unconfirmed.first(), parcel);
   }
 
@@ -136,29 +135,38 @@ final class Outbound {
   /**
    * Gives up the flights whose report is overdue, unless the receiver has just said that it is
    * still saving them. Where no report can ever come, the parcels are let go, and their source
-   * answers for them. Returns what was expected of the last flight given up.
+   * answers for them. Returns whether a flight has newly gone without any answer.
+   *
+   * @param answeredAt when the neighbour last answered anything
+   * @param busy whether other parcels wait. Unanswered bulk, of which perhaps only the report was
+   *     lost, then stays in flight and does not take their place.
    */
-  Optional<Timing.Answer> expire(Timing timing, long now) {
-    Optional<Timing.Answer> expired = Optional.empty();
-    while (!flights.isEmpty()) {
-      if (requireNonNull(flights.firstEntry()).getValue().sentAt() > now) {
-        // A clock was ahead, ours or an earlier leader's, so these are timed from now.
-        flights.replaceAll((_, each) -> each.sentBy(now));
-        answers.clear();
-      }
-      Flight flight = requireNonNull(flights.firstEntry()).getValue();
+  boolean expire(Timing timing, long now, long answeredAt, boolean busy) {
+    if (!flights.isEmpty() && requireNonNull(flights.firstEntry()).getValue().sentAt() > now) {
+      // A clock was ahead, ours or an earlier leader's, so these are timed from now.
+      flights.replaceAll((_, each) -> each.sentBy(now));
+      answers.clear();
+    }
+    boolean news = false;
+    for (var at = flights.firstEntry(); at != null; at = flights.higherEntry(at.getKey())) {
+      Flight flight = at.getValue();
       Timing.Answer answer = answer(flight, timing).orElse(null);
       if (answer == null) {
         settle(flight.sequence(), flight.end(), true);
-      } else if (now < answer.overdue()
+        continue;
+      }
+      if (now < answer.overdue()
           || (flight.end() > unsaved && Math.abs(now - reportedAt) < answer.margin())) {
         break;
-      } else {
+      }
+      boolean unanswered = answeredAt < answer.earliest() - answer.margin();
+      news |= unanswered && flight.sequence() >= unansweredBelow;
+      unansweredBelow = unanswered ? Math.max(unansweredBelow, flight.end()) : unansweredBelow;
+      if (!unanswered || !busy || flight.lane().priority() < Parcel.BULK_PRIORITY) {
         settle(flight.sequence(), flight.end(), false);
-        expired = Optional.of(answer);
       }
     }
-    return expired;
+    return news;
   }
 
   /** Whether at least so many symbols could have been confirmed by now, and are not. */
@@ -219,9 +227,13 @@ final class Outbound {
         : new Frame.Spare(session, sequence, 0, 1, 0, parcel.length, parcel);
   }
 
-  /** Some unconfirmed symbol must be in the span. */
-  Frame.Spare spare() {
-    return stripes.repair();
+  /**
+   * Some unconfirmed symbol must be in the span. Between contacts that are too short for all of it,
+   * a relay has time enough to pass it on.
+   */
+  Frame.Spare spare(Window window) {
+    return stripes.repair(
+        window.bytesLeft(window.startMs()) / Envelopes.MAX_PACKET_BYTES > span.size());
   }
 
   long unconfirmed() {

@@ -2,7 +2,8 @@ package interisland.link;
 
 /**
  * How much repair goes to one neighbour: a share of all traffic, which follows the loss reported,
- * and spare repair in a lull, which covers the last symbols when no more follow to do so.
+ * and a tail in a lull, which covers the last symbols when no more follow to do so. A short flow
+ * gets neither where {@link SpareSchedule spare repair} will follow it, unless a host waits.
  */
 final class Redundancy {
   /** Assumed as each contact opens, since reports take a round trip. */
@@ -22,7 +23,9 @@ final class Redundancy {
   private static final long LULL_MS = 500;
   private static final long SPARE_SPACING_MS = 5;
 
-  // Spare repair is paid from an allowance, which traffic and time fill.
+  private static final long SHORT_FLOW_MS = 5000;
+
+  // A tail is paid from an allowance, which traffic and time fill.
   private static final double SHARE_OF_TRAFFIC = 0.06;
   private static final double SHARE_OF_IDLE_LINK = 0.002;
   private static final double SHARE_OF_LINK_WHILE_AWAITED = 0.05;
@@ -41,8 +44,21 @@ final class Redundancy {
   private int tail;
   private int awaitedRepairs;
   private boolean prompt;
+  private boolean spared;
+  private boolean idle;
+  private long flowingSince;
+
+  void relyOnSpare(boolean rely) {
+    spared = rely;
+  }
+
+  /** There was nothing to send. */
+  void idled() {
+    idle = true;
+  }
 
   void contactOpened() {
+    idled();
     loss = Math.max(loss, ASSUMED_LOSS);
     evidence = ASSUMPTION_SYMBOLS;
   }
@@ -74,6 +90,11 @@ final class Redundancy {
     recentSources[(int) (sources++ % LULL_SYMBOLS)] = now;
     lastSourceAt = now;
     spares = 0;
+    flowingSince = idle ? now : flowingSince;
+    idle = false;
+    if (spared && !parcel.awaited() && Math.abs(now - flowingSince) < SHORT_FLOW_MS) {
+      return;
+    }
     owed += share();
     tail = Math.min(MAX_TAIL, Math.max(tail, tailFor(parcel, roundTripMs)) + 1);
     awaitedRepairs = parcel.awaited() ? MIN_TAIL : awaitedRepairs;
@@ -103,7 +124,7 @@ final class Redundancy {
 
   /** Whether the last symbols have had so much repair that no more need cover them. */
   boolean tailDone() {
-    return tail == 0 && spares >= MIN_TAIL;
+    return tail == 0 && (spared || spares >= MIN_TAIL);
   }
 
   /**

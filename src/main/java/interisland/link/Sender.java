@@ -101,13 +101,10 @@ final class Sender implements Outbound.Outcomes {
   boolean prepare(List<Lane> waiting, Timing timing, long now) {
     lanes = waiting;
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
+    boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
     boolean unanswered = false;
     for (Outbound session : sessions.values()) {
-      unanswered |=
-          session
-              .expire(timing, now)
-              .filter(answer -> answeredAt < answer.earliest() - answer.margin())
-              .isPresent();
+      unanswered |= session.expire(timing, now, answeredAt, busy);
     }
     sessions.values().removeIf(old -> old.session != current.session && old.unconfirmed() == 0);
     if (unanswered) {
@@ -118,7 +115,11 @@ final class Sender implements Outbound.Outcomes {
     return unanswered;
   }
 
-  @Nullable Frame next(Window window, Timing timing, long now) {
+  /**
+   * @param relied whether the neighbour is known to read spare repair, and there may be enough
+   */
+  @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
+    redundancy.relyOnSpare(relied && takesSpare(window, timing));
     if (window.startMs() != contactStart) {
       contactStart = window.startMs();
       redundancy.contactOpened();
@@ -163,14 +164,14 @@ final class Sender implements Outbound.Outcomes {
         return inherited.encoder.repair();
       }
       inheritedRepairs = 0;
-      return next(window, timing, now);
+      return next(window, timing, now, relied);
     }
     inherited = null;
+    if (!ending) {
+      redundancy.idled();
+    }
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
-    if (Boolean.getBoolean("spare.alone") && !shortHop && !ending) {
-      return null;
-    }
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
   }
 
@@ -186,12 +187,12 @@ final class Sender implements Outbound.Outcomes {
     }
     // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
     long turn = (long) (spares++ * GOLDEN % 1 * unconfirmed());
-    Frame.Spare spare = spare(turn);
+    Frame.Spare spare = spare(turn, window);
     schedule.spareSent(spare == null ? 0 : spare.sum().length);
     return spare;
   }
 
-  private Frame.@Nullable Spare spare(long turn) {
+  private Frame.@Nullable Spare spare(long turn, Window window) {
     long uncoded = 0;
     for (Outbound session : sessions.values()) {
       uncoded += session.uncoded();
@@ -199,7 +200,7 @@ final class Sender implements Outbound.Outcomes {
         return session.repeat(custody);
       }
     }
-    return current.spare();
+    return current.spare(window);
   }
 
   /** Mission time until {@link #spare} may have more. */

@@ -12,7 +12,7 @@ import java.util.Deque;
  */
 final class SpareSchedule {
   /** Making good a loss within half as long again takes 1 / ln 1.5 = 2.5, and then a margin. */
-  private static final double EFFORT = Double.parseDouble(System.getProperty("spare.effort", "4"));
+  private static final double EFFORT = 4;
 
   private static final long MARK_MS = 1000;
 

@@ -20,8 +20,7 @@ final class StripeEncoder {
    * The last stripe takes this much longer than the first to get as many repairs. So they are
    * decoded one after another, and a relay passes on the first while it hears the rest.
    */
-  private static final double STAGGER =
-      Double.parseDouble(System.getProperty("spare.stagger", "0.7"));
+  private static final double STAGGER = 0.7;
 
   private final int session;
   private final Span span;
@@ -34,7 +33,7 @@ final class StripeEncoder {
   }
 
   /** The span must not be empty, nor have gaps. */
-  Frame.Spare repair() {
+  Frame.Spare repair(boolean staggered) {
     long size = span.size();
     while (size > (long) MAX_STRIPE << shift) {
       shift++;
@@ -42,7 +41,7 @@ final class StripeEncoder {
     while (shift > 0 && size < (long) MIN_STRIPE << shift) {
       shift--;
     }
-    while (isSkipped()) {
+    while (staggered && isSkipped()) {
       turn++;
     }
     long start = span.start() + Math.floorMod(turn - span.start(), 1 << shift);

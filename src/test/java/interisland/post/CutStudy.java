@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
 /**
  * Measures catch-up after a {@link Cut} in simulated time, and prints CSV. Its arguments are the
  * number of seeds, the spare share, and then cases such as {@code cut:30:5:50}: the setting, its
- * seconds, the loss in percent on each hop, and the length of its bursts.
+ * seconds, the loss in percent on each hop, and the length of its bursts. The property {@code
+ * first} picks other seeds.
  */
 final class CutStudy {
   private record Result(
@@ -24,7 +25,7 @@ final class CutStudy {
   }
 
   /** So many runs go on until all is confirmed, and count the repair that came too late to help. */
-  private static final int WHOLE_RUNS = 3;
+  private static final int WHOLE_RUNS = 1;
 
   private static final double TARGET = 1.5;
 
@@ -45,7 +46,7 @@ final class CutStudy {
               .parallel()
               .mapToObj(
                   number -> {
-                    long seed = 1000L * each.hashCode() + number;
+                    long seed = 1000L * each.hashCode() + Long.getLong("first", 0) + number;
                     Supplier<Cut> cuts =
                         () -> new Cut(parts[0], Long.parseLong(parts[1]), noise, seed);
                     return number < WHOLE_RUNS

@@ -58,6 +58,7 @@ final class Space {
   final List<byte[]> recorded = new ArrayList<>();
   boolean recording;
   double spareShare = 1;
+  boolean losesSpare;
   Federation federation = new Federation(List.of(), List.of());
   Routes routes = new Routes(List.of());
   private final Scheduler.Host ether = scheduler.newHost();
@@ -165,7 +166,9 @@ final class Space {
     return new Wire() {
       @Override
       public void send(String party, byte[] datagram) {
-        wire.send(party, datagram);
+        if (!losesSpare || !Wire.isSpare(datagram)) {
+          wire.send(party, datagram);
+        }
       }
 
       @Override
