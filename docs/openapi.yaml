@@ -927,6 +927,7 @@ components:
       type: object
       properties:
         cluster: {type: string}
+        format: {type: integer}
         condition: {type: string}
         term: {type: integer}
         leader: {type: [string, "null"]}
