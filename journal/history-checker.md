@@ -340,3 +340,24 @@ A second upgrade run was started by mistake in the folder of the first, 6 s afte
 | the simulation's last comparison (f5b2cc9) | waits until the fence shows what the node has applied | Sound. Seed 2240515 had read #24 of 26, which equalled the model and was the newest that any host had seen. Every record must still equal the model's head. That one read no longer tests the plain fence, which the hosts' lookups do. |
 
 The weaker ones all passed on the unchanged product once made stricter.
+
+## Unusual input
+
+276fc31 kept its promises through hundreds of crashes, and broke them for an empty TLSA record. The checker had only ever sent A, TXT,
+NS and CNAME, in small sets, and looked at partial replicas only where its lookups happened to fall.
+
+The odd input has a zone of its own, but joins the same model, so every older rule applies to it. A separate judge was the first plan; it
+would have needed its own way to order transactions whose replies were lost. Its lookups stay out of the latency figures and of Fisher's
+test, which assume zones drawn at random. The samples' wire forms are what BIND's `named-rrchecker` makes of their words.
+
+Each part alone, with `--faults 0`, against 276fc31:
+
+| part | what broke |
+|---|---|
+| `--unusual unsound --seconds 50` | 80 wrong answers at the current serial, in another zone; 12 tickets lost |
+| `--unusual sizes` | Earth's gateways stopped on a letter of 1,080,780 bytes; 385 tickets never answered |
+| `--unusual wildcard --seconds 100 --names 50000 --slow 2` | no older rule. The new one did: a replica stood still for over 30 s. |
+| `--clocks` | 114 lost tickets, inboxes with gaps, and answers 19 s old with no stale mark |
+
+The first try at `sizes` passed on 276fc31: the two questions were asked in turn, and their replies did not share a letter. The wildcard
+shows that a check made only after the load has stopped cannot see starvation, as the replica then catches up.

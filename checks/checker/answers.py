@@ -6,11 +6,11 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
-from checker import dns
+from checker import dns, samples
 from checker.findings import Findings
 from checker.model import Zone
 from checker.record import Event, Lookup, Record, island_of
-from checker.workload import ON_DEMAND, ORIGINS, STALE_AFTER_S, STALE_TTL, TTL
+from checker.workload import ODD, ON_DEMAND, ORIGINS, STALE_AFTER_S, STALE_TTL, TTL
 from checker.workload import held_whole, step_of, zone_of
 
 LATE_S = 0.05
@@ -50,6 +50,8 @@ class Seen:
         # Requester, name and type; for a ticket, then its ID.
         self.asked: set[tuple[str, str, str]] = set()
         self.tickets: set[tuple[str, str, str, str]] = set()
+        # The types that the odd zone's partial replica has served.
+        self.types: set[str] = set()
         # By node, a bit for each millisecond of the run in which it was asked, or answered.
         self.asked_ms: dict[str, int] = {}
         self.answered_ms: dict[str, int] = {}
@@ -64,6 +66,7 @@ class Seen:
         self.findings.merge(other.findings)
         for field in ("counts", "local", "local_in_time", "asked", "tickets", "outcomes"):
             getattr(self, field).update(getattr(other, field))
+        self.types |= other.types
         self.denied_on_demand |= other.denied_on_demand
         for field in ("first_got", "first_held", "last_sent", "last_sent_fresh", "last_missed"):
             keep, table = keep_first if "first" in field else keep_last, getattr(self, field)
@@ -88,8 +91,8 @@ class Reader:
             keep_last(seen.last_sent_fresh, key, (sent, node))
 
     def tally(self, node: str, sent: float, way: str, name: str, outcome: str) -> None:
-        """Leaves out tickets, and the aliases that lead to another zone."""
-        if outcome != "pending" and not name.startswith("x"):
+        """Leaves out tickets, aliases into another zone, and what is not drawn at random."""
+        if outcome != "pending" and not name.startswith("x") and zone_of(name) != ODD:
             zone = zone_of(name)
             key = int((sent - self.start) * TICKS_PER_S), node, way, zone
             if outcome in ("answered", "stale"):
@@ -104,14 +107,17 @@ class Reader:
         asked, answered = ({node: set() for node in self.nodes} for _ in range(2))
         for sent, got, index, question, message in lookups:
             node, name = self.nodes[index], dns.read_name(question, 0, {})[0]
-            kind, zone = dns.TYPE_NAMES[question[-3]], zone_of(name)
-            if zone == ON_DEMAND:
+            kind, zone = dns.ALL_TYPE_NAMES[int.from_bytes(question[-4:-2])], zone_of(name)
+            if zone in (ON_DEMAND, ODD):
                 seen.asked.add(("", name, kind))
             try:
                 outcome = self._reply(node, sent, got, name, kind, question, message)
             except (ValueError, LookupError, RecursionError, struct.error):
                 seen.findings.add("P1 a reply is malformed", node, sent, name, message.hex())
                 outcome = "malformed"
+            if zone == ODD:
+                seen.counts[f"unusual {outcome}"] += 1
+                continue
             seen.counts[outcome] += 1
             self.tally(node, sent, "dns", name, outcome)
             asked[node].add(int((sent - self.start) * 1000))
@@ -192,7 +198,10 @@ class Reader:
         referral = reply.get("authority", []) * (reply["status"] == "referral")
         if reply["status"] == "referral" and not referral:
             self.seen.findings.add("P1 an answer is wrong", *facts)
-        self.answer(*when, name, kind, absent, reply["records"] + referral, serials, reply["stale"])
+        records = reply["records"] + referral
+        if zone_of(name) == ODD:
+            records = [samples.from_words(record) for record in records]
+        self.answer(*when, name, kind, absent, records, serials, reply["stale"])
 
     def answer(
         self,
@@ -217,12 +226,15 @@ class Reader:
                 return add("P1 an answer's serial is in no history", *facts)
             held, delegated = self.zones[zone].resolve(target, step)
             self.shown(node, sent, got, zone, step, not stale)
-            if not held or " IN CNAME " not in held[0]:
+            if not held or zone == ODD or " IN CNAME " not in held[0]:
                 break
             expected.append(held[0])
             target = held[0].rpartition(" ")[2]
         expected += [record for record in held if delegated or wanted in record]
-        if name.count(".") > 2 and held and not name.startswith("in."):
+        if zone == ODD:
+            if records and not held_whole(self.islands[node], zone):
+                self.seen.types.add(kind)
+        elif name.count(".") > 2 and held and not name.startswith("in."):
             self.seen.counts["referral" if delegated else "wildcard"] += 1
         if stale:
             expected = [record.replace(f" {TTL} ", f" {STALE_TTL} ", 1) for record in expected]

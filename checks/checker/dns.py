@@ -8,15 +8,22 @@ import time
 from collections.abc import Iterator
 from typing import BinaryIO, NamedTuple
 
+from checker import samples
+from checker.workload import ODD
 from harness.wire import HEADER_BYTES, IXFR, TYPES, Message
 
-NOERROR, SERVFAIL, NXDOMAIN, REFUSED = 0, 2, 3, 5
+NOERROR, SERVFAIL, NXDOMAIN, REFUSED, NOTAUTH = 0, 2, 3, 5, 9
 AXFR, OPT, TSIG = 252, 41, 250
 CLASS_NONE, CLASS_ANY = 254, 255
 UPDATE, TRUNCATED = 0x2800, 0x0200
 EXTENDED_ERROR = 15
 FUDGE_S = 300
 TYPE_NAMES = {number: name for name, number in TYPES.items()}
+ALL_TYPES = TYPES | samples.NUMBERS
+ALL_TYPE_NAMES = {number: name for name, number in ALL_TYPES.items()}
+
+# The types whose names may be compressed, and the bytes before the first.
+NAMES_AT = {"CNAME": 0, "MB": 0, "MG": 0, "MR": 0, "PTR": 0, "MINFO": 0, "MX": 2}
 
 RECORD_HEAD = struct.Struct("!HHIH").unpack_from
 HEADER = struct.Struct("!6H").unpack_from
@@ -41,7 +48,7 @@ def wire_name(name: str) -> bytes:
 
 
 def question(name: str, kind: str) -> bytes:
-    return wire_name(name) + TYPES[kind].to_bytes(2) + b"\0\1"
+    return wire_name(name) + ALL_TYPES[kind].to_bytes(2) + b"\0\1"
 
 
 def read_name(message: bytes, at: int, known: dict[int, str]) -> tuple[str, int]:
@@ -71,8 +78,11 @@ def parse(message: bytes) -> Reply:
             reply.errors.extend(_extended_errors(message[start:at]))
         if rtype in (OPT, TSIG):
             continue
-        kind = TYPE_NAMES[rtype]
-        if kind == "A":
+        odd = owner.endswith(f".{ODD}") and owner != f"log.{ODD}"
+        kind = (ALL_TYPE_NAMES if odd else TYPE_NAMES)[rtype]
+        if odd and kind not in ("A", "NS", "SOA"):
+            data = samples.generic(_expand(message, start, at, NAMES_AT.get(kind, length), known))
+        elif kind == "A":
             data = socket.inet_ntoa(message[start:at])
         elif kind == "SOA":
             data = str(int.from_bytes(message[at - 20 : at - 16]))
@@ -84,6 +94,14 @@ def parse(message: bytes) -> Reply:
     if at != len(message):
         raise ValueError("the message's length is wrong")
     return reply
+
+
+def _expand(message: bytes, start: int, end: int, names_at: int, known: dict[int, str]) -> bytes:
+    data = message[start : (at := start + names_at)]
+    while at < end:
+        name, at = read_name(message, at, known)
+        data += wire_name(name)
+    return data
 
 
 def _extended_errors(options: bytes) -> Iterator[tuple[int, str]]:
@@ -102,10 +120,20 @@ def update(zone: str, deletes: list[str], adds: list[str]) -> bytes:
     message = Message(zone, TYPES["SOA"])
     for record in deletes:
         owner, _, rest = record.split(" ", 2)
-        message.add(f"{owner} 0 {rest}", 2, CLASS_NONE)
+        _add(message, f"{owner} 0 {rest}", CLASS_NONE)
     for record in adds:
-        message.add(record, 2)
+        _add(message, record, 1)
     return message.finish(UPDATE)
+
+
+def _add(message: Message, record: str, rclass: int) -> None:
+    owner, ttl, _, kind, words = record.split(" ", 4)
+    if not words.startswith("\\#"):
+        return message.add(record, 2, rclass)
+    data = samples.data_of(words)
+    head = struct.pack("!HHIH", ALL_TYPES[kind], rclass, int(ttl), len(data))
+    message.wire += wire_name(owner) + head + data
+    message.counts[2] += 1
 
 
 def transfer(zone: str, serial: int | None) -> bytes:

@@ -7,19 +7,21 @@ import copy
 from collections.abc import Callable
 from dataclasses import replace
 
-from checker import dns, judge, model, outages, probe
+from checker import dns, judge, model, outages, probe, replicas
 from checker.answers import Reader
 from checker.findings import Findings
 from checker.record import Event, Lookup, Record, island_of
+from checker.requesters import OF_LARGE_NAMES
 from checker.timing import Fault, Timing
-from checker.workload import STALE_AFTER_S, address, serial_of
+from checker.workload import ON_DEMAND, STALE_AFTER_S, address, serial_of
 from harness.wire import ANSWER, Message
 
 ZONE, NODE = "earth.", "tharsis-1"
 
 
 class Forger:
-    def __init__(self, clean: Record, zones: judge.Zones) -> None:
+    def __init__(self, clean: Record, zones: judge.Zones, real_faults: list[Fault]) -> None:
+        self.real_faults = real_faults
         events = copy.copy(clean.events)
         self.record, self.zones, self.zone = replace(clean, events=events), zones, zones[ZONE]
         self.lookups: list[Lookup] = []
@@ -65,6 +67,12 @@ class Forger:
     def probe(self, phase: str, weight: float) -> None:
         self.record.events["probe"] = [{"phase": phase, "bytes": weight * probe.RANDOM_BYTES}]
 
+    def stand_still(self) -> None:
+        """The run goes on for long, and Tharsis never shows the last step."""
+        self.record.events["stop"] = [{"at": self.end + replicas.LAG_S}]
+        shown = {"zone": ON_DEMAND, "serial": serial_of(self.zones[ON_DEMAND].last_step + 1)}
+        self.take("copy", lambda call: call["node"] == "earth-1" and "final" in call).update(shown)
+
     def lose_custody(self) -> None:
         self.record.events["custody"] = [{"before": 2, "after": 1}]
 
@@ -91,7 +99,8 @@ class Forger:
 
     def page(self) -> list[Event]:
         def wanted(call: Event) -> object:
-            return "final" in call and len(call["reply"].get("answers", [])) > 1
+            last = "final" in call and call["requester"] != OF_LARGE_NAMES
+            return last and len(call["reply"].get("answers", [])) > 1
 
         return self.take("inbox", wanted)["reply"]["answers"]
 
@@ -126,6 +135,8 @@ FORGERIES: list[tuple[str, Callable[[Forger], object]]] = [
     ("P4 a history differs", lambda f: f.steps()[0]["change"].reverse()),
     ("P4 a copy differs", lambda f: f.take("copy", bool).update(digest=0)),
     ("P4 a node did not catch up", lambda f: f.last_status()["zones"][0].update(serial=-1)),
+    ("P4 a partial replica lacks names", lambda f: f.take("compared", bool).update(left=["a"])),
+    ("P4 a partial replica stood still", Forger.stand_still),
     ("P4 an upgraded relay lacks its parcels", Forger.lose_custody),
     ("P5 a reply came from another address", Forger.stray),
     ("P6 a ticket is lost", lambda f: f.pending()["reply"].update(ticket="forgotten")),
@@ -156,16 +167,17 @@ def _broken(forger: Forger, zones: judge.Zones, rebuild: bool) -> Findings:
         model.build(forger.record, seen.findings)
     judge.conclude(forger.record, zones, seen)
     outages.check(forger.record, seen, forger.faults)
+    replicas.check_lag(forger.record, seen, forger.faults + forger.real_faults)
     return seen.findings
 
 
 def check(clean: Record, timing: Timing, findings: Findings) -> None:
     zones = model.build(clean, Findings())
-    honest = Forger(clean, zones)
+    honest = Forger(clean, zones, timing.faults)
     honest.reply()
     baseline = _broken(honest, zones, True).counts
     for rule, forge in FORGERIES:
-        forge(forger := Forger(clean, zones))
+        forge(forger := Forger(clean, zones, timing.faults))
         if baseline[rule] or not _broken(forger, zones, rule.startswith("P3")).counts[rule]:
             findings.add("a forgery was not caught", rule)
     if len(_stall(clean, timing).misses().counts) != 3:

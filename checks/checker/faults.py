@@ -20,9 +20,9 @@ RECOVERY_S = 300
 PROGRAM = Path(__file__).resolve().parents[2] / "bin" / "interisland"
 
 
-def lab(folder: Path, *words: object, program: Path = PROGRAM) -> None:
+def lab(folder: Path, *words: object, program: Path = PROGRAM, **environment: str) -> None:
     command = [program, "lab", *map(str, words), "--dir", folder / "lab"]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=os.environ | environment)
 
 
 class Faults:
@@ -33,6 +33,7 @@ class Faults:
         self.members = site.members
         # For the processes that run another version.
         self.programs: dict[str, Path] = {}
+        self.environments: dict[str, dict[str, str]] = {}
 
     def strike(self, count: int) -> None:
         """Deals from a shuffled deck, so that a run of eight faults has every kind."""
@@ -166,7 +167,8 @@ class Faults:
             self.start(node)
 
     def start(self, node: str) -> None:
-        lab(self.folder, "start", node, program=self.programs.get(node, PROGRAM))
+        program = self.programs.get(node, PROGRAM)
+        lab(self.folder, "start", node, program=program, **self.environments.get(node, {}))
 
     @contextmanager
     def _paused(self, node: str) -> Iterator[None]:

@@ -3,13 +3,13 @@
 from collections import defaultdict
 from pathlib import Path
 
-from checker import model, probe, tickets
+from checker import model, probe, replicas, tickets
 from checker.answers import Reader, Seen
 from checker.findings import Findings
 from checker.record import Record, island_of, read_lookups
 from checker.recorder import FORK
 from checker.transfers import pairs
-from checker.workload import BULK, ORIGINS, STALE_AFTER_S, serial_of, step_of
+from checker.workload import BULK, CHILD, ORIGINS, STALE_AFTER_S, serial_of, step_of
 
 # How far the hosts' clocks may differ.
 CLOCK_SLACK_S = 0.25
@@ -45,6 +45,7 @@ def conclude(record: Record, zones: Zones, seen: Seen) -> None:
     check_ages(zones, seen)
     check_histories(record, zones, seen.findings)
     check_end(record, zones, seen.findings)
+    replicas.check_end(record, seen)
     tickets.check(record, seen)
     probe.check(record, seen)
     for custody in record.events["custody"]:
@@ -65,7 +66,7 @@ def read_serials(record: Record, zones: Zones, reader: Reader) -> None:
             if update.get("outcome") == "saved":
                 shown.append((update, apex, serial_of(step)))
     for call, apex, serial in shown:
-        if serial is not None:
+        if serial is not None and apex != CHILD:
             reader.shown(call["node"], call["sent"], call["got"], apex, step_of(serial), False)
 
 

@@ -53,10 +53,14 @@ class Record:
     def read(folder: Path) -> "Record":
         events = defaultdict(list)
         for path in sorted((folder / "record").glob("*.jsonl")):
-            with path.open() as file:
-                for event in map(json.loads, file):
-                    events[event["kind"]].append(event)
+            for event in Record.read_events(path):
+                events[event["kind"]].append(event)
         return Record(Workload.read(folder), events, sorted(folder.glob("record/*.lookups")))
+
+    @staticmethod
+    def read_events(path: Path) -> Iterator[Event]:
+        with path.open() as file:
+            yield from map(json.loads, file)
 
     @property
     def start(self) -> Event:

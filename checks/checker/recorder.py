@@ -7,8 +7,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
-from checker import lookups, requesters, streams, transfers, writers
+from checker import lookups, replicas, requesters, streams, transfers, unusual, writers
 from checker.site import Site, Web
+from checker.workload import CHILD
 from harness.machine import Failure
 
 SETTLE_S = 180
@@ -42,6 +43,7 @@ def recording(site: Site, rate: float) -> Iterator[None]:
 
     askers = [partial(ask, index) for index in range(count)]
     askers += [partial(streams.run, site)] * site.workload.wide
+    askers.append(partial(unusual.run, site))
     asking = start(*askers, partial(writers.run, site), partial(requesters.run, site))
     watching = start(partial(transfers.run, site))
     yield
@@ -55,6 +57,7 @@ def recording(site: Site, rate: float) -> Iterator[None]:
     finish(watching)
     copies = [partial(transfers.read_all, site, node) for node in site.members]
     finish(start(partial(requesters.read_all, site), *copies))
+    finish(start(*(partial(replicas.read_all, site, node) for node in site.founders("tharsis"))))
 
 
 def settled(site: Site) -> bool:
@@ -63,6 +66,6 @@ def settled(site: Site) -> bool:
     statuses = [web.call(node, "/v1/status")["reply"] for node in site.members]
     if not all(status.get("answering") and not status["tickets_open"] for status in statuses):
         return False
-    zones = [zone for status in statuses for zone in status["zones"]]
+    zones = [zone for status in statuses for zone in status["zones"] if zone["zone"] != CHILD]
     agree = len({(z["zone"], z["serial"]) for z in zones}) == len({z["zone"] for z in zones})
     return agree and not any(zone["stale"] for zone in zones)

@@ -6,6 +6,7 @@ from collections import Counter
 from checker.answers import Seen
 from checker.findings import Findings
 from checker.record import Record, island_of
+from checker.samples import SAMPLES
 from checker.timing import Timing
 
 FIGURES = ("silence_ms", "updates_ms", "tickets_ms")
@@ -49,11 +50,22 @@ def show(record: Record, seen: Seen, timing: Timing) -> None:
 def check_coverage(record: Record, seen: Seen, timing: Timing) -> None:
     """A run in which some kind of client got nowhere proves nothing."""
     saved = {each["way"] for each in record.events["update"] if each["outcome"] == "saved"}
-    for kind in ("answered", "pending", "tickets", "http lookup", "http ticket", "http inbox"):
+    for kind in (
+        "answered",
+        "pending",
+        "tickets",
+        "compared",
+        "http lookup",
+        "http ticket",
+        "http inbox",
+    ):
         if not seen.counts[kind]:
             seen.findings.add("the run did not cover", kind)
     for way in {"http", "dns", "large"} - saved:
         seen.findings.add("the run did not cover", "updates by", way)
+    if lacking := {sample.kind for sample in SAMPLES if sample.sound} - seen.types:
+        if "types" in record.workload.unusual:
+            seen.findings.add("the run did not cover", "types", sorted(lacking))
     if record.workload.wide:
         _check_width(record, seen)
     if any(fault.kind == "link-outage" for fault in timing.faults) and not seen.counts["stale"]:

@@ -11,6 +11,9 @@ from checker.workload import ON_DEMAND
 # The requester of the UDP lookups sends no secret, and is known by its address.
 BY_ADDRESS = ""
 
+# This inbox is read only at the end, for its size.
+OF_LARGE_NAMES = "secret-of-large-names"
+
 
 def requesters(site: Site) -> list[str]:
     return [BY_ADDRESS, *(f"secret-of-{node}" for node in site.of("tharsis"))]
@@ -78,7 +81,7 @@ def read_all(site: Site) -> None:
     """Every inbox from its start, and the status, on every node."""
     web, events = Web(site), site.events("last-requests")
     for node in site.founders("tharsis"):
-        for requester in requesters(site):
+        for requester in (*requesters(site), OF_LARGE_NAMES):
             after = 0
             while page := read_page(web, events, node, requester, after, final=True):
                 after = page[-1]["seq"]

@@ -26,6 +26,8 @@ class Site:
         self.slowness = slowness
         lab = json.loads(endpoints.read_text())
         self.workload, self.record = Workload.read(folder), folder / "record"
+        # While this file exists, an earlier version runs, and gets no unusual input.
+        self.mixed = folder / "mixed"
         self.token, self.tsig = lab["token"], lab["tsig"]
         gateways, self.emulator = lab["nodes"] + lab["spares"], lab["emulator"]
         self.urls = {each["name"]: urlsplit(each["http"]) for each in gateways + lab["relays"]}

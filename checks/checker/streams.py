@@ -33,7 +33,23 @@ def ask(site: Site, node: str) -> None:
     site.events(f"stream-{node}").add("stream", node=node, replies=answered)
 
 
-def _exchange(connection: socket.socket, questions: list[bytes], node: int, file: BinaryIO) -> None:
+def ask_once(
+    site: Site, node: str, asked: list[tuple[str, str]], file: BinaryIO
+) -> list[tuple[str, str]]:
+    """Asks on a new connection, and returns the questions that got no answer."""
+    questions = {dns.question(*each): each for each in asked}
+    try:
+        with socket.create_connection(site.dns[node], PATIENCE_S) as connection:
+            rcodes = _exchange(connection, list(questions), site.nodes.index(node), file)
+    except OSError:
+        return asked
+    return [questions[each] for each in rcodes if rcodes[each] not in (dns.NOERROR, dns.NXDOMAIN)]
+
+
+def _exchange(
+    connection: socket.socket, questions: list[bytes], node: int, file: BinaryIO
+) -> dict[bytes, int]:
+    rcodes = {}
     waiting = {number.to_bytes(2): question for number, question in enumerate(questions)}
     queries = [number + WITH_EDNS + question + OPT for number, question in waiting.items()]
     sent = time.monotonic()
@@ -46,7 +62,9 @@ def _exchange(connection: socket.socket, questions: list[bytes], node: int, file
         with connection.makefile("rb") as stream:
             while waiting:
                 reply = dns.read_message(stream)
+                rcodes[waiting[reply[:2]]] = reply[3] & 15
                 write(waiting.pop(reply[:2]), time.monotonic(), reply)
     finally:
         for question in waiting.values():  # it may have got a ticket even so
             write(question, 0, b"")
+    return rcodes

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 
 from checker.answers import Reader, Seen, keep_last
 from checker.record import Record, island_of
+from checker.samples import mnemonic
+from checker.workload import ODD, zone_of
 
 UNAVAILABLE = (0, 503)
 
@@ -27,7 +29,7 @@ def read_calls(record: Record, reader: Reader) -> None:
                 seen.findings.add(rule, call)
             elif kind == "inbox":
                 for entry in reply["answers"]:
-                    reader.json_answer(call, entry["name"], entry["type"], entry)
+                    reader.json_answer(call, entry["name"], mnemonic(entry["type"]), entry)
             elif code == 200:
                 reader.json_answer(call, call["name"], call.get("type", "A"), reply)
             elif kind == "lookup":
@@ -48,7 +50,7 @@ def check(record: Record, seen: Seen) -> None:
         for number, entry in enumerate(page, call["after"] + 1):
             if entry["seq"] != number:
                 add("P6 an inbox has a gap", call["node"], call["sent"], requester, number)
-            ticket = requester, entry["name"], entry["type"], entry["ticket"]
+            ticket = requester, entry["name"], mnemonic(entry["type"]), entry["ticket"]
             if entries.setdefault((requester, entry["seq"]), ticket) != ticket:
                 add("P6 an inbox changed", call["node"], call["sent"], requester, entry)
     for requester, size in Counter(requester for requester, _ in entries).items():
@@ -71,7 +73,7 @@ def check(record: Record, seen: Seen) -> None:
 
     # An alias's target may need a request of its own.
     names = {ticket[1] for ticket in answered}
-    names |= {f"h{name[1:]}" for name in names if name.startswith("c")}
+    names |= {f"h{name[1:]}" for name in names if name[0] == "c" and zone_of(name) != ODD}
     seen.counts["names missed"] = len(names)
     for call in record.events["status"]:
         if "final" in call and call["code"] == 200 and island_of(call["node"]) == "tharsis":

@@ -54,7 +54,7 @@ class Timing:
         )
         self.saved, self.ticketed, self.led = (defaultdict(list) for _ in range(3))
         for update in record.events["update"]:
-            if update["outcome"] == "saved" and update["way"] != "large":
+            if update["outcome"] == "saved" and update["way"] in ("http", "dns"):
                 self.saved[update["node"]].append(update["got"] - zero)
         for call in record.events["lookup"]:
             if call["code"] == 202 and f"-{call['node']}." in call["name"]:

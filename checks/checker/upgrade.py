@@ -14,6 +14,9 @@ GATHER_S = 3
 
 ELECTIONS = 8
 
+# Long enough for the upgraded lab to be sent every type of record.
+UNUSUAL_S = 30
+
 
 class Upgrade:
     def __init__(self, faults: Faults, earlier: Path) -> None:
@@ -41,6 +44,8 @@ class Upgrade:
             self._upgrade(*self.site.founders(stopped))
         time.sleep(GATHER_S)
         self._upgrade(*self.site.founders("hellas"))
+        self.site.mixed.unlink()
+        time.sleep(UNUSUAL_S)
 
     def _upgrade(self, *nodes: str) -> None:
         with self.faults.fault("upgrade", *nodes), self.faults.dead(*nodes, by=signal.SIGTERM):

@@ -1,9 +1,11 @@
 """The zones and the lab that a check runs on. Everything here follows from a few settings."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import asdict, dataclass
 from pathlib import Path
+
+from checker.samples import generic
 
 TTL = 300
 STALE_TTL = 30
@@ -18,18 +20,25 @@ HOT_NAMES = 600
 # In a wide run, so many subtrees of a zone have a wildcard or a delegation that comes and goes.
 SHAPES = 30
 
-ORIGINS = {"earth.": "earth", "archive.": "earth", "bulk.": "earth", "tharsis.": "tharsis"}
+ORIGINS = dict.fromkeys(["earth.", "archive.", "bulk.", "odd."], "earth") | {"tharsis.": "tharsis"}
 ISLANDS = ("earth", "hellas", "tharsis")
 ON_DEMAND = "archive."
 BULK = "bulk."
+CHANGING = ("archive.", "earth.", "tharsis.")
+
+# This zone has the unusual input, and is fetched on demand too. Its child never changes.
+ODD = "odd."
+CHILD = f"child.{ODD}"
+HOT_WILDCARD = f"*.hot.{ODD}"
+UNUSUAL = ("types", "unsound", "sizes", "wildcard")
 
 SCENARIO = f"""\
 relays = ["orbiter"]
 
 [islands.earth]
 nodes = 3
-suffixes = ["earth.", "archive.", "bulk."]
-zones = ["earth.zone", "archive.zone", "bulk.zone"]
+suffixes = ["earth.", "archive.", "bulk.", "odd."]
+zones = ["earth.zone", "archive.zone", "bulk.zone", "odd.zone", "child.odd.zone"]
 replicate = ["tharsis."]
 stale_after_s = {STALE_AFTER_S}
 
@@ -42,7 +51,7 @@ stale_after_s = {STALE_AFTER_S}
 
 [islands.hellas]
 nodes = 1
-replicate = ["earth.", "bulk.", "archive.", "tharsis."]
+replicate = ["earth.", "bulk.", "archive.", "odd.", "child.odd.", "tharsis."]
 stale_after_s = {STALE_AFTER_S}
 """
 
@@ -74,12 +83,18 @@ def zone_of(name: str) -> str:
 
 
 def held_whole(island: str, zone: str) -> bool:
-    return zone != ON_DEMAND or island != "tharsis"
+    return zone not in (ON_DEMAND, ODD) or island != "tharsis"
 
 
 def address(name: str, first_byte: int, number: int) -> str:
     low = f"{number >> 16 & 255}.{number >> 8 & 255}.{number & 255}"
     return f"{name} {TTL} IN A {first_byte}.{low}"
+
+
+def blobs(name: str, kind: str, records: int, size: int, version: int = 0) -> list[str]:
+    """Records of a size, which are also sound as DS of a private algorithm and digest."""
+    heads = [(2 * each + version).to_bytes(2) + b"\xfd\xfd" for each in range(records)]
+    return [f"{name} {TTL} IN {kind} {generic(head.ljust(size, b'-'))}" for head in heads]
 
 
 def shape(zone: str, number: int, version: int) -> list[str]:
@@ -101,6 +116,7 @@ class Workload:
     names: int
     huge_edits: int
     wide: bool = False
+    unusual: Sequence[str] = UNUSUAL
 
     def size(self, zone: str) -> int:
         return max(HOT_NAMES, self.huge_edits // 2) if zone == BULK else self.names
@@ -118,6 +134,11 @@ class Workload:
     def records(self, zone: str) -> Iterator[str]:
         """The zone at step 0, without its SOA."""
         yield f"{zone} {TTL} IN NS h0.{zone}"
+        if zone == ODD:
+            yield from (address(f"h0.{ODD}", 10, 0), address(HOT_WILDCARD, 10, 0))
+            yield f"{CHILD} {TTL} IN NS h0.{ODD}"
+            yield from blobs(CHILD, "DS", 8, 60_000) + blobs(f"a.{ODD}", "TYPE731", 2, 60_000)
+            return
         for number in range(self.size(zone)):
             yield from self.records_of(zone, number)
         for number in range(HOT_NAMES):
@@ -130,11 +151,13 @@ class Workload:
 
     def write(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        for zone in ORIGINS:
+        child = [f"{CHILD} {TTL} IN NS h0.{ODD}", *blobs(CHILD, "TYPE731", 8, 60_000)]
+        for zone in (*ORIGINS, CHILD):
+            records = child if zone == CHILD else self.records(zone)
             with (folder / f"{zone}zone").open("w") as file:
                 timers = f"{FIRST_SERIAL} 3600 600 2419200 {TTL}"
                 file.write(f"$ORIGIN {zone}\n{zone} {TTL} IN SOA h0.{zone} admin.{zone} {timers}\n")
-                file.writelines(f"{record}\n" for record in self.records(zone))
+                file.writelines(f"{record}\n" for record in records)
         contacts = "".join(
             CONTACT.format(island, "orbiter", 0.5 if island == "earth" else 0.01)
             for island in ISLANDS

@@ -8,7 +8,7 @@ from functools import partial
 from checker import dns
 from checker.record import Event, Events
 from checker.site import PATIENCE_S, Site, Web, every, run_threads
-from checker.workload import BULK, HOT_NAMES, ORIGINS, SHAPES, address, mark, shape
+from checker.workload import BULK, CHANGING, HOT_NAMES, ORIGINS, SHAPES, address, mark, shape
 
 PAUSE_S = 0.04
 NAMES_PER_TRANSACTION = 3
@@ -21,7 +21,7 @@ LARGE_PAUSE_S = 5
 
 def run(site: Site) -> None:
     events, jobs = site.events("updates"), []
-    for zone in sorted(ORIGINS.keys() - {BULK}):
+    for zone in CHANGING:
         ways = [(node, way) for node in site.of(ORIGINS[zone]) for way in ("http", "dns")]
         for index, (node, way) in enumerate(ways):
             hosts = range(index, HOT_NAMES, len(ways))
@@ -72,7 +72,7 @@ def write(
 
 def write_large(site: Site, events: Events) -> None:
     """Moves an address between the even and the odd hosts, in each zone in turn."""
-    chance, zones = site.random("large"), sorted(ORIGINS.keys() - {BULK})
+    chance, zones = site.random("large"), CHANGING
     hosts = [host for host in range(LARGE_HOSTS) if host % 10 != 9]
     marks: dict[str, list[str]] = {zone: [] for zone in zones}
     for count in every(LARGE_PAUSE_S * site.slowness, site.stop_asking):
