@@ -36,6 +36,9 @@ public final class BatchingDesk implements TicketDesk {
   /** With the lookup's own wait and a sync, it must stay under the 20 ms of a client's retry. */
   private static final int MAX_PAUSE_MS = 12;
 
+  /** A miss may wait behind a round on its own node and on a peer, and behind their replies. */
+  private static final int MAX_ROUND = 128;
+
   private static final long BUSY_NANOS = 100_000_000;
 
   private final Tickets tickets;
@@ -133,7 +136,7 @@ public final class BatchingDesk implements TicketDesk {
       return false;
     }
     Round round = new Round();
-    for (int taken = 0; taken < Batch.MAX_COUNT && turns.hasNext(); taken++) {
+    for (int taken = 0; taken < MAX_ROUND && turns.hasNext(); taken++) {
       round.take(turns.take());
     }
     round.append();
