@@ -61,6 +61,7 @@ public final class BatchingDesk implements TicketDesk {
   private final LogIssuer log;
   private final Gathering gathering;
   private long rounds;
+  private long pausedAt;
 
   public BatchingDesk(Tickets tickets, Journal journal, Views views) {
     this.tickets = tickets;
@@ -71,6 +72,7 @@ public final class BatchingDesk implements TicketDesk {
     repeats = tickets.repeats;
     log = new LogIssuer(tickets, journal, this::leave);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
+    pausedAt = loop.nanos();
     journal.beforeSyncing(this::join);
   }
 
@@ -120,9 +122,13 @@ public final class BatchingDesk implements TicketDesk {
     round();
   }
 
-  /** A busy node keeps to a peer's rhythm, even when it has nothing to add. */
+  /**
+   * A busy node keeps to a peer's rhythm, even when it has nothing to add. Early in its own pause
+   * it does not, or each batch would call forth another from every peer.
+   */
   private void join() {
-    if (!round() && loop.nanos() - lastCameAt < BUSY_NANOS) {
+    long now = loop.nanos();
+    if (now - pausedAt >= gathering.pauseMs() * 500_000 && !round() && now - lastCameAt < BUSY_NANOS) {
       pause(gathering.pauseMs());
     }
   }
@@ -148,6 +154,7 @@ public final class BatchingDesk implements TicketDesk {
 
   private void pause(long millis) {
     long begun = ++rounds;
+    pausedAt = loop.nanos();
     scheduled.set(true);
     loop.schedule(
         millis,
