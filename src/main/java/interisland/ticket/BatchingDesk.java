@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives this node's misses their tickets, in batches. A pending ticket is read from the store. A
@@ -39,6 +40,7 @@ public final class BatchingDesk implements TicketDesk {
   /** A miss may wait behind a round on its own node and on a peer, and behind their replies. */
   private static final int MAX_ROUND = 128;
 
+  private static final long ALONE_NANOS = 1_000_000_000;
   private static final long BUSY_NANOS = 100_000_000;
 
   private final Tickets tickets;
@@ -62,6 +64,10 @@ public final class BatchingDesk implements TicketDesk {
   private final Gathering gathering;
   private long rounds;
   private long pausedAt;
+  private @Nullable Host lastHost;
+
+  /** When a miss last came from another address than the one before. */
+  private long sharedAt;
 
   public BatchingDesk(Tickets tickets, Journal journal, Views views) {
     this.tickets = tickets;
@@ -73,6 +79,7 @@ public final class BatchingDesk implements TicketDesk {
     log = new LogIssuer(tickets, journal, this::leave);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
     pausedAt = loop.nanos();
+    sharedAt = pausedAt;
     journal.beforeSyncing(this::join);
   }
 
@@ -137,6 +144,8 @@ public final class BatchingDesk implements TicketDesk {
   private boolean round() {
     for (Miss next; (next = arrived.poll()) != null; ) {
       turns.add(next.host(), next);
+      sharedAt = next.host().equals(lastHost) ? sharedAt : lastCameAt;
+      lastHost = next.host();
     }
     if (!turns.hasNext() || journal.unfolded() >= Journal.MAX_UNFOLDED) {
       return false;
@@ -148,7 +157,10 @@ public final class BatchingDesk implements TicketDesk {
     round.append();
     log.propose();
     long pauseMs = gathering.pauseMs(lastCameAt, loop.nanos());
-    pause(turns.hasNext() ? 0 : pauseMs);
+    // One address would otherwise take all of the processors that the others' misses need.
+    boolean goesOn =
+        turns.waiting() > 1 || (turns.hasNext() && loop.nanos() - sharedAt > ALONE_NANOS);
+    pause(goesOn ? 0 : pauseMs);
     return true;
   }
 

@@ -42,6 +42,11 @@ final class Turns<K, V> {
     return !line.isEmpty();
   }
 
+  /** How many owners could be served now. */
+  int waiting() {
+    return line.size();
+  }
+
   V take() {
     Lane lane = line.remove();
     V item = lane.items.remove();
