@@ -1,5 +1,7 @@
 # How tickets are stored
 
+Issuing has since left the log, and most IDs are derived: see [the journals](ticket-journals.md).
+
 ## The problem
 
 Ten million open tickets should cost about 100 bytes of disk each and no memory, and 20,000 new ones a second should be

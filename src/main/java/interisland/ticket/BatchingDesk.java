@@ -135,7 +135,9 @@ public final class BatchingDesk implements TicketDesk {
    */
   private void join() {
     long now = loop.nanos();
-    if (now - pausedAt >= gathering.pauseMs() * 500_000 && !round() && now - lastCameAt < BUSY_NANOS) {
+    if (now - pausedAt >= gathering.pauseMs() * 500_000
+        && !round()
+        && now - lastCameAt < BUSY_NANOS) {
       pause(gathering.pauseMs());
     }
   }
