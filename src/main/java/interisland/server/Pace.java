@@ -8,7 +8,7 @@ package interisland.server;
  * coming before it ends, as their clients are then waiting for the replies.
  */
 final class Pace {
-  static final long MAX_GAP_NANOS = Long.getLong("trial.gap", 4000) * 1000;
+  static final long MAX_GAP_NANOS = 4_000_000;
 
   /** A larger batch saves little, and might overflow a socket of Linux's usual size. */
   static final int ENOUGH_QUERIES = 192;

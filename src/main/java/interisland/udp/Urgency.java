@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public enum Urgency {
   /** Every lookup waits for it. */
-  LOOKUPS(Integer.getInteger("trial.nice", -10), 300_000),
+  LOOKUPS(-10, 300_000),
 
   /** Tickets and updates wait for it. */
   WRITES(-5, 1_000_000);
