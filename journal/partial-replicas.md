@@ -51,8 +51,3 @@ and compares every held verdict with the origin's at the stated serial. It passe
   set, and so missed again. It is now subscribed in both.
 - Letting the feeds' heartbeat date partial replicas would have been free, but it travels on another channel and can
   overtake the replies that it vouches for. Replies have their own time, one for each origin.
-
-## Not solved
-
-Set-aside sections are applied in one log entry, whose length grows with the held names that a blackout changed. Slicing it
-needs a draft of a partial zone that lookups do not see. It has not been timed.
