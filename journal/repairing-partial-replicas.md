@@ -40,4 +40,4 @@ of the link's room, and to half of its time while deltas wait, the whole zone st
 ## The seal's own work
 
 Staged sections were applied in the seal's entry. They now go into an open revision of the table as they arrive, which is in memory only and can be made again from the
-stored sections; the store's rows follow in slices after the seal. SEALFIGURES
+stored sections; the store's rows follow in slices after the seal.

@@ -14,7 +14,7 @@ import java.util.OptionalLong;
  */
 final class Forecast {
   /** What frames, seals, repair and receipts add to a letter's bytes on a link. */
-  private static final double OVERHEAD = 1.25;
+  private static final double OVERHEAD = 1.4;
 
   /**
    * The names before one.
@@ -39,8 +39,10 @@ final class Forecast {
     long backFrom =
         Math.max(now - backMs, routes.arrival(self, origin, queue.since).orElse(out.arrivalMs()));
     Plan plan = routes.plan();
-    return flow(plan, out.hops(), outFrom, requestedAt, queue.names * queue.requestBytes)
-        .flatMap(there -> flow(plan, back.hops(), backFrom, there, queue.names * queue.replyBytes))
+    // A letter is read only once it is whole, so a name also waits for those that share its own.
+    long names = queue.names + Math.min(queue.names, Origin.NAMES_PER_LETTER);
+    return flow(plan, out.hops(), outFrom, requestedAt, names * queue.requestBytes)
+        .flatMap(there -> flow(plan, back.hops(), backFrom, there, names * queue.replyBytes))
         .map(OptionalLong::of)
         .orElseGet(OptionalLong::empty);
   }

@@ -67,6 +67,11 @@ class UnboundIT {
       assertThat(lab.dig("tharsis-1", "+short", "alias.example.", "AAAA"))
           .isEqualTo("target.example.\n2001:db8::1\n");
       assertThat(lab.dig("tharsis-1", "broken.example.")).contains("pending ticket=");
+      eventually(
+          () ->
+              assertThat(lookUp(lab, "cut.example.", "A").toString())
+                  .contains("\"expected_at\":null", "\"link_silent\":true"));
+      assertThat(lab.dig("tharsis-1", "unseen.example.")).contains("expected=link-silent");
       assertThat(lab.command("resolver", "list", "--island", "earth").ok())
           .contains(unbound.address());
       Files.writeString(names, "fine.example\nhttps://www.example/\n");
