@@ -40,16 +40,17 @@ def ask_once(
     questions = {dns.question(*each): each for each in asked}
     try:
         with socket.create_connection(site.dns[node], PATIENCE_S) as connection:
-            rcodes = _exchange(connection, list(questions), site.nodes.index(node), file)
+            answered = _exchange(connection, list(questions), site.nodes.index(node), file)
     except OSError:
         return asked
-    return [questions[each] for each in rcodes if rcodes[each] not in (dns.NOERROR, dns.NXDOMAIN)]
+    return [questions[each] for each, good in answered.items() if not good]
 
 
 def _exchange(
     connection: socket.socket, questions: list[bytes], node: int, file: BinaryIO
-) -> dict[bytes, int]:
-    rcodes = {}
+) -> dict[bytes, bool]:
+    """Returns whether each was answered. A referral may come as SERVFAIL with an authority."""
+    answered = {}
     waiting = {number.to_bytes(2): question for number, question in enumerate(questions)}
     queries = [number + WITH_EDNS + question + OPT for number, question in waiting.items()]
     sent = time.monotonic()
@@ -62,9 +63,10 @@ def _exchange(
         with connection.makefile("rb") as stream:
             while waiting:
                 reply = dns.read_message(stream)
-                rcodes[waiting[reply[:2]]] = reply[3] & 15
+                good = reply[3] & 15 in (dns.NOERROR, dns.NXDOMAIN) or any(reply[8:10])
+                answered[waiting[reply[:2]]] = good
                 write(waiting.pop(reply[:2]), time.monotonic(), reply)
     finally:
         for question in waiting.values():  # it may have got a ticket even so
             write(question, 0, b"")
-    return rcodes
+    return answered

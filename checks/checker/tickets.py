@@ -1,6 +1,7 @@
 """The rules for tickets, inboxes and requests."""
 
 from collections import Counter, defaultdict
+from math import inf
 
 from checker.answers import Reader, Seen, keep_last
 from checker.record import Record, island_of
@@ -39,6 +40,20 @@ def read_calls(record: Record, reader: Reader) -> None:
                 keep_last(seen.last_missed, call["name"], (call["sent"], call["node"]))
 
 
+def _held_at_upgrade(record: Record, seen: Seen) -> int:
+    """An island that is upgraded before its origin asks once more for the names that it holds."""
+    raised, older = {}, set()
+    for call in sorted(record.events["status"], key=lambda call: call["got"]):
+        if call["reply"].get("answering"):
+            if call["reply"]["cluster"].get("format", 1) == 1:
+                older.add(island_of(call["node"]))
+            else:
+                raised.setdefault(island_of(call["node"]), call["got"])
+    if "tharsis" not in older or raised.get("tharsis", inf) >= raised.get("earth", inf):
+        return 0
+    return sum(sent < raised["tharsis"] for sent, _ in seen.last_missed.values())
+
+
 def check(record: Record, seen: Seen) -> None:
     add = seen.findings.add
     entries: dict[tuple[str, int], tuple[str, str, str, str]] = {}
@@ -75,10 +90,11 @@ def check(record: Record, seen: Seen) -> None:
     names = {ticket[1] for ticket in answered}
     names |= {f"h{name[1:]}" for name in names if name[0] == "c" and zone_of(name) != ODD}
     seen.counts["names missed"] = len(names)
+    most = len(names) + _held_at_upgrade(record, seen)
     for call in record.events["status"]:
         if "final" in call and call["code"] == 200 and island_of(call["node"]) == "tharsis":
             seen.counts["names requested"] = call["reply"]["requests_sent"]
-            if call["reply"]["requests_sent"] > len(names):
-                add("P7 more requests than names", call["reply"]["requests_sent"], len(names))
+            if call["reply"]["requests_sent"] > most:
+                add("P7 more requests than names", call["reply"]["requests_sent"], most)
             if call["reply"]["tickets_open"]:
                 add("P6 tickets stayed open", call["node"], call["reply"]["tickets_open"])

@@ -149,7 +149,7 @@ class Workload:
             yield address(f"in.s{number}.{zone}", 10, number)
             yield from shape(zone, number, 1)
 
-    def write(self, folder: Path) -> None:
+    def write(self, folder: Path, spares: bool) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         child = [f"{CHILD} {TTL} IN NS h0.{ODD}", *blobs(CHILD, "TYPE731", 8, 60_000)]
         for zone in (*ORIGINS, CHILD):
@@ -162,13 +162,9 @@ class Workload:
             CONTACT.format(island, "orbiter", 0.5 if island == "earth" else 0.01)
             for island in ISLANDS
         )
-        scenario, settings = SCENARIO, asdict(self)
-        if self.wide:
-            scenario = scenario.replace("nodes = 3\n", "nodes = 3\nspares = 2\n")
-        else:
-            del settings["wide"]
+        scenario = SCENARIO.replace("nodes = 3\n", "nodes = 3\n" + "spares = 2\n" * spares)
         (folder / "scenario.toml").write_text(scenario + contacts)
-        (folder / "workload.json").write_text(json.dumps(settings))
+        (folder / "workload.json").write_text(json.dumps(asdict(self)))
 
     @staticmethod
     def read(folder: Path) -> "Workload":
