@@ -26,6 +26,7 @@ serve other data than its peers for good. So verdicts go through the log, which 
 |---|---|
 | A majority of failures decides | Two passing faults, months apart, on replays of one entry, would overrule what clients had been told. So a node that applied the entry says so, and that is final if it comes first. For 2 s it takes every voter's failure. |
 | Any node that fails may vote | A new version with a bug fails on the replay of an acknowledged entry on every node, and would drop it. So a node votes only on entries that came after its start. The rest needs `interisland skip`. |
+| The operator may skip any entry | A mistyped position dropped saved updates, and their serials were used again. The log now notes about once a second how far the node has applied, and `skip` refuses up to there. |
 | Gate the verdict on format 2 | The format cannot rise past the entry. It is written unless a running peer reads only format 1. |
 
 What remains: a node that applied the entry and was cut off for those 2 s, while a majority failed, is overruled. A ticket that it issued from that entry is lost.

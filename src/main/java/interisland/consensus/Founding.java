@@ -111,6 +111,12 @@ public final class Founding {
             "this node has no commands to apply at %d; its checkpoint is at %d, and its log ends at %d"
                 .formatted(position, contents.checkpoint().position(), log.lastAtOpening()));
       }
+      if (position <= log.onceApplied()) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "this node has applied entry %d, and clients may have seen it. Check the position; if it fails only now, go back to the earlier version, or run: interisland salvage"
+                .formatted(position));
+      }
       log.orderSkip(position);
       log.sync();
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LogStore implements AutoCloseable {
   private static final int ENTRY = 'e';
   private static final int PEER = 'p';
+  private static final byte[] APPLIED = {'a'};
   private static final byte[] BASE = {'b'};
   private static final byte[] HORIZON = {'h'};
   private static final byte[] SELF = {'i'};
@@ -87,6 +88,18 @@ final class LogStore implements AutoCloseable {
   /** The entry that an operator has told this node not to try, or 0. */
   long orderedSkip() {
     return orderedSkip;
+  }
+
+  /** A position that this node has applied at some time. It trails by a second or two. */
+  long onceApplied() {
+    byte[] value = store.get(APPLIED);
+    return value == null ? 0 : new ByteReader(value).u64();
+  }
+
+  void noteApplied(long position) {
+    if (position > onceApplied()) {
+      promise(APPLIED, new ByteWriter().u64(position));
+    }
   }
 
   void orderSkip(long position) {

@@ -321,7 +321,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       trimLog();
     }
     if (restamper != null) {
-      restamper.tick();
+      restamper.tick(applier.applied());
     }
     sender.tick();
     changes.tick(standing.voters(raft));

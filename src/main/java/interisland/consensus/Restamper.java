@@ -37,7 +37,10 @@ final class Restamper {
     renew(Stamp.create(around.disk(), random.nextLong()));
   }
 
-  void tick() {
+  void tick(long applied) {
+    if (ticks % TICKS == 0) {
+      log.noteApplied(applied);
+    }
     log.sync();
     if (++ticks < TICKS || busy || log.appends() == stampedAppends) {
       return;

@@ -133,6 +133,19 @@ class FailedEntriesTest {
     assertSkipped(number);
   }
 
+  @Test
+  void anOrderToSkipWhatWasAppliedIsRefused() {
+    found(1, 3);
+    island.write(island.leader(), 1);
+    long position = island.highestApplied();
+    island.run(1500);
+    for (Node node : island.nodes) {
+      node.kill();
+      assertThatThrownBy(() -> Founding.skip(node.disk, position))
+          .hasMessageContaining("has applied entry");
+    }
+  }
+
   private static boolean fail() {
     throw new OutOfMemoryError("the entry was tried");
   }

@@ -1,52 +1,36 @@
 package interisland.recovery;
 
-import static interisland.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.consensus.Poison;
 import interisland.lab.Shell;
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-/** The runbook for an entry that no gateway can get past, on an ordinary entry. */
+/** The runbook for an entry that a gateway cannot get past. */
 class SkipIT {
-  private static final String[] NODES = {"earth-1", "earth-2", "earth-3"};
+  private static final String NODE = "earth-1";
 
   @Test
-  void everyGatewayGivesUpTheEntryAndGoesOn() throws Exception {
-    try (Drill drill = Drill.alone("skip", 3)) {
-      for (String node : NODES) {
-        drill.add(node, node + ".earth.");
-      }
-      long position = applied(drill) + 1;
-      drill.add(NODES[0], "lost.earth.");
-      for (String node : NODES) {
-        drill.await(node, "lost.earth.", "ok");
-      }
-      assertThat(skip(drill, NODES[0], position).err()).contains("in use");
-      drill.kill(NODES);
-      assertThat(skip(drill, NODES[0], position + 1000).err()).contains("its log ends at");
-      for (String node : NODES) {
-        skip(drill, node, position).ok();
-      }
+  void theGatewayNamesTheEntryAndGoesOnOnceItIsSkipped() throws Exception {
+    try (Drill drill = Drill.alone("skip", 1)) {
+      long serial = drill.add(NODE, "kept.earth.");
+      drill.kill(NODE);
+      long position = Poison.append(drill.data(NODE));
+      drill.start(NODE);
+      drill.awaitAlarm(NODE, "cannot get past log entry " + position);
+      assertThat(skip(drill, position).err()).contains("in use");
 
-      drill.lab().restart(NODES);
-      for (String node : NODES) {
-        drill.awaitAlarm(node, "gave up log entry " + position);
-        assertThat(drill.outcome(node, "earth-3.earth.")).isEqualTo("ok");
-        assertThat(drill.outcome(node, "lost.earth."))
-            .isEqualTo(drill.outcome(NODES[0], "lost.earth."));
-      }
-      eventually(() -> drill.add(NODES[1], "later.earth."));
+      drill.kill(NODE);
+      assertThat(skip(drill, position + 1000).err()).contains("its log ends at");
+      skip(drill, position).ok();
+      drill.lab().restart(NODE);
+      drill.awaitAlarm(NODE, "gave up log entry " + position);
+      assertThat(drill.outcome(NODE, "kept.earth.")).isEqualTo("ok");
+      assertThat(drill.add(NODE, "later.earth.")).isEqualTo(serial + 1);
     }
   }
 
-  /** The status is up to half a second old. */
-  private static long applied(Drill drill) throws IOException, InterruptedException {
-    Thread.sleep(700);
-    return drill.status(NODES[0]).path("cluster").path("applied").asLong();
-  }
-
-  private static Shell.Result skip(Drill drill, String node, long position) {
-    return Shell.interisland("skip", drill.config(node), position);
+  private static Shell.Result skip(Drill drill, long position) {
+    return Shell.interisland("skip", drill.config(NODE), position);
   }
 }
