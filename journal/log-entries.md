@@ -58,3 +58,25 @@ library made each of one node's syncs take 90 ms more. One run each, on busy cor
 | 31d6b6e | 61 | 32 | 75, with a new leader |
 
 A slow node's own clients still wait for its disk.
+
+## After a fault
+
+`checks/history run --timed --faults 24 --seed 11 --rate 5000` on 31d6b6e, with its nine processes and the clients on eight cores, broke no promise. In 17 single faults updates stopped for at most 491 ms,
+and in 12 tickets for at most 140 ms. One silence of lookups took 54 ms. That is one run, and not on separate two-core machines.
+
+Two causes of longer stops were removed by reading. A follower looked for overdue heartbeats only every 100 to 133 ms, and now looks when they fall due. And a paused node's large transaction held its zone's updates
+for half a second after the election; it is now a quarter.
+
+## RFC 2136 updates
+
+The rate is bound by the leader's two cores, and at first by the compilers: one run gave 6,700 a second in its first 4 s, then 16,700, 26,100 and 30,300. That probably explains
+[the 12,000 once measured](state-loop.md#rfc-2136-updates-are-slower-than-once-measured), in a cold burst of 10 s. Warm, the leader's profile was:
+
+| thread | share | of which |
+|---|---|---|
+| `exchange` | 35% | a third sending replies, a fifth TSIG, a seventh weighing the update |
+| `state` | 24% | half applying, a seventh releasing history, a seventh completing futures |
+| Raft and its peers | 14% | |
+| lookup workers and the fence | 16% | they run a round even for a batch that has no lookup |
+
+Updates of one entry now share a read of the fence, and replies leave by the batch. The first brought no gain that showed in the table above, whose new builds also weigh and validate each update.
