@@ -152,6 +152,10 @@ final class Inbound {
         session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);
   }
 
+  long reportedAt() {
+    return reportedAt;
+  }
+
   long activeAt() {
     return activeAt;
   }

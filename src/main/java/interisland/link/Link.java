@@ -195,10 +195,10 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (!isData(opened.frame()) || neighbour.receiver.isPressed()) {
+    if (!isData(opened.frame())) {
       activate(neighbour, BUSY_POLL_MS);
     } else if (neighbour.receiver.hasWork()) {
-      activate(neighbour, POLL_MS);
+      activate(neighbour, pollMs(neighbour.receiver.waitMs(now)));
     }
     return Optional.of(neighbour.name);
   }
@@ -331,10 +331,8 @@ public final class Link {
     }
     Frame frame = neighbour.next(window, now, node.wire().spareShare());
     if (frame == null) {
-      double spareIn = Math.ceil(neighbour.sender.spareWaitMs(window, neighbour.timing) / speed);
-      return neighbour.receiver.isPressed()
-          ? BUSY_POLL_MS
-          : (long) Math.clamp(spareIn, BUSY_POLL_MS, POLL_MS);
+      double spareIn = neighbour.sender.spareWaitMs(window, neighbour.timing);
+      return pollMs(Math.min(spareIn, neighbour.receiver.waitMs(now)));
     }
     byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
     pacer.sent(window, datagram.length);
@@ -345,6 +343,11 @@ public final class Link {
       node.wire().answer(window.to(), datagram);
     }
     return 0;
+  }
+
+  /** The real time to let pass for something that falls due after so much mission time. */
+  private long pollMs(double missionMs) {
+    return (long) Math.clamp(Math.ceil(missionMs / node.clock().speed()), BUSY_POLL_MS, POLL_MS);
   }
 
   private void tidy() {

@@ -29,6 +29,7 @@ final class Receiver {
   private final Map<Integer, Inbound> sessions = new LinkedHashMap<>();
   private boolean probed;
   private int reportBytes;
+  private long interval;
 
   Receiver(String neighbour, Predicate<Arrival> intake) {
     this.neighbour = neighbour;
@@ -58,14 +59,19 @@ final class Receiver {
     return probed || sessions.values().stream().anyMatch(Inbound::owesReport);
   }
 
-  /** Whether it has work that may fall due before the next parcel is saved. */
-  boolean isPressed() {
-    return probed
-        || sessions.values().stream().anyMatch(each -> each.owesReport() && !each.awaitsSaving());
+  /** Mission time until work may fall due, unless a parcel is saved first. */
+  double waitMs(long now) {
+    double wait = probed ? 0 : Double.POSITIVE_INFINITY;
+    for (Inbound session : sessions.values()) {
+      if (session.owesReport() && !session.awaitsSaving()) {
+        wait = Math.min(wait, (double) (interval - Math.abs(now - session.reportedAt())));
+      }
+    }
+    return wait;
   }
 
   @Nullable Frame next(Window window, Timing timing, long now) {
-    long interval =
+    interval =
         Math.max(
             Math.max(
                 timing.clock().during(REPORT_REAL_MS),

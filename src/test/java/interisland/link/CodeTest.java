@@ -54,6 +54,36 @@ class CodeTest {
         (sequence, symbol) -> assertThat(symbol).isEqualTo(symbols.get((int) (sequence - first))));
   }
 
+  @Property(tries = 30, seed = "1")
+  void spareRepairMakesGoodAnyCutWithLittleMoreThanItTook(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 5000) int count) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long first = random.nextLong(1L << 40);
+    Span span = new Span();
+    span.dropBelow(first);
+    StripeEncoder encoder = new StripeEncoder(1, span);
+    Map<Long, byte[]> got = new HashMap<>();
+    Inbound inbound = new Inbound(1, (sequence, symbol) -> got.put(sequence, symbol) == null);
+    int from = random.nextInt(count);
+    int to = random.nextInt(from, count) + 1;
+    for (int i = 0; i < count; i++) {
+      byte[] symbol = new byte[random.nextInt(100)];
+      random.nextBytes(symbol);
+      span.add(first + i, symbol);
+      if (i < from || i >= to) {
+        inbound.source(new Frame.Source(1, first + i, first, symbol), 0);
+      }
+      if (random.nextInt(500) == 0) {
+        inbound.spare(encoder.repair(true), 0, 0); // of fewer stripes
+      }
+    }
+    for (int i = 0; i < to - from + 20 + count / 8; i++) {
+      inbound.spare((Frame.Spare) Frame.read(encoder.repair(false).toBytes()), 0, 0);
+    }
+    assertThat(got).hasSize(count);
+    got.forEach((sequence, symbol) -> assertThat(symbol).isEqualTo(span.get(sequence)));
+  }
+
   @Property(tries = 200, seed = "1")
   void anyBytesAreAFrameOrMalformed(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
