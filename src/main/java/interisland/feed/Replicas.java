@@ -110,6 +110,10 @@ final class Replicas {
     context.editor().setConfirmedAt(feed.origin, time);
     added.forEach(listing -> place(feed, listing));
     moved.forEach(listing -> refresh(feed, listing));
+    if (context.replica().format() > 1) {
+      // A clock that was ahead at the restore has been set right, and the restore is still past.
+      state.restoredAt = Math.min(state.restoredAt, context.replica().time());
+    }
     if (state.unconfirmed && time >= state.restoredAt) {
       // The origin's heads after the restore are no older than anything shown before it.
       state.unconfirmed = false;

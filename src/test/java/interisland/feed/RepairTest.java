@@ -127,6 +127,16 @@ class RepairTest {
   }
 
   @Test
+  void aRestoreUnderAClockThatWasAheadIsConfirmedOnceItIsRight() {
+    mars.clockErrorMs = 400 * 86_400_000L;
+    mars.restore();
+    mars.clockErrorMs = 0;
+    assertThat(mars.zone("earth").info().withheld()).isTrue();
+    sea.run(70_000);
+    sea.awaitEqual("earth", earth, mars);
+  }
+
+  @Test
   void aRestoredIslandInABlackoutSaysSoAndServesStaleOnOrder() {
     assertThatThrownBy(() -> mars.order(new FeedCommand.ServeStale("earth")))
         .hasMessageContaining("no zones of earth are withheld");
