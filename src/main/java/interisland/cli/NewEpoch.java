@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 /** What {@code restore}, {@code salvage} and {@code form} share. */
 final class NewEpoch {
   private static final int SHOWN_ZONES = 20;
+  private static final long MAX_EPOCH = 1L << 47;
 
   @Option(
       names = "--leap",
@@ -34,7 +35,16 @@ final class NewEpoch {
       description = "Give this zone exactly this serial.")
   private Map<String, Long> serials = new LinkedHashMap<>();
 
+  @Option(
+      names = "--after-epoch",
+      paramLabel = "N",
+      description = "Begin an epoch after this one, which a wrong clock put in the future.")
+  private long afterEpoch;
+
   StoppedNode.Choices choices(@Nullable Long epoch) {
+    if (afterEpoch < 0 || afterEpoch >= MAX_EPOCH) {
+      throw new Refusal(Refusal.Reason.INVALID, "--after-epoch takes the number in the alarm");
+    }
     checkLeap(leap);
     Map<Name, Integer> chosen = new TreeMap<>();
     serials.forEach(
@@ -45,7 +55,7 @@ final class NewEpoch {
           }
           chosen.put(Name.of(zone), serial.intValue());
         });
-    return new StoppedNode.Choices(epoch, leap, chosen);
+    return new StoppedNode.Choices(epoch, afterEpoch, leap, chosen);
   }
 
   static void checkLeap(@Nullable Integer leap) {
@@ -73,6 +83,7 @@ final class NewEpoch {
   /** These options as they were given. */
   String options() {
     StringBuilder text = new StringBuilder(leap == null ? "" : " --leap " + leap);
+    text.append(afterEpoch == 0 ? "" : " --after-epoch " + afterEpoch);
     serials.forEach(
         (zone, serial) -> text.append(" --serial ").append(zone).append('=').append(serial));
     return text.toString();

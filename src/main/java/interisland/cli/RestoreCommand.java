@@ -50,7 +50,8 @@ final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<NodeConfig> configs = files.stream().map(NodeConfig::read).toList();
     NodeConfig first = configs.getFirst();
-    StoppedNode.Choices choices = newEpoch.choices(epoch == null ? first.clock().now() : epoch);
+    long begun = epoch == null ? first.clock().now() : epoch;
+    StoppedNode.Choices choices = newEpoch.choices(begun);
     output.note("Checking " + backup);
     BackupFile.Label label = BackupFile.check(backup);
     for (NodeConfig config : configs) {
@@ -71,7 +72,7 @@ final class RestoreCommand implements Callable<Integer> {
                 .formatted(
                     Instant.ofEpochMilli(label.takenAt()),
                     NewEpoch.report(first, renewal),
-                    others(configs, renewal.epoch())));
+                    others(configs, begun)));
     return 0;
   }
 

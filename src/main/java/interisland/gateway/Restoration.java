@@ -31,14 +31,20 @@ import java.util.TreeSet;
  * Carries an island on from an old checkpoint, in a new epoch. Every node of the new cluster needs
  * an equal one, and the same checkpoint.
  *
- * @param epoch the mission time of the restore
+ * @param time the mission time of the restore
+ * @param epoch that time, unless a wrong clock once gave the island a later epoch
  * @param leap how far each own zone's serial moves on; see {@link #leapAfter}
  * @param serials the operator's serials for some zones, in place of the leap
  */
 public record Restoration(
-    String island, long epoch, List<Member> voters, int leap, Map<Name, Integer> serials) {
+    String island, long time, long epoch, List<Member> voters, int leap, Map<Name, Integer> serials) {
   private static final long LEAST_LEAP = 100_000_000;
   private static final long LEAP_A_SECOND = 100;
+
+  public Restoration(
+      String island, long time, List<Member> voters, int leap, Map<Name, Integer> serials) {
+    this(island, time, time, voters, leap, serials);
+  }
 
   /** An own zone's serial in the checkpoint, and from now on. */
   public record Renewed(Name apex, int before, int after) {}
@@ -98,7 +104,7 @@ public record Restoration(
         checkpoint,
         state.epoch(),
         state.position(),
-        Math.max(state.time(), state.epoch()),
+        state.time() > 0 ? state.time() : state.epoch(),
         serials,
         skipped);
   }
@@ -113,11 +119,11 @@ public record Restoration(
             checkpoint,
             voters,
             (store, folder) -> {
-              Island made = Offline.island(island, store, curves, epoch);
+              Island made = Offline.island(island, store, curves, time);
               IslandState state = made.state();
               state.restore(checkpoint, 0, voters);
               check(state);
-              state.found(epoch, epoch);
+              state.found(epoch, time);
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
               made.feeds().restored();
@@ -138,7 +144,7 @@ public record Restoration(
     if (epoch <= state.epoch()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the new epoch %d must be later than the old, %d; check the clock"
+          "the new epoch %d must be later than the old, %d; check the clock, and if it is right give --after-epoch %2$d"
               .formatted(epoch, state.epoch()));
     }
     Set<Name> unknown = new TreeSet<>(serials.keySet());

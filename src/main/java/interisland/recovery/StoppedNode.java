@@ -23,9 +23,10 @@ public final class StoppedNode implements AutoCloseable {
    * The operator's choices for a new epoch.
    *
    * @param epoch what the first node printed; null on that node
+   * @param afterEpoch an epoch that the new one must pass, whatever the time; or 0
    * @param leap in place of {@link Restoration#leapAfter}
    */
-  public record Choices(@Nullable Long epoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
+  public record Choices(@Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
 
   /** A new epoch, and what it changed. */
   public record Renewal(long epoch, Restoration.Outcome outcome) {}
@@ -101,9 +102,10 @@ public final class StoppedNode implements AutoCloseable {
           "the epoch " + epoch + " is in the future; give the one that the first node printed");
     }
     int leap = choices.leap() == null ? Restoration.leapAfter(epoch - asOf) : choices.leap();
+    long later = Math.max(epoch, choices.afterEpoch() + 1);
     Restoration restoration =
-        new Restoration(config.party().name(), epoch, voters, leap, choices.serials());
-    return new Renewal(epoch, restoration.found(disk, checkpoint, Curves.REAL));
+        new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
+    return new Renewal(later, restoration.found(disk, checkpoint, Curves.REAL));
   }
 
   @Override

@@ -45,6 +45,23 @@ class SignedSerialsTest {
     }
   }
 
+  @Test
+  void anEpochMayLieAheadOfTheTimeOfItsRestore(@TempDir Path folder) {
+    try (RocksDisk old = new RocksDisk(folder.resolve("old"));
+        RocksDisk fresh = new RocksDisk(folder.resolve("fresh"))) {
+      Path checkpoint = genesis(0).found(old, Curves.REAL, List.of());
+      Path ahead =
+          new Restoration("earth", 2000, 9000, VOTERS, 5, Map.of(EARTH, 7))
+              .found(fresh, checkpoint, Curves.REAL)
+              .checkpoint();
+      assertThatThrownBy(
+              () ->
+                  new Restoration("earth", 3000, VOTERS, 5, Map.of(EARTH, 7))
+                      .found(old, ahead, Curves.REAL))
+          .hasMessageContaining("--after-epoch 9000");
+    }
+  }
+
   private static Genesis genesis(int leap) {
     PartyKey key = PartyKey.generate(Curves.REAL, new Random(1));
     Party earth =
