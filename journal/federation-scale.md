@@ -19,6 +19,18 @@ heartbeats one for one. What remains is mostly real updates times the hubs that 
 
 Not built: one bulletin for many origins. It would save letters but not signatures, which are the origins' own.
 
+## The leader's turn (792143f)
+
+Ten times a second, a leader visited every subscription to every feed. Every log entry also ended by visiting every feed, and a flush wrote them all.
+
+A timer for each subscription would be exact, but heartbeats are thinned by rules that depend on the plan, and a missed wake-up would stop a feed for good.
+So a turn visits the feeds that changed, those that an island with room lacks, and 128 subscriptions more in rotation. What only time brings is late by one rotation at most:
+2 s at 300 islands, and by calculation 40 minutes at 10,000.
+
+With both rules taking turns in one simulation of 300 islands (2,701 subscriptions at Earth), a turn took 1,858 µs visiting all, and 213 µs with this.
+
+1,000 islands then ran for one mission hour, in 35 minutes and 15 GB. About 10 of the minutes went on seeding, in which each island works out every other's sessions.
+
 ## Route search
 
 In a profile of the first minute at 300 islands, 44% of the samples were in building whole search trees, mostly at founding, and a node could

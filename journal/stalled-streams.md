@@ -28,6 +28,11 @@ A planned blackout then raises nothing. Two first guesses gave false alarms in a
 
 The alarm then found a real fault in the simulation: a leader whose last follower had been removed stopped all its chores, receipts among them (42220ba).
 
+## A restore under a wrong clock
+
+An epoch was the time of the restore, and replicas were withheld until a heartbeat later than it. With a clock 400 days ahead, the replicas stayed withheld after it was set right,
+and every later restore began an older epoch that nobody would take. The time of a restore is now never later than the present, and `--after-epoch` passes an epoch that lies ahead.
+
 ## An address that is not listed
 
 Following the last authentic source is simplest, but a replay could then divert a link, and a station may send from a socket that does not listen. So such an address gets copies of reports, and

@@ -30,9 +30,18 @@ socket a dozen datagrams at a time, and a short hop gets one report for each com
 `bench/worst-day --load-only` at full size, on quiet processors, in % of a core from the kill until current. The parent of d959eac
 already had cheaper lookups and tickets than 276fc31.
 
-@TABLE@
+| one run each, so only large differences count | before | sealed parcels | whole letters |
+|---|---|---|---|
+| a survivor, in all | 69.3 | 56.9 | 50.8 |
+| `state` | 14.4 | 11.3 | 10.0 |
+| `peer-in` and `raft` | 14.0 | 8.4 | 7.5 |
+| the link's two threads | 6.5 | 2.6 | 2.1 |
+| `dns` and `tickets` | 19.8 | 21.1 | 19.4 |
+| wake-ups a second of the rows above but the last | 1,972 | 869 | 843 |
+| catch-up, s | 68.0 | 69.1 | 68.3 |
+| misses' p99, ms | 6.9 | 7.6 | 6.8 |
 
-In the first run of sealed parcels, threads that the change does not touch (`dns`, `tickets`) were 9% dearer too. Allowing for that, the two designs are about a point apart, which
+In the run of sealed parcels, threads that the change does not touch (`dns`, `tickets`) were 9% dearer too. Allowing for that, the two designs are about a point apart, which
 these runs cannot resolve. Whole letters were kept because they need no second command and no store write, and one node decrypts where all did.
 
 A first version waited its whole 300 ms at the end of a fast burst, and a test of a 1 Gbit/s link caught it. A wait is now at most twice the last.

@@ -37,7 +37,12 @@ import java.util.TreeSet;
  * @param serials the operator's serials for some zones, in place of the leap
  */
 public record Restoration(
-    String island, long time, long epoch, List<Member> voters, int leap, Map<Name, Integer> serials) {
+    String island,
+    long time,
+    long epoch,
+    List<Member> voters,
+    int leap,
+    Map<Name, Integer> serials) {
   private static final long LEAST_LEAP = 100_000_000;
   private static final long LEAP_A_SECOND = 100;
 

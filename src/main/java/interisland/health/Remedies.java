@@ -17,7 +17,8 @@ final class Remedies {
           case "custody-full" -> "Check the links towards that island; it clears as they drain";
           case "disk-full", "disk-nearly-full", "checkpoint-failed" ->
               "Free space on the disk of its data folder, or replace that disk";
-          case "old-epoch" -> "Restore this island from a backup, with --after-epoch and that number";
+          case "old-epoch" ->
+              "Restore this island from a backup, with --after-epoch and that number";
           default -> "";
         };
     return remedy.isEmpty() ? cause : cause + ". " + remedy;

@@ -292,7 +292,12 @@ final class Mail {
       // It was meant for an earlier life of ours, and a receipt tells them of this one.
       them.owesReceipt |= sheet.theirEpoch() < them.announcedEpoch();
       if (sheet.theirEpoch() > them.announcedEpoch()) {
-        replica.alarms().raise("old-epoch", them.island, "it has met a later epoch of this island, " + sheet.theirEpoch());
+        replica
+            .alarms()
+            .raise(
+                "old-epoch",
+                them.island,
+                "it has met a later epoch of this island, " + sheet.theirEpoch());
       }
       return;
     }

@@ -26,7 +26,8 @@ public final class StoppedNode implements AutoCloseable {
    * @param afterEpoch an epoch that the new one must pass, whatever the time; or 0
    * @param leap in place of {@link Restoration#leapAfter}
    */
-  public record Choices(@Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
+  public record Choices(
+      @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
 
   /** A new epoch, and what it changed. */
   public record Renewal(long epoch, Restoration.Outcome outcome) {}
