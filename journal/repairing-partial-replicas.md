@@ -41,3 +41,6 @@ of the link's room, and to half of its time while deltas wait, the whole zone st
 
 Staged sections were applied in the seal's entry. They now go into an open revision of the table as they arrive, which is in memory only and can be made again from the
 stored sections; the store's rows follow in slices after the seal.
+
+With one wildcard edit above 300,000 held names, the slowest of a stream of local updates took 66, 165 and 90 ms, against 524, 463 and 583 ms in 0.1.0. The edit showed after 9 to 11 s in both.
+The two ran side by side on a busy machine, one gateway each.

@@ -30,7 +30,24 @@ Not solved: aliases and outside names are answered on the fast lane, so a flood 
 ## The promise
 
 Each level counts the names that have entered and left, so a name's place needs no search. The queue's bytes then flow through the plan's hops as through a pipe. Timing each hop for the whole queue, as routing does,
-would have doubled the wait on two equal links. The figures are in [the manual](../docs/performance-misses.md#turns).
+would have doubled the wait on two equal links.
+
+## Figures
+
+`bench/turns` has one host flood a closed link through a relay, and opens it. Other hosts then ask every 2 s; 100 of the flood's tickets are timed too. One run each. The last four shared their processors with other work.
+
+| names queued | narrow link, light time | other hosts' longest wait (target) | promises within 10%: others' | the flood's | forecast |
+|---|---|---|---|---|---|
+| 100,101 | Earth's, 2 Mbit/s, 5 s | 10.8 s (16.0) | 13 of 13 | 98 | first |
+| 100,101 | Tharsis's, 2 Mbit/s, 5 s | 10.8 s (16.0) | 13 of 13 | 100 | first |
+| 1,795,322 | Tharsis's, 2 Mbit/s, 10 s | 20.9 s (27.0) | 128 of 128 | **1**; the median was 29% late | first |
+| 20,101 | Earth's, 128 kbit/s, 2 s | 6.7 s (9.4) | **20 of 28** | **1**; 16% late | first |
+| 20,101 | Tharsis's, 128 kbit/s, 2 s, 1% loss | 6.8 s (9.4) | **20 of 26** | **5**; 14% late | first |
+| 60,101 | Earth's, 500 kbit/s, 20 s | 42.9 s (49.0) | 37 of 37 | 100 | present |
+| 15,101 | Tharsis's, 64 kbit/s, 5 s, 2% loss | 15.0 s (16.0) | **36 of 45** | **77**; 7% late | present |
+
+The first forecast took a link's overhead for 25%, and forgot that a letter is read only once it is whole. The present one, with 40%, was fitted to the 128 kbit/s runs and then tried on the last two. The largest run was not repeated,
+and that change explains under half of its error; we did not find the rest. Promises are rounded up to a second, which alone is over 10% of a 4 s wait. Measuring the rate at which replies come, in place of a constant, is the next thing to try.
 
 ## Junk at a way out
 

@@ -3,7 +3,6 @@ package interisland.partial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
 import interisland.codec.Cbor;
 import interisland.codec.MalformedException;
 import interisland.dns.Name;
@@ -22,9 +21,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +52,8 @@ final class ReplyReader {
   private final Floors floors;
   private final Repairs repairs;
   private final AskingAgain again;
-  private final Map<Name, Draft> drafts = new HashMap<>();
+  private final Drafts drafts;
+  private final LateReader late;
   private final Partials.Listener listener;
 
   ReplyReader(
@@ -66,6 +64,8 @@ final class ReplyReader {
     floors = new Floors(replica.store());
     again = new AskingAgain(replica, post);
     repairs = new Repairs(replica);
+    drafts = new Drafts(replica);
+    late = new LateReader(replica, holdings, drafts, repairs, listener);
     this.listener = listener;
   }
 
@@ -104,64 +104,6 @@ final class ReplyReader {
     }
   }
 
-  /** The next late reply, if the replies before it have been shown and none is under way. */
-  private @Nullable LateReply dueLate(Origin origin) {
-    if (origin.late.isEmpty() || !origin.ended.isEmpty()) {
-      return null;
-    }
-    LateReply reply = LateReply.read(origin.late.first());
-    return reply.after() <= origin.applied.replies
-            && reply.sections().stream().allMatch(part -> origin.staged(part.apex()).isEmpty())
-        ? reply
-        : null;
-  }
-
-  private void takeLate(Origin origin, LateReply reply) {
-    for (Section section : reply.sections()) {
-      Name apex = section.apex();
-      Zone zone = replica.zones().snapshot().get(apex);
-      boolean shown =
-          zone != null
-              && !zone.whole()
-              && zone.soa() != null
-              && zone.info().origin().equals(origin.island)
-              && !repairs.has(origin, apex);
-      long digest = zone == null || zone.size() == 0 ? 0 : digest(apex);
-      for (Item item : section.items()) {
-        Name name = item.name();
-        Origin.Wanted wanted = origin.wanted(name);
-        if (wanted == null || wanted.sentAt() == 0) {
-          continue;
-        }
-        if (shown
-            && wanted.sentAt() <= reply.heard()
-            && requireNonNull(zone).verdict(name) == null) {
-          replica.zones().hold(apex, name, item.verdict());
-          digest += Section.digest(apex, name, item.verdict());
-          note(origin, new HeldName(apex, name), item, true);
-        } else {
-          settle(origin, name, Arrival.OTHER);
-        }
-      }
-      if (shown) {
-        setDigest(apex, digest);
-      } else if (zone != null && zone.whole()) {
-        section.items().forEach(item -> origin.forget(apex, item.name()));
-      }
-    }
-    origin.applied.late = reply.number();
-    origin.applied.save();
-  }
-
-  private long digest(Name apex) {
-    byte[] stored = replica.store().get(digestKey(apex));
-    return stored == null ? 0 : new ByteReader(stored).u64();
-  }
-
-  private void setDigest(Name apex, long digest) {
-    replica.store().put(digestKey(apex), new ByteWriter().u64(digest).toBytes());
-  }
-
   private static int items(Reply reply) {
     return reply.homeless().size()
         + reply.sections().stream().mapToInt(section -> section.items().size()).sum();
@@ -170,7 +112,7 @@ final class ReplyReader {
   boolean canRelease(Origin origin) {
     return !origin.ended.isEmpty()
         || canUnpark(origin)
-        || dueLate(origin) != null
+        || late.isDue(origin)
         || (!origin.early.isEmpty() && isOver(origin, replica.clock().elapsed()));
   }
 
@@ -179,15 +121,7 @@ final class ReplyReader {
       noteMore(origin);
       return;
     }
-    for (int taken = 0; taken < HEAVY_ITEMS; ) {
-      LateReply late = dueLate(origin);
-      if (late == null) {
-        break;
-      }
-      origin.late.dropFirst();
-      takeLate(origin, late);
-      taken += 1 + late.sections().stream().mapToInt(part -> part.items().size()).sum();
-    }
+    late.release(origin, HEAVY_ITEMS);
     // One at a time, light replies could come faster than they leave, and the queue never empty.
     for (int taken = 0; taken < HEAVY_ITEMS && canUnpark(origin); ) {
       Reply reply = Reply.read(origin.parked.take());
@@ -314,7 +248,7 @@ final class ReplyReader {
       if (draft.isFresh()) {
         again.begin(origin, AskingAgain.Scope.LOST, apex);
       }
-      setDigest(apex, draft.digest());
+      drafts.setDigest(apex, draft.digest());
       end(origin, last);
     }
     if (!behind) {
@@ -331,35 +265,11 @@ final class ReplyReader {
     }
   }
 
-  /** The zone's draft, with this section added to those that are staged. */
   private Draft draft(Origin origin, Section section) {
-    Name apex = section.apex();
     if (section.fresh()) {
-      repairs.end(origin, apex);
+      repairs.end(origin, section.apex());
     }
-    Draft known = drafts.get(apex);
-    if (known != null && known.isOpen()) {
-      known.add(section);
-      return known;
-    }
-    boolean alone = origin.staged(apex).isEmpty();
-    Draft draft = new Draft(replica.zones(), apex, digest(apex), alone && section.end() != null);
-    if (!alone) {
-      byte[] prefix = origin.stagedPrefix(apex);
-      replica
-          .store()
-          .scanPrefix(
-              prefix,
-              (key, part) -> {
-                if (key.length > prefix.length) {
-                  draft.add(Section.read(new ByteReader(part)));
-                }
-                return true;
-              });
-    }
-    draft.add(section);
-    drafts.put(apex, draft);
-    return draft;
+    return drafts.with(origin, section);
   }
 
   /**
@@ -558,10 +468,6 @@ final class ReplyReader {
       long confirmedAt = zones.confirmedAt(ZoneInfo.replySource(info.origin()));
       replica.zones().setInfo(zone.apex(), info.withConfirmedAt(confirmedAt));
     }
-  }
-
-  private static byte[] digestKey(Name apex) {
-    return Table.DIGESTS.key().raw(apex.wire()).toBytes();
   }
 
   private static byte[] aheadKey(Origin origin, Name apex) {
