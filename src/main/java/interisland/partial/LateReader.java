@@ -11,7 +11,12 @@ import interisland.zone.Zone;
 import org.jspecify.annotations.Nullable;
 
 /** Brings {@link LateReply late replies} into the partial replicas. It is for the state loop. */
-record LateReader(Replica replica, Holdings holdings, Drafts drafts, Repairs repairs, Partials.Listener listener) {
+record LateReader(
+    Replica replica,
+    Holdings holdings,
+    Drafts drafts,
+    Repairs repairs,
+    Partials.Listener listener) {
   boolean isDue(Origin origin) {
     return due(origin) != null;
   }
@@ -58,7 +63,11 @@ record LateReader(Replica replica, Holdings holdings, Drafts drafts, Repairs rep
         if (wanted == null || wanted.sentAt() == 0) {
           continue;
         }
-        boolean right = shown && item.verdict() != null && wanted.sentAt() <= reply.heard() && requireNonNull(zone).verdict(name) == null;
+        boolean right =
+            shown
+                && item.verdict() != null
+                && wanted.sentAt() <= reply.heard()
+                && requireNonNull(zone).verdict(name) == null;
         if (right) {
           replica.zones().hold(apex, name, item.verdict());
           digest += Section.digest(apex, name, item.verdict());
@@ -76,5 +85,4 @@ record LateReader(Replica replica, Holdings holdings, Drafts drafts, Repairs rep
     origin.applied.late = reply.number();
     origin.applied.save();
   }
-
 }
