@@ -45,5 +45,7 @@ It costs a log entry every 10 s, and a monotonic reading beside each reading of 
   weeks early, and expires with that tick. So a node puts its report ahead of any command that it proposes.
 - A gateway that ran alone for hours has seen time pass that the two restarted ones have not. They report it as
   offset and it reports it as elapsed, which would count it twice. A report that leaps now drops the others' offsets.
+- Old stamps needed no migration, but elapsed time took its first value from a clock. The independent check upgraded a lone
+  gateway whose clock was 400 days ahead, and its answered tickets went. Nothing now expires until its whole span has passed since the upgrade.
 - Accepting a step back by itself after a day was the first plan. A dead clock battery in a blackout would then
   have dropped every stale mark a day later, so it takes an operator.

@@ -128,6 +128,11 @@ public final class Directory implements Subject<DirectoryCommand> {
     loaded = new Rotation(book, new Gossip(book, notices));
   }
 
+  @Override
+  public void upgrade() {
+    rotation().restartOverlap(replica.elapsed());
+  }
+
   /** A founding or a restore begins a new life. */
   @Override
   public void finishEntry() {
@@ -143,7 +148,7 @@ public final class Directory implements Subject<DirectoryCommand> {
 
   private @Nullable DirectoryCommand due() {
     List<String> parties = gossip().due(replica.clock());
-    return parties.isEmpty() && !rotation().isDue(replica.clock().elapsed())
+    return parties.isEmpty() && !rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)
         ? null
         : new DirectoryCommand.Tend(parties);
   }

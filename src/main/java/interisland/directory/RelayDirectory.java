@@ -65,6 +65,9 @@ public final class RelayDirectory {
   public void start(Notices notices, Consumer<Topology> changes) {
     Gossip gossip = new Gossip(book, notices);
     rotation = new Rotation(book, gossip);
+    if (book.store.get(ELAPSED) == null) {
+      rotation.restartOverlap(elapsed());
+    }
     listener = changes;
     gossip.renew(clock.now());
     notices.listen(gossip::receive);

@@ -38,6 +38,13 @@ record Rotation(Book book, Gossip gossip) {
     }
   }
 
+  /** An overlap that was timed by the clock begins again, in elapsed time. */
+  void restartOverlap(long elapsed) {
+    if (book.switchedAt() != 0) {
+      book.switchKey(elapsed);
+    }
+  }
+
   /** Retires the old key without waiting for the overlap to end. */
   void retire(boolean force) {
     if (!isUnderWay()) {

@@ -1,5 +1,6 @@
 package interisland.http;
 
+import interisland.dns.Rdata;
 import interisland.codec.Json;
 import interisland.dns.Name;
 import interisland.health.Refusal;
@@ -107,7 +108,7 @@ public final class LookupRoutes implements RouteGroup {
   private boolean describe(ObjectNode body, Counter.Slip slip, Zones zones) {
     Question question = slip.question();
     body.put("ticket", slip.id()).put("name", question.name().toString());
-    body.put("type", Type.string(question.type()));
+    body.put("type", Rdata.typeName(question.type()));
     if (slip.seq() != 0) {
       Answer answer = answer(zones, question);
       if (answer.status() != Answer.Status.MISS || slip.homeless()) {
@@ -135,7 +136,7 @@ public final class LookupRoutes implements RouteGroup {
   private static int type(String text) {
     int type = RecordText.type(text);
     if (type != Type.ANY && !Type.isRR(type)) {
-      throw Refusal.invalid(Type.string(type) + " is not a type of record that can be looked up");
+      throw Refusal.invalid(Rdata.typeName(type) + " is not a type of record that can be looked up");
     }
     return type;
   }

@@ -358,6 +358,11 @@ public final class IslandState implements Machine, Replica {
   }
 
   @Override
+  public boolean mayExpire(long spanMs) {
+    return format > 1 && timekeeper.hasCounted(spanMs);
+  }
+
+  @Override
   public ReplicatedLog log() {
     return log;
   }

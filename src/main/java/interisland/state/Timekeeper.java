@@ -30,6 +30,7 @@ public final class Timekeeper implements Subject<Timekeeper.ClockCommand> {
 
   private static final String ALARM = "wrong-clock";
   private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
+  private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
   private static final long LOOK_MS = 500;
 
   /** Time for a majority that starts together to report. */
@@ -40,6 +41,7 @@ public final class Timekeeper implements Subject<Timekeeper.ClockCommand> {
   private final IslandState state;
   private final AtomicReference<AgreedTime.@Nullable Reading> inFlight = new AtomicReference<>();
   private volatile @Nullable AgreedTime agreed;
+  private long upgradedAt = Long.MIN_VALUE;
   private @Nullable Own own;
   private volatile @Nullable Own reporting;
 
@@ -72,6 +74,11 @@ public final class Timekeeper implements Subject<Timekeeper.ClockCommand> {
   long elapsed() {
     AgreedTime known = agreed;
     return known == null ? state.time() : known.elapsed();
+  }
+
+  /** Whether so long has passed since the upgrade to format 2, if there was one. */
+  boolean hasCounted(long spanMs) {
+    return elapsed() - spanMs >= upgradedAt;
   }
 
   /** Any thread may call. It goes before each command, so that none is stamped with an old time. */
@@ -164,13 +171,26 @@ public final class Timekeeper implements Subject<Timekeeper.ClockCommand> {
               (known == null ? AgreedTime.from(reading.elapsed()) : known).after(reading, voters());
           case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
         };
-    state.store().put(KEY, Cbor.encode(next));
-    use(next);
+    save(next);
     return next.offset();
   }
 
   @Override
+  public void upgrade() {
+    upgradedAt = state.time();
+    state.store().put(UPGRADED_AT, Cbor.encode(upgradedAt));
+    save(AgreedTime.from(upgradedAt));
+  }
+
+  private void save(AgreedTime next) {
+    state.store().put(KEY, Cbor.encode(next));
+    use(next);
+  }
+
+  @Override
   public void reload() {
+    byte[] upgraded = state.store().get(UPGRADED_AT);
+    upgradedAt = upgraded == null ? Long.MIN_VALUE : Cbor.decode(upgraded, Long.class);
     byte[] saved = state.store().get(KEY);
     use(saved == null ? null : Cbor.decode(saved, AgreedTime.class));
   }

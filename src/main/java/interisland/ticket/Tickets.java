@@ -442,7 +442,7 @@ public final class Tickets implements Subject<TicketCommand> {
       return new TicketCommand.Resolve();
     }
     long now = replica.clock().elapsed();
-    if (book().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
+    if (replica.mayExpire(KEEP_ANSWERED_MS) && book().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
       return book().keepsAnswerBefore(expiresBefore(now))
           ? new TicketCommand.Expire()
           : turnover.closing();

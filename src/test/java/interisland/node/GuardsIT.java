@@ -198,11 +198,13 @@ class GuardsIT {
             .formatted(Long.MAX_VALUE),
         "light time");
 
-    // One record of the zone x.earth.: an SRV with one byte of data.
+    // The zone x.earth.: its SOA, and an SRV with one byte of data.
+    String apex = "09017805656172746800";
+    String soa = apex + "063c16" + "00".repeat(22);
     Path records =
         Files.write(
             site.folder.resolve("records"),
-            HexFormat.of().parseHex("0000000e" + "09017805656172746800" + "213c0101" + "00000000"));
+            HexFormat.of().parseHex("00000031" + soa + apex + "213c0101" + "00000000"));
     assertThat(
             site.call(
                     NODE,
@@ -212,7 +214,7 @@ class GuardsIT {
                     "--data-binary",
                     "@" + records)
                 .out())
-        .contains("bad data in a record of type 33");
+        .contains("x.earth.", "bad", "SRV");
 
     String big = "\"%s.farm.earth. 60 IN TYPE999 \\\\# %d %s\"";
     String update = "{\"zone\": \"farm.earth.\", \"add\": [%s]}";

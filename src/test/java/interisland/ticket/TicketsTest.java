@@ -1,5 +1,6 @@
 package interisland.ticket;
 
+import interisland.time.IslandClock;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -395,6 +396,26 @@ class TicketsTest {
     world.link(true);
     world.settle();
     assertThat(old.inbox(host(1))).extracting(Counter.Slip::id).containsOnly(id, later);
+  }
+
+  @Test
+  void anUpgradeUnderAClockThatIsAheadExpiresNothingEarly() {
+    Island old = new Island(world, "luna");
+    old.replica.useFormat1();
+    String id = old.ask("www.earth");
+    world.settle();
+
+    world.skippedMs += 2 * Tickets.KEEP_ANSWERED_MS;
+    world.settle();
+    old.replica.upgrade();
+    world.settle();
+    assertThat(old.inbox(host(1))).extracting(Counter.Slip::id).containsOnly(id);
+
+    world.skippedMs += Tickets.KEEP_ANSWERED_MS;
+    old.replica.state.timekeeper().drive("luna-1", new IslandClock(world.clock));
+    old.replica.state.start();
+    world.settle();
+    assertThat(old.inbox(host(1))).isEmpty();
   }
 
   @Test
