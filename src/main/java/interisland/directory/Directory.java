@@ -148,7 +148,8 @@ public final class Directory implements Subject<DirectoryCommand> {
 
   private @Nullable DirectoryCommand due() {
     List<String> parties = gossip().due(replica.clock());
-    return parties.isEmpty() && !rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)
+    return parties.isEmpty()
+            && !rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)
         ? null
         : new DirectoryCommand.Tend(parties);
   }

@@ -84,7 +84,7 @@ public final class Gateway {
   public Gateway(
       Identity identity, Surroundings machine, Ports ports, CheckpointPolicy checkpoints) {
     this.identity = identity;
-    IslandClock clock = new IslandClock(machine.clock());
+    IslandClock clock = new IslandClock(machine.clock(), machine.state());
     around = machine.withClock(clock);
     this.ports = ports;
     secret = identity.secret();

@@ -1,8 +1,8 @@
 package interisland.http;
 
-import interisland.dns.Rdata;
 import interisland.codec.Json;
 import interisland.dns.Name;
+import interisland.dns.Rdata;
 import interisland.health.Refusal;
 import interisland.lookup.Answer;
 import interisland.lookup.Lookup;
@@ -30,6 +30,10 @@ public final class LookupRoutes implements RouteGroup {
 
   /** A page of an inbox is longer only if its one answer is. */
   public static final int MAX_PAGE_BYTES = 1 << 20;
+
+  // What a record takes as objects and as text, on its way into a reply.
+  private static final long HEAP_A_RECORD = 160;
+  private static final long HEAP_A_BYTE = 5;
 
   private final Replica replica;
   private final Views views;
@@ -62,7 +66,7 @@ public final class LookupRoutes implements RouteGroup {
             type(call.parameter("type").orElse("A")),
             call.flag("confirm"));
     Requester requester = requester(call);
-    Answer answer = answer(Call.awaitUntimed(views.read()).zones(), question);
+    Answer answer = answer(call, Call.awaitUntimed(views.read()).zones(), question);
     ObjectNode body = Json.MAPPER.createObjectNode();
     if (question.isMissedBy(answer, replica.island())) {
       TicketDesk.Pending pending =
@@ -78,7 +82,7 @@ public final class LookupRoutes implements RouteGroup {
     call.requireNetwork();
     Counter.Collected collected = Call.await(counter.ticket(call.lastSegment()));
     ObjectNode body = Json.MAPPER.createObjectNode();
-    boolean answered = describe(body, collected.slips().getFirst(), collected.zones());
+    boolean answered = describe(call, body, collected.slips().getFirst(), collected.zones());
     call.json(answered ? 200 : 202, body);
   }
 
@@ -94,7 +98,7 @@ public final class LookupRoutes implements RouteGroup {
     long bytes = 0;
     for (Counter.Slip slip : collected.slips()) {
       ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
-      describe(answer, slip, collected.zones());
+      describe(call, answer, slip, collected.zones());
       bytes += Json.MAPPER.writeValueAsBytes(answer).length;
       if (bytes > MAX_PAGE_BYTES && !answers.isEmpty()) {
         break;
@@ -105,12 +109,12 @@ public final class LookupRoutes implements RouteGroup {
   }
 
   /** Writes a ticket with its answer, and returns whether it has one. */
-  private boolean describe(ObjectNode body, Counter.Slip slip, Zones zones) {
+  private boolean describe(Call call, ObjectNode body, Counter.Slip slip, Zones zones) {
     Question question = slip.question();
     body.put("ticket", slip.id()).put("name", question.name().toString());
     body.put("type", Rdata.typeName(question.type()));
     if (slip.seq() != 0) {
-      Answer answer = answer(zones, question);
+      Answer answer = answer(call, zones, question);
       if (answer.status() != Answer.Status.MISS || slip.homeless()) {
         AnswerJson.fill(body, answer);
         return true;
@@ -120,8 +124,14 @@ public final class LookupRoutes implements RouteGroup {
     return false;
   }
 
-  private Answer answer(Zones zones, Question question) {
-    return Lookup.answer(zones, question.name(), question.type(), replica.clock().now(), usage);
+  private Answer answer(Call call, Zones zones, Question question) {
+    return Lookup.answer(
+        zones,
+        question.name(),
+        question.type(),
+        replica.clock().now(),
+        usage,
+        bytes -> call.hold(HEAP_A_RECORD + HEAP_A_BYTE * bytes));
   }
 
   private static Requester requester(Call call) {
@@ -136,7 +146,8 @@ public final class LookupRoutes implements RouteGroup {
   private static int type(String text) {
     int type = RecordText.type(text);
     if (type != Type.ANY && !Type.isRR(type)) {
-      throw Refusal.invalid(Rdata.typeName(type) + " is not a type of record that can be looked up");
+      throw Refusal.invalid(
+          Rdata.typeName(type) + " is not a type of record that can be looked up");
     }
     return type;
   }

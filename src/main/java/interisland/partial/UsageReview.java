@@ -55,7 +55,9 @@ final class UsageReview {
         if (unusedMs > Holdings.GRAIN_MS) {
           used.add(holding.held());
         }
-      } else if (unusedMs > Holdings.IDLE_MS && replica.mayExpire(Holdings.IDLE_MS) && role == ReplicatedLog.Role.LEADER) {
+      } else if (unusedMs > Holdings.IDLE_MS
+          && replica.mayExpire(Holdings.IDLE_MS)
+          && role == ReplicatedLog.Role.LEADER) {
         idle.add(holding.held());
       }
     }

@@ -57,6 +57,7 @@ public final class Timekeeper implements Subject<Timekeeper.ClockCommand> {
   void start() {
     Own node = own;
     if (node != null) {
+      node.clock.joined();
       reporting = node;
       reportIfDue();
       state.loop().repeat(LOOK_MS, this::reportIfDue);

@@ -9,16 +9,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IslandClock implements MissionClock {
   /**
-   * @param lead the island's elapsed time less the machine's
+   * Elapsed time is the later of two counts, so that a lab's skip, which may reach the log before
+   * it reaches this machine, is counted once.
+   *
+   * @param lead the island's elapsed time less the machine's, as found while joining
+   * @param agreed the newest word of the log, which came at these nanos and this speed
    */
-  private record Anchor(long lead, long offset) {}
+  private record Anchor(long lead, AgreedTime agreed, long nanos, double speed) {}
 
   private final MissionClock machine;
+  private final Loop loop;
   private volatile @Nullable Anchor anchor;
   private volatile boolean starting = true;
+  private boolean joined;
 
-  public IslandClock(MissionClock machine) {
+  public IslandClock(MissionClock machine, Loop loop) {
     this.machine = machine;
+    this.loop = loop;
   }
 
   /**
@@ -27,7 +34,15 @@ public final class IslandClock implements MissionClock {
   public void follow(AgreedTime agreed) {
     Anchor old = anchor;
     long lead = agreed.elapsed() - machine.elapsed();
-    anchor = new Anchor(old == null ? lead : Math.max(old.lead, lead), agreed.offset());
+    if (old != null) {
+      lead = joined ? old.lead : Math.max(old.lead, lead);
+    }
+    anchor = new Anchor(lead, agreed, loop.nanos(), speed());
+  }
+
+  /** The log has been replayed. */
+  public void joined() {
+    joined = true;
   }
 
   /** Until now a later machine clock was believed, as the whole island may have been down. */
@@ -42,16 +57,19 @@ public final class IslandClock implements MissionClock {
     if (known == null) {
       return own;
     }
-    long agreed = machine.elapsed() + known.lead + known.offset;
+    long agreed = elapsed(known) + known.agreed.offset();
     return Math.abs(own - agreed) <= tolerance() || (starting && own > agreed) ? own : agreed;
   }
 
   @Override
   public long elapsed() {
     Anchor known = anchor;
-    return known == null
-        ? Math.min(machine.now(), machine.elapsed())
-        : machine.elapsed() + known.lead;
+    return known == null ? Math.min(machine.now(), machine.elapsed()) : elapsed(known);
+  }
+
+  private long elapsed(Anchor known) {
+    double since = (double) (loop.nanos() - known.nanos) / 1e6 * Math.min(known.speed, speed());
+    return Math.max(machine.elapsed() + known.lead, known.agreed.elapsed() + (long) since);
   }
 
   @Override

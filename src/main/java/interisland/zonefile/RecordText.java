@@ -1,5 +1,7 @@
 package interisland.zonefile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import interisland.dns.Rr;
 import interisland.health.Refusal;
 import java.io.IOException;
@@ -14,6 +16,9 @@ public final class RecordText {
   /** Reads {@code name ttl IN TYPE data}. The class and the names' final dots are optional. */
   public static Rr parse(String text) {
     try {
+      if (!UTF_8.newEncoder().canEncode(text)) {
+        throw new IOException("it has half of a surrogate pair, which is no character");
+      }
       Entries entries = new Entries(text);
       if (!entries.next()) {
         throw new IOException("it is empty");

@@ -30,6 +30,7 @@ import org.xbill.DNS.Type;
 final class ZoneReader {
   static final int MAX_INCLUDE_DEPTH = 16;
   static final int MAX_GENERATED_RECORDS = 1 << 24;
+  static final int MAX_GENERATED_BYTES = 1 << 30;
 
   private static final Pattern RANGE = Pattern.compile("(\\d{1,10})-(\\d{1,10})(?:/(\\d{1,10}))?");
 
@@ -45,6 +46,7 @@ final class ZoneReader {
   private int lastTtl = Fields.NO_TTL;
   private int includeDepth;
   private long generated;
+  private long generatedBytes;
 
   ZoneReader(Sink sink, interisland.dns.@Nullable Name origin) {
     this.sink = sink;
@@ -189,6 +191,11 @@ final class ZoneReader {
     if (generated > MAX_GENERATED_RECORDS) {
       throw new IOException(
           "a zone's $GENERATE lines may make " + MAX_GENERATED_RECORDS + " records in all");
+    }
+    generatedBytes +=
+        ((end - start) / step + 1) * String.join(" ", words.subList(2, words.size())).length();
+    if (generatedBytes > MAX_GENERATED_BYTES) {
+      throw new IOException("a zone's $GENERATE lines may stand for 1 GiB of text in all");
     }
     Fields fields = Fields.of(words, 3);
     int ttl = ttl(fields);

@@ -172,6 +172,7 @@ final class Hosts {
         question.name(),
         question.type(),
         island.state().clock().now(),
-        island.partials().usage());
+        island.partials().usage(),
+        _ -> {});
   }
 }

@@ -1,12 +1,12 @@
 package interisland.ticket;
 
-import interisland.time.IslandClock;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
 import interisland.post.Post;
+import interisland.time.IslandClock;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -412,7 +412,10 @@ class TicketsTest {
     assertThat(old.inbox(host(1))).extracting(Counter.Slip::id).containsOnly(id);
 
     world.skippedMs += Tickets.KEEP_ANSWERED_MS;
-    old.replica.state.timekeeper().drive("luna-1", new IslandClock(world.clock));
+    old.replica
+        .state
+        .timekeeper()
+        .drive("luna-1", new IslandClock(world.clock, old.replica.state.loop()));
     old.replica.state.start();
     world.settle();
     assertThat(old.inbox(host(1))).isEmpty();

@@ -148,6 +148,9 @@ class ZoneFilesTest {
             Map.entry("@ NSEC3PARAM 1 0 0 -\n NSEC3PARAM 1 0 1 -", "z:6: earth. has more than one"),
             Map.entry("* NS x", "z:5: *.earth. is a wildcard"),
             Map.entry("$INCLUDE other", "z:5: $INCLUDE works only in a file"),
+            Map.entry(
+                "$GENERATE 1-9999999 a$ TXT " + "x".repeat(200),
+                "z:5: a zone's $GENERATE lines may stand for"),
             Map.entry("$GENERATE 0-99999999 a$ A 1.1.1.1", "z:5: $GENERATE must make"))
         .forEach(
             (text, fault) ->
