@@ -361,3 +361,9 @@ Each part alone, with `--faults 0`, against 276fc31:
 
 The first try at `sizes` passed on 276fc31: the two questions were asked in turn, and their replies did not share a letter. The wildcard
 shows that a check made only after the load has stopped cannot see starvation, as the replica then catches up.
+
+On 2544576 and 667ddbe, on a machine with a load of about 70, the new parts found no wrong answer and no lost ticket. A hot wildcard did age
+the other partial zone, by 35 s in one run and 20 s in the next. A follower whose clock was set back gave one unmarked answer that was 8.3 s old.
+
+P7's bound had to give way in one case: an island that is upgraded before its origin asks again for what it holds (5,530 requests for 4,674 names).
+Only names that were missed before its format rose may count twice.

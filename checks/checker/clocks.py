@@ -18,6 +18,9 @@ LIBRARY = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "faketime/libf
 AHEAD, BEHIND = "+400d", "-1h"
 WRONG_S = 12
 
+# A lab's time stops at its start, and a clock that is wrong by under 30 s is believed.
+LAB_AGE_S = 35
+
 
 def allow_bad_time(record: Record, faults: list[Fault]) -> None:
     """TSIG fails at a node whose clock is wrong. Such an update must still change nothing."""
@@ -48,6 +51,7 @@ class Clocks:
                     "FAKETIME_FORCE_MONOTONIC_FIX": "0",
                 }
             faults.kill_island(self.site.founders(island))
+        time.sleep(max(0, self.site.started + LAB_AGE_S - time.monotonic()))
         tharsis = self.site.founders("tharsis")
         follower = next(node for node in tharsis if node != faults.leader("tharsis"))
         with self._wrong(BEHIND, follower), faults.cut_off("tharsis"):
