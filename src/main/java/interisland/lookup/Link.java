@@ -11,6 +11,8 @@ import org.xbill.DNS.Type;
 
 /** One name of a chain, and the records that it adds to the reply. */
 final class Link {
+  private static final int NOTHING = -1;
+
   final byte[] name = new byte[Name.MAX_BYTES];
   final Node node = new Node();
   int length;
@@ -19,10 +21,11 @@ final class Link {
   /** The zone that was read for the name, if one was. */
   @Nullable Zone zone;
 
-  /** The selected records within the node's bytes. */
+  /** Where the selected records start within the node's bytes. */
   int from;
 
-  int to;
+  /** Their type, or ANY for all. Their end is found only as they are given, as a set may be huge. */
+  private int selected = NOTHING;
 
   /** Whether the selection is a DNAME that implies a CNAME from this name to the next. */
   boolean redirects;
@@ -35,7 +38,7 @@ final class Link {
     length = nameLength;
     hash = nameHash;
     from = 0;
-    to = 0;
+    selected = NOTHING;
     redirects = false;
     repeats = false;
   }
@@ -50,31 +53,28 @@ final class Link {
       at = Records.next(bytes, at);
     }
     from = at;
-    while (at < end && Records.type(bytes, at) == wanted) {
-      at = Records.next(bytes, at);
-    }
-    to = at;
-    return from < to;
+    selected = at < end && Records.type(bytes, at) == wanted ? wanted : NOTHING;
+    return selected != NOTHING;
   }
 
   /** Whether the verdict speaks only for other types. It leaves nothing selected. */
   boolean isSilentOn(int type) {
     boolean silent =
         select(Verdict.KNOWN_TYPES)
-            && !Verdict.lists(node.bytes(), from + Records.HEADER_BYTES, to, type);
-    to = from;
+            && !Verdict.lists(node.bytes(), from + Records.HEADER_BYTES, Records.next(node.bytes(), from), type);
+    selected = NOTHING;
     return silent;
   }
 
   boolean selectAll() {
     from = node.recordsFrom();
-    to = node.recordsTo();
-    return from < to;
+    selected = Type.ANY;
+    return from < node.recordsTo();
   }
 
   void emit(RecordSink sink, int maxTtl) {
     byte[] bytes = node.bytes();
-    for (int at = from; at < to; at = Records.next(bytes, at)) {
+    for (int at = from; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
       sink.accept(
           name,
           node.ownerOffset(),
@@ -85,6 +85,12 @@ final class Link {
           at + Records.HEADER_BYTES,
           Records.next(bytes, at));
     }
+  }
+
+  private boolean isSelected(int at) {
+    return selected != NOTHING
+        && at < node.recordsTo()
+        && (selected == Type.ANY || Records.type(node.bytes(), at) == selected);
   }
 
   /** Makes the next link's name from this one's first bytes and the selected record's target. */

@@ -9,6 +9,11 @@ interface RecordSink {
   void accept(
       byte[] owner, int ownerFrom, int ownerTo, int type, int ttl, byte[] data, int from, int to);
 
+  /** Whether it would drop any more. */
+  default boolean isFull() {
+    return false;
+  }
+
   default void accept(Rr record, int ttl) {
     Name owner = record.owner();
     accept(

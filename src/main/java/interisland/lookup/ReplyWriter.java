@@ -84,10 +84,15 @@ final class ReplyWriter implements RecordSink {
   }
 
   @Override
+  public boolean isFull() {
+    return at > limit;
+  }
+
+  @Override
   @SuppressWarnings("ReferenceEquality") // The question's name is known by its array.
   public void accept(
       byte[] owner, int ownerFrom, int ownerTo, int type, int ttl, byte[] data, int from, int to) {
-    if (at > limit) {
+    if (isFull()) {
       return;
     }
     reserve(to - from);
