@@ -59,12 +59,34 @@ The `trial.*` properties of a7e2c44 switch off each piece.
 | waking one worker for a light load | | not measured: it would double the rounds | kept, in 30 lines |
 | the gauge of other work | | | replaced by the rule above |
 | more priority for a node that is far behind | | not measured alone | removed |
-| the heap's sizer, and a dozen options for the collector and the first compiler | idle 134 MiB; at full size a peak of 504 MiB, and 0.2% of a core in the collector | 145 to 151 MiB; 541 MiB and 1.5% | removed; larger regions and a fixed threshold for marking then went back in |
+| the heap's sizer, and a dozen options for the collector and the first compiler | idle 134 MiB; at full size a peak of 504 MiB, and 0.2% of a core in the collector | 145 to 151 MiB; 541 MiB and 1.5% | removed; larger regions and a fixed threshold for marking then went back in, and so did the bar on doubling the heap, without which overloaded nodes reached 676 MiB against 482 |
 | ten times the optimising compiler's thresholds | CPU 70% | 88%, of which the compiler 32 | kept |
 | the optimising compiler itself | CPU 72% | 83%, with the state loop at 36 for 20 | kept |
 
 Tried as additions, and not kept, as none showed above the noise: huge pages for the heap, less inlining, and profiles in the start-up cache from a rehearsal of 8 s, also with `SkipTier2IfPossible`.
 We expected most from the last, since a tenth of a survivor's CPU is compiling. The compilers took 7.0 and 5.2% of a core with profiles, against 6.6 and 7.1 without, and the node 16 to 33 MiB more.
+
+The workers' niceness is a guess between two: at 260,000 a second, -10 left 4.0% of the worst window late and -5 left 2.8%, but a cold start's first four seconds had 28% late against 47%.
+
+## A cold island
+
+`bench/fresh-island` at full size and 20,000 a second, one run each, in turn. A cell gives the worst second's p99 in ms, and the lookups that took over 50 ms.
+
+| | 276fc31 | 499bdbf |
+|---|---|---|
+| the first 15 s | 23, 1 | 17, 0 |
+| the leader dead | 22, 10 | 26, 0 |
+| while it returns | 21, 0 | 25, 11 |
+
+Both pass on these cores. The miss was seen on separate small machines, which were not used again. A node that refuses gathers its queries like one that answers, so nothing more was built for it.
+
+## Near the limit
+
+No run from 260,000 a second up passed, and NSD's worst day was not run beside them, so **twice the peers is not shown.** At 260,000 a survivor averaged only 160% of its 200, and each of two runs failed by one burst
+in which 12 to 17% of two seconds were late. Cold nodes also lose most of their first two to six seconds at such rates.
+
+One burst came as the drain ended. The JVM's log shows `Responder.respond` and `Walk.answers` being thrown out of optimised code once during such a run, as a path ran for the first time, and we took that for the cause.
+But compiling every path from the start (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) gave 10.7 and 17.0% late at 280,000, beside 18.8 and 13.3% without, so it was not kept. The bursts are not explained.
 
 ## What stops it
 

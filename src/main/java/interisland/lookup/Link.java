@@ -24,7 +24,9 @@ final class Link {
   /** Where the selected records start within the node's bytes. */
   int from;
 
-  /** Their type, or ANY for all. Their end is found only as they are given, as a set may be huge. */
+  /**
+   * Their type, or ANY for all. Their end is found only as they are given, as a set may be huge.
+   */
   private int selected = NOTHING;
 
   /** Whether the selection is a DNAME that implies a CNAME from this name to the next. */
@@ -61,7 +63,8 @@ final class Link {
   boolean isSilentOn(int type) {
     boolean silent =
         select(Verdict.KNOWN_TYPES)
-            && !Verdict.lists(node.bytes(), from + Records.HEADER_BYTES, Records.next(node.bytes(), from), type);
+            && !Verdict.lists(
+                node.bytes(), from + Records.HEADER_BYTES, Records.next(node.bytes(), from), type);
     selected = NOTHING;
     return silent;
   }
