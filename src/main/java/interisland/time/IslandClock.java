@@ -58,7 +58,12 @@ public final class IslandClock implements MissionClock {
       return own;
     }
     long agreed = elapsed(known) + known.agreed.offset();
-    return Math.abs(own - agreed) <= tolerance() || (starting && own > agreed) ? own : agreed;
+    if (Math.abs(own - agreed) <= tolerance() || (starting && own > agreed)) {
+      return own;
+    }
+    // What is agreed lags by a commit, and the clock as it ran before it was set does not.
+    long unset = machine.elapsed();
+    return Math.abs(unset - agreed) <= tolerance() ? unset : agreed;
   }
 
   @Override

@@ -4,7 +4,6 @@ import static interisland.simulation.WorldTest.byRelay;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
 import interisland.directory.DirectoryCommand;
 import interisland.dns.Name;
@@ -89,7 +88,7 @@ class ClockTest {
     world.run(1000);
 
     assertThat(alarms(world)).isEqualTo(names(leader));
-    assertThat(time(leader.getFirst())).isCloseTo(world.now(), within(30 * World.SECOND));
+    assertThat(time(leader.getFirst())).isEqualTo(world.now());
   }
 
   @Test
