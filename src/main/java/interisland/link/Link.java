@@ -372,7 +372,7 @@ public final class Link {
   private void shareMemory() {
     List<Span> large =
         neighbours.values().stream()
-            .flatMap(each -> Stream.concat(Stream.of(each.sender.span()), each.receiver.spans()))
+            .flatMap(each -> Stream.concat(each.sender.spans(), each.receiver.spans()))
             .filter(span -> span.size() >= Encoder.MAX_WINDOW)
             .toList();
     large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));

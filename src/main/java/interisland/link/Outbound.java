@@ -43,6 +43,7 @@ final class Outbound {
   final Span span = new Span();
   private final StripeEncoder stripes;
   Encoder encoder;
+  private boolean forgotten;
   private long repeatAt;
   private long unansweredBelow;
   private @Nullable Flight growing;
@@ -87,6 +88,7 @@ final class Outbound {
 
   /** Takes on an earlier sender's flight, and takes its parcels out of those that are to leave. */
   void inherit(Flight flight, Ranges held) {
+    forgotten = true;
     flights.put(flight.sequence(), flight);
     for (Ranges.Run run : held.remove(flight.index(), flight.indexOf(flight.end()))) {
       long shift = flight.sequence() - flight.index();
@@ -97,10 +99,27 @@ final class Outbound {
 
   /** Rebuilds the end of an inherited window, so that repair can finish what its sender began. */
   void resume(Custody custody, int maxSymbols) {
-    if (flights.isEmpty()) {
-      return;
+    if (!flights.isEmpty()) {
+      Flight last = requireNonNull(flights.lastEntry()).getValue();
+      Deque<byte[]> symbols = upTo(last, custody, maxSymbols);
+      encoder = new Encoder(session, last.end() - symbols.size());
+      symbols.forEach(symbol -> encoder.add(symbol, last.sentAt()));
     }
-    Flight last = requireNonNull(flights.lastEntry()).getValue();
+  }
+
+  /** Rebuilds an inherited span, once. It can wait until the link has nothing else to carry. */
+  void recall(Custody custody) {
+    if (forgotten && !flights.isEmpty()) {
+      forgotten = false;
+      Flight last = requireNonNull(flights.lastEntry()).getValue();
+      Deque<byte[]> symbols = upTo(last, custody, Span.MAX_SYMBOLS);
+      span.dropBelow(last.end() - symbols.size());
+      symbols.forEach(symbol -> span.add(span.end(), symbol));
+    }
+  }
+
+  /** The latest symbols that the custody still has, with no gap. */
+  private Deque<byte[]> upTo(Flight last, Custody custody, int maxSymbols) {
     Deque<byte[]> symbols = new ArrayDeque<>();
     for (long sequence = last.end() - 1; symbols.size() < maxSymbols; sequence--) {
       var entry = flights.floorEntry(sequence);
@@ -113,8 +132,7 @@ final class Outbound {
       }
       symbols.addFirst(parcel);
     }
-    encoder = new Encoder(session, last.end() - symbols.size());
-    symbols.forEach(symbol -> encoder.add(symbol, last.sentAt()));
+    return symbols;
   }
 
   void report(Frame.Report report, Redundancy redundancy, long now) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,14 +194,15 @@ final class Sender implements Outbound.Outcomes {
   }
 
   private Frame.@Nullable Spare spare(long turn, Window window) {
-    long uncoded = 0;
+    long before = 0;
     for (Outbound session : sessions.values()) {
-      uncoded += session.uncoded();
-      if (turn < uncoded) {
-        return session.repeat(custody);
+      if (turn < before + session.unconfirmed()) {
+        session.recall(custody);
+        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
       }
+      before += session.unconfirmed();
     }
-    return current.spare(window);
+    return null;
   }
 
   /** Mission time until {@link #spare} may have more. */
@@ -212,8 +214,8 @@ final class Sender implements Outbound.Outcomes {
     return !timing.isShort() && window.to().equals(neighbour);
   }
 
-  Span span() {
-    return current.span;
+  Stream<Span> spans() {
+    return sessions.values().stream().map(session -> session.span);
   }
 
   void report(Frame.Report report, long now) {

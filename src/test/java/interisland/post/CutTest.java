@@ -89,7 +89,19 @@ class CutTest {
   }
 
   @Test
-  void aNewLeaderRepeatsWhatItsPredecessorLost() {
+  void aBacklogTooLongForTheCodeIsRepeated() {
+    open(10 * RATE);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    there.drop = () -> space.elapsed() < 2 * SECOND;
+    a.write("b", Channel.DELTA, 340, 130_000);
+    space.run(2 * MINUTE);
+    space.spareShare = 0;
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 340, DELAY)).isTrue();
+  }
+
+  @Test
+  void aNewLeaderMakesGoodWhatItsPredecessorLost() {
     open(RATE);
     Island a = new Island(space, "a", 3, 1);
     Island b = new Island(space, "b");
