@@ -75,6 +75,5 @@ there is news, and news of many parcels is repeated up to 160 times. They cost a
 
 ## Left open
 
-Above about 10% the first transfer of a node's life costs a round trip. Filling the idle link with repair
-would avoid it, at the price of the byte budget on every clean day. The loss seen is kept only in the
+Above about 10% the first transfer of a node's life cost a round trip, until [the idle link was filled with repair](spare-repair.md). The loss seen is kept only in the
 leader's memory, so a new leader assumes 5% again.
