@@ -37,6 +37,8 @@ We had thought that was all. With a whole zone beside it (10,000 names, 400 kbit
 before deltas. The same run showed seals 32 s apart, because replies took all the room before the leader looked for starved zones. With changes held to a quarter
 of the link's room, and to half of its time while deltas wait, the whole zone stayed within 4 serials and seals came every 12 to 14 s.
 
+The history checker then showed another partial zone ageing by up to 35 s: its marks lay behind the busy zone's in one queue. A zone's marks past its first 300 now go in a second.
+
 ## The seal's own work
 
 Staged sections were applied in the seal's entry. They now go into an open revision of the table as they arrive, which is in memory only and can be made again from the

@@ -21,10 +21,12 @@ final class Subscriber {
   final TurnQueue asked;
   final StoredQueue marked;
 
-  /** Requests and marks of a zone that was being swept. */
+  /** Requests for a zone that was being swept. */
   final TurnQueue heldUp;
 
+  /** Marks of a zone that was being swept, or has many. They go last, and never during a sweep. */
   final StoredQueue heldUpMarks;
+
   final Counts written;
 
   /** The zones whose {@link Served#checked} is not set. */

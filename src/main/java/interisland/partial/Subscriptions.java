@@ -12,6 +12,7 @@ import interisland.partial.Watches.Subscription;
 import interisland.state.Replica;
 import interisland.store.Page;
 import interisland.store.Store;
+import interisland.store.StoredQueue;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.Arrays;
@@ -37,6 +38,9 @@ final class Subscriptions implements Ledger.Listener {
 
   /** After a commit of more names, every subscription to the zone is looked at, in slices. */
   private static final int MANY_OWNERS = 10_000;
+
+  /** A zone's marks past this many wait behind other zones', so that a busy one ages no other. */
+  private static final int FEW_MARKS = 300;
 
   private static final byte[] UNMARKED = Table.UNMARKED.key().toBytes();
 
@@ -252,7 +256,9 @@ final class Subscriptions implements Ledger.Listener {
       watches.replace(
           subscription, state, new State(state.sent(), state.owed(), true, state.servers()));
       ByteWriter entry = new ByteWriter().raw(subscription.apex().wire());
-      subscriber.marked.add(entry.raw(subscription.name().wire()).toBytes());
+      boolean many = replica.format() > 1 && subscriber.served(subscription.apex()).marked >= FEW_MARKS;
+      StoredQueue queue = many ? subscriber.heldUpMarks : subscriber.marked;
+      queue.add(entry.raw(subscription.name().wire()).toBytes());
       subscriber.change(subscription.apex(), served -> served.marked++);
     }
   }

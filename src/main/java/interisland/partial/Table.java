@@ -60,7 +60,7 @@ enum Table {
   SWEEPS,
   /** Origin: a queue, for each island and level, of requests that wait for a sweep's end. */
   HELD_UP,
-  /** Origin: a queue, for each island, of marked subscriptions that wait for a sweep's end. */
+  /** Origin: a queue, for each island, of marked subscriptions that go after the others. */
   HELD_UP_MARKS,
   /** Origin: island, to the key from which its old watches are still to be removed. */
   LEAVING,

@@ -39,6 +39,8 @@ class SweepTest {
     earth.create("idle.earth.");
     versions.put(1, earth.zone("earth."));
     mars.ask("x.idle.earth");
+    earth.create("busy.earth.");
+    mars.ask("x.busy.earth");
     mars.replica.entry(
         () ->
             IntStream.range(0, NAMES)
@@ -50,6 +52,7 @@ class SweepTest {
     for (int second = 0; second < 200; second++) {
       earth.edit("earth.", "-" + wildcard(second), "+" + wildcard(second + 1));
       versions.put(second + 2, earth.zone("earth."));
+      earth.edit("busy.earth.", "+x.busy.earth. 60 IN A 10.2.0." + second);
       world.scheduler.runFor(1000);
       if (restarts && second % 23 == 7) {
         (second % 2 == 0 ? earth : mars).replica.restart(Files.createTempDirectory(folder, "c"));
@@ -59,6 +62,7 @@ class SweepTest {
       assertThat(checkedSerial()).isGreaterThan(second - 45);
       long changedAgoMs = (second + 1 - checkedSerial()) * 1000L;
       assertThat(second < 45 || ageMs("1.cdn.earth") >= changedAgoMs).isTrue();
+      assertThat(mars.records("x.busy.earth")).hasSizeGreaterThan(second - 3);
       assertThat(ageMs("x.idle.earth")).isLessThan(130_000);
     }
     world.network.deltasWait = true;
@@ -73,7 +77,7 @@ class SweepTest {
     world.network.deltasWait = false;
     world.scheduler.runFor(40_000);
     assertThat(checkedSerial()).isEqualTo(202);
-    assertThat(mars.partials.names()).isEqualTo(NAMES + 2);
+    assertThat(mars.partials.names()).isEqualTo(NAMES + 3);
     assertThat(mars.replica.state.alarms().active()).isEmpty();
   }
 
