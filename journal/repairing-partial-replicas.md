@@ -15,6 +15,7 @@ that lookups follow or compress. That removes one cause of gaps. For the others,
 
 The price is one resend of every held name after an upgrade. On real processes, a replica made wrong under 0.1.0 was right, with its two lost tickets
 answered, within 22 s of its island's upgrade, whether the origin was upgraded before it or not at all. An origin of 0.1.0 is simply asked for everything again.
+That first version asked at the upgrade itself, and so repeated requests that were still on their way (P7). It now waits until replies have flowed for a round trip and a minute, which adds up to two minutes to that figure.
 
 Two wrong guesses, both found by existing tests. A replica that the feeds had just emptied failed its digest, which cost its tickets a second round trip;
 an empty replica has nothing that could be wrong, so it now takes the seal. And sending afresh lost names that a restored origin had forgotten;

@@ -96,10 +96,7 @@ final class Asking {
 
   /** Format 1 could lose a reply, and with it both answers and changes. */
   void upgrade() {
-    for (Origin origin : origins.values()) {
-      again.begin(origin, Scope.SENT);
-      again.begin(origin, Scope.UNCHECKED);
-    }
+    origins.values().forEach(again::upgraded);
   }
 
   void askMoreAgain(String island) {

@@ -15,12 +15,13 @@ import interisland.zone.Zone;
  */
 final class AskingAgain {
   private static final int NAMES_AT_ONCE = 1000;
+  private static final long OVERDUE_MS = 50_000;
 
   /** Which names. The constants' names are part of the disk format. */
   enum Scope {
     /** Outstanding names, after their queue was emptied. */
     OUTSTANDING,
-    /** Outstanding names, of which the unsent are still queued. */
+    /** Names that were requested in format 1, and are long overdue. */
     SENT,
     HELD,
     /** Held names, unless the origin can check them. */
@@ -29,7 +30,7 @@ final class AskingAgain {
     LOST
   }
 
-  private record Review(Scope scope, byte[] prefix, byte[] from) {
+  private record Review(Scope scope, byte[] prefix, byte[] from, long sentBy) {
     boolean isOfHeldNames() {
       return scope != Scope.OUTSTANDING && scope != Scope.SENT;
     }
@@ -43,21 +44,44 @@ final class AskingAgain {
     this.post = post;
   }
 
+  void upgraded(Origin origin) {
+    replica.store().put(Table.UPGRADED.key(origin.island).toBytes(), Cbor.encode(0L));
+  }
+
+  /**
+   * The origin had told everything at this time. What format 1 may have lost is sought only once
+   * replies have flowed for a round trip, so that no request on its way is repeated (P7).
+   */
+  void toldAll(Origin origin, long time) {
+    byte[] key = Table.UPGRADED.key(origin.island).toBytes();
+    byte[] row = replica.store().get(key);
+    long first = row == null ? 0 : Cbor.decode(row, Long.class);
+    long now = replica.time();
+    if (row != null && (first == 0 || first > now)) {
+      replica.store().put(key, Cbor.encode(now));
+    } else if (row != null && time - first > 2 * (now - time) + OVERDUE_MS) {
+      replica.store().delete(key);
+      begin(origin, Scope.SENT, Table.OUTSTANDING.key(origin.island).toBytes(), first);
+      begin(origin, Scope.UNCHECKED);
+    }
+  }
+
   void begin(Origin origin, Scope scope) {
     boolean held = scope == Scope.HELD || scope == Scope.UNCHECKED;
-    begin(origin, scope, held ? Holdings.PREFIX : Table.OUTSTANDING.key(origin.island).toBytes());
+    begin(
+        origin, scope, held ? Holdings.PREFIX : Table.OUTSTANDING.key(origin.island).toBytes(), 0);
   }
 
   void begin(Origin origin, Scope scope, Name apex) {
-    begin(origin, scope, Holdings.prefix(apex));
+    begin(origin, scope, Holdings.prefix(apex), 0);
   }
 
-  private void begin(Origin origin, Scope scope, byte[] prefix) {
-    byte[] review = Cbor.encode(new Review(scope, prefix, prefix));
+  private void begin(Origin origin, Scope scope, byte[] prefix, long sentBy) {
+    Review review = new Review(scope, prefix, prefix, sentBy);
     if (replica.format() == 1) {
-      Page.walk(replica.store(), prefix, row -> ask(origin, scope, prefix, row));
+      Page.walk(replica.store(), prefix, row -> ask(origin, review, row));
     } else if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
-      origin.reviews.add(review);
+      origin.reviews.add(Cbor.encode(review));
     }
   }
 
@@ -83,21 +107,27 @@ final class AskingAgain {
     if (review.scope != Scope.UNCHECKED || post.format(origin.island) == 1) {
       Page page =
           Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
-      page.rows().forEach(row -> ask(origin, review.scope, review.prefix, row));
+      page.rows().forEach(row -> ask(origin, review, row));
       next = page.next();
     }
     if (next == null) {
       origin.reviews.dropFirst();
     } else {
-      origin.reviews.replaceFirst(Cbor.encode(new Review(review.scope, review.prefix, next)));
+      origin.reviews.replaceFirst(
+          Cbor.encode(new Review(review.scope, review.prefix, next, review.sentBy)));
     }
   }
 
-  private void ask(Origin origin, Scope scope, byte[] prefix, Page.Row row) {
+  private void ask(Origin origin, Review review, Page.Row row) {
+    Scope scope = review.scope;
+    byte[] prefix = review.prefix;
     if (scope == Scope.OUTSTANDING || scope == Scope.SENT) {
       Wanted wanted = Wanted.read(row.value());
-      boolean queued = scope == Scope.SENT && wanted.sentAt() == 0;
-      origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted, queued);
+      boolean overdue =
+          wanted.waiters() == 0 && wanted.sentAt() != 0 && wanted.sentAt() <= review.sentBy;
+      if (scope == Scope.OUTSTANDING || overdue) {
+        origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
+      }
     } else {
       Holding holding = Holding.of(row);
       Zone zone =

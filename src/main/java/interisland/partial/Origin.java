@@ -108,9 +108,9 @@ final class Origin {
   }
 
   /** Queues an outstanding name again, as its request or its reply may be lost. */
-  void askAgain(Name name, Wanted wanted, boolean stillQueued) {
+  void askAgain(Name name, Wanted wanted) {
     Wanted again = wanted.waiters == 0 ? counted(name, Turn.LAST) : wanted.sent(0);
-    var _ = stillQueued ? put(name, again) : queue(name, again);
+    queue(name, again);
   }
 
   /** Null unless the name is outstanding. Any thread may call. */

@@ -190,6 +190,7 @@ final class ReplyReader {
     }
     if (reply.current()) {
       confirm(origin, confirmedAt);
+      again.toldAll(origin, confirmedAt);
     }
     if (reply.number() != 0) {
       origin.applied.replies = reply.number();

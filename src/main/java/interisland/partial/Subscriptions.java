@@ -256,7 +256,8 @@ final class Subscriptions implements Ledger.Listener {
       watches.replace(
           subscription, state, new State(state.sent(), state.owed(), true, state.servers()));
       ByteWriter entry = new ByteWriter().raw(subscription.apex().wire());
-      boolean many = replica.format() > 1 && subscriber.served(subscription.apex()).marked >= FEW_MARKS;
+      boolean many =
+          replica.format() > 1 && subscriber.served(subscription.apex()).marked >= FEW_MARKS;
       StoredQueue queue = many ? subscriber.heldUpMarks : subscriber.marked;
       queue.add(entry.raw(subscription.name().wire()).toBytes());
       subscriber.change(subscription.apex(), served -> served.marked++);

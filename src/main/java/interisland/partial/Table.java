@@ -69,7 +69,9 @@ enum Table {
   /** Asking: origin, to the {@link Counts} applied. */
   APPLIED,
   /** Asking: a queue, for each origin, of {@link LateReply late replies} that await their turn. */
-  LATE;
+  LATE,
+  /** Asking: origin, to when it first replied after the upgrade, or 0, until losses are sought. */
+  UPGRADED;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

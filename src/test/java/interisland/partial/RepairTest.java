@@ -119,6 +119,8 @@ class RepairTest {
     }
     mars.replica.upgrade();
     world.settle();
+    assertThat(mars.partials.requestsSent()).as("nothing is overdue yet").isEqualTo(2);
+    world.scheduler.runFor(130_000);
     assertThat(mars.records("www.earth")).containsExactly(MOVED);
     assertThat(mars.isAnswered(ticket)).isTrue();
     assertThat(mars.partials.names()).isEqualTo(2);
