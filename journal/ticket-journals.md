@@ -74,9 +74,9 @@ Wrong guesses:
 - We expected the sync to be most of a round. It was an eighth. The profile of 16.7% was flat: the write 2.0, scheduling 1.8, collections and
   streams 1.5, TLS 1.2, our own code 0.9, RocksDB 0.9. At 70 rounds a second the code is never hot, nor in the caches.
 - Joining every peer's batch looked free. Under load each batch then called forth one from every peer, and rounds ran as fast as the disks
-  could sync. A node now joins only late in its pause.
+  could sync. One address's 20,100 misses a second had a p99 of 456 ms. A node now joins only late in its pause, and that is 45.
 - Rounds of 1,024 let one host's flood put others' misses at 125 ms, and rounds of 128 still at 94: issuing no longer waits for the state loop,
-  so nothing held the flood back until the processors were full. One address now gets one round a pause while others ask.
+  so nothing held the flood back until the processors were full. One address now gets one round a pause while others ask, which gave 25.
 
 Not built: sending to a bare majority. It saves a sync while all nodes are up, but nothing on the worst day, and every node could no longer
 find a new ticket in its own journal.
