@@ -1,7 +1,7 @@
 package interisland.cli;
 
 import interisland.config.Addresses;
-import interisland.relay.Station;
+import interisland.node.Station;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;

@@ -1,4 +1,4 @@
-package interisland.relay;
+package interisland.node;
 
 import interisland.bundle.Bundle;
 import interisland.codec.MalformedException;
@@ -56,10 +56,6 @@ public final class Station implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + Addresses.format(listen) + ": " + e.getMessage(), e);
     }
-  }
-
-  public SocketAddress address() throws IOException {
-    return channel.getLocalAddress();
   }
 
   /** Returns once it is closed. */
