@@ -162,6 +162,7 @@ class Trial:
         }
         timed = int(load.elapsed())
         figures["whole_island_s"] = self.whole_island()
+        time.sleep(BETWEEN_S)  # HTTP opens after DNS
         figures["empty_disk_s"] = self.away(1, emptied=True)
         figures["copy_zones_s"] = self.copy_zones(leader)
         return figures | judged(load, timed)
