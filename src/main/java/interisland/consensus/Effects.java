@@ -1,5 +1,6 @@
 package interisland.consensus;
 
+import interisland.store.NotedWrites;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ record Effects(long from, Mark to, byte[] bytes, int start, int length, int writ
   static final int HEADER_BYTES = 17;
   private static final int CHECKED_FROM = 8;
   private static final int FORMAT = 1;
+  private static final long WEIGHT_OF_A_WRITE = 160;
 
   static Effects of(long cluster, long from, Mark to, ByteWriter writes, byte[] changes) {
     byte[] header = to.write(new ByteWriter().u64(0).u8(FORMAT).u64(from)).toBytes();
@@ -57,6 +59,13 @@ record Effects(long from, Mark to, byte[] bytes, int start, int length, int writ
 
   static long fromIn(ByteBuffer header) {
     return header.getLong(CHECKED_FROM + 1);
+  }
+
+  /** What redoing it costs, in bytes of large writes. */
+  long weight() {
+    ByteReader in = contents();
+    int writes = in.skip(in.count(in.remaining()));
+    return length + WEIGHT_OF_A_WRITE * NotedWrites.count(bytes, writes, in.position());
   }
 
   ByteBuffer frame() {

@@ -63,7 +63,7 @@ final class Stretches {
         effects,
         effects == null
             ? Math.max(bytes * BUILDING_FACTOR, stretchNanos / NANOS_A_BYTE)
-            : effects.length());
+            : effects.weight());
     stretchNanos = 0;
   }
 
@@ -72,7 +72,7 @@ final class Stretches {
     end();
     for (Effects effects : run) {
       state.redo(effects);
-      keep(effects.from(), effects, effects.length());
+      keep(effects.from(), effects, effects.weight());
     }
     state.redone();
   }
@@ -85,7 +85,7 @@ final class Stretches {
       for (Effects effects : Effects.parse(state.cluster(), log.read(before))) {
         if (effects.from() == state.mark().position() && isLogged.test(effects.to())) {
           state.redo(effects);
-          totalBytes += effects.length();
+          totalBytes += effects.weight();
         }
       }
     }

@@ -64,7 +64,7 @@ public final class NotedWrites {
     }
   }
 
-  static int count(byte[] writes, int from, int to) {
+  public static int count(byte[] writes, int from, int to) {
     ByteReader in = new ByteReader(writes);
     int count = 0;
     for (in.skip(from); in.position() < to; count++) {
