@@ -7,7 +7,7 @@ import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
 PANELS = {
-    "names_millions": ("away_s", "15", "millions of names held (15 s away)"),
+    "names_millions": ("away_s", "15", "millions of names (15 s away; at 2, after a flood)"),
     "away_s": ("names_millions", "2", "seconds away (2 million names)"),
 }
 
@@ -16,7 +16,7 @@ with open(HERE / "come-back.csv", newline="") as file:
 
 figure, panels = plt.subplots(1, 2, figsize=(9, 3.6), sharey=True, layout="constrained")
 for panel, (varied, (fixed, value, label)) in zip(panels, PANELS.items()):
-    for version, marker in (("276fc31", "x"), ("c0afff0", "o")):
+    for version, marker in (("276fc31", "x"), ("c0afff0", "+"), ("now", "o")):
         own = [row for row in rows if row["version"] == version and row[fixed] == value]
         points = ([float(row[column]) for row in own] for column in (varied, "return_s"))
         panel.scatter(*points, marker=marker, label=version)

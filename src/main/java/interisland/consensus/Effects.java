@@ -1,8 +1,8 @@
 package interisland.consensus;
 
-import interisland.store.NotedWrites;
 import interisland.codec.ByteReader;
 import interisland.codec.ByteWriter;
+import interisland.store.NotedWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
