@@ -49,7 +49,8 @@ def check_lag(record: Record, seen: Seen, faults: list[Fault]) -> None:
     zero = record.start["at"]
     for apex in (ON_DEMAND, ODD):
         reached = stop = record.events["stop"][0]["at"] - zero
-        for step in sorted({key[2] for key in seen.first_got if key[1] == apex}, reverse=True):
+        steps = {key[2] for key in seen.first_got if key[1] == apex}
+        for step in sorted(steps - {0}, reverse=True):  # nobody may have asked before a change
             if got := seen.first_got.get(("tharsis", apex, step)):
                 reached = min(reached, got[0] - zero)
             since = seen.first_got.get(("earth", apex, step), (zero + stop,))[0] - zero
