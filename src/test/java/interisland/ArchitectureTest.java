@@ -30,26 +30,30 @@ class ArchitectureTest {
   /** What a simulation runs. */
   private static final String[] CORES =
       packages(
-          "access bundle codec consensus delta directory dns federation feed fence gateway health ledger link lookup outside ownzone partial plan post relay state ticket transfer trust update upstream zone zonefile");
+          "base.codec base.health cluster.fence cluster.raft cluster.state dns dns.access dtn.bundle dtn.directory dtn.link dtn.stream external.resolver external.xfr federation federation.plan federation.trust node.gateway node.relay origin.transfer origin.update origin.zones replication.feed replication.partial ticket zone zone.delta zone.file zone.journal zone.lookup");
 
   /** The classes inside core packages that own a socket, a thread or a source of randomness. */
   private static final String ADAPTERS =
-      ".*\\.(FencePort|JdkCurves|PeerAddresses|RelayProcess|RelayReport|UdpWire|SocketDialer|OffHeap|SecretHash)(\\$.*)?";
+      ".*\\.(FencePort|JdkCurves|PeerAddresses|RelayProcess|RelayReport|UdpConvergenceLayer|SocketDialer|OffHeap|SecretHash)(\\$.*)?";
 
   private static final DescribedPredicate<JavaClass> IN_A_CORE =
       resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));
 
   @Test
-  void packagesFormNoCycle() {
+  void neitherPackagesNorSubjectsFormACycle() {
+    slices().matching("interisland.(**)").should().beFreeOfCycles().check(PRODUCT);
     slices().matching("interisland.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test
   void theManualNamesEveryPackage() throws IOException {
     String manual = Files.readString(Path.of("docs/architecture.md"));
-    assertThat(PRODUCT.getPackage("interisland").getSubpackages())
+    assertThat(PRODUCT.getPackage("interisland").getSubpackagesInTree())
         .isNotEmpty()
-        .allSatisfy(each -> assertThat(manual).contains("`" + each.getRelativeName() + "`"));
+        .allSatisfy(
+            each ->
+                assertThat(manual)
+                    .contains("`" + each.getName().substring("interisland.".length()) + "`"));
   }
 
   @Test
@@ -59,7 +63,8 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            packages("admin cli client config demo emulator http lab node site udp"))
+            packages(
+                "base.udp node node.admin node.config node.site serve.http tools.cli tools.client tools.demo tools.emulator tools.lab"))
         .check(PRODUCT);
   }
 
@@ -70,7 +75,7 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java.lang.Thread|java.util.concurrent.(Executors|ForkJoinPool|ThreadLocalRandom)|java.net.\\w*Socket|java.nio.channels.\\w*(Socket|Datagram)Channel|.*\\.(ThreadLoop|RocksDisk|TlsNetwork|FencePort|UdpWire|SocketDialer)")
+            "java.lang.Thread|java.util.concurrent.(Executors|ForkJoinPool|ThreadLocalRandom)|java.net.\\w*Socket|java.nio.channels.\\w*(Socket|Datagram)Channel|.*\\.(ThreadLoop|RocksDisk|TlsNetwork|FencePort|UdpConvergenceLayer|SocketDialer)")
         .orShould()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -82,7 +87,13 @@ class ArchitectureTest {
 
   @Test
   void aLibraryThatMightBeReplacedStaysBehindOnePackage() {
-    Map.of("io.microraft..", "consensus", "org.rocksdb..", "store", "picocli..", "cli")
+    Map.of(
+            "io.microraft..",
+            "cluster.raft",
+            "org.rocksdb..",
+            "base.store",
+            "picocli..",
+            "tools.cli")
         .forEach(
             (library, home) ->
                 noClasses()
@@ -96,7 +107,7 @@ class ArchitectureTest {
 
   private static String[] packages(String names) {
     return Arrays.stream(names.split(" "))
-        .map(name -> "interisland." + name + "..")
+        .map(name -> "interisland." + name)
         .toArray(String[]::new);
   }
 }

@@ -1,7 +1,7 @@
 package interisland.dns;
 
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
 

@@ -1,7 +1,7 @@
 package interisland.dns;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import java.util.List;
 
 /**

@@ -2,8 +2,8 @@ package interisland.dns;
 
 import static interisland.dns.DataReader.require;
 
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package interisland.dns;
 
 import static interisland.dns.DataReader.require;
 
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Pattern;

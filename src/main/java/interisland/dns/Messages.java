@@ -1,6 +1,6 @@
 package interisland.dns;
 
-import interisland.codec.MalformedException;
+import interisland.base.codec.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

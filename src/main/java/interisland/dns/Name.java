@@ -1,8 +1,8 @@
 package interisland.dns;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import interisland.codec.MalformedException;
-import interisland.health.Refusal;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;

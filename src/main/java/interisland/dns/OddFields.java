@@ -3,8 +3,8 @@ package interisland.dns;
 import static interisland.dns.DataReader.require;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.StringJoiner;

@@ -17,8 +17,8 @@ import static interisland.dns.Field.U32;
 import static interisland.dns.Field.U8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package interisland.dns;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,7 +3,7 @@ package interisland.dns;
 import static interisland.dns.DataReader.require;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

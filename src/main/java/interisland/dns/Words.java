@@ -2,8 +2,8 @@ package interisland.dns;
 
 import static interisland.dns.DataReader.require;
 
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

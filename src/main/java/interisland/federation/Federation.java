@@ -1,8 +1,8 @@
 package interisland.federation;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
-import interisland.health.Refusal;
-import interisland.plan.Contact;
+import interisland.federation.plan.Contact;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -2,17 +2,17 @@ package interisland.node;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.config.GatewayConfig;
-import interisland.config.NodeConfig;
-import interisland.config.ZoneSource;
-import interisland.consensus.Founding;
-import interisland.gateway.Genesis;
-import interisland.health.Refusal;
-import interisland.store.Folders;
-import interisland.store.RocksDisk;
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
+import interisland.cluster.raft.Founding;
+import interisland.federation.trust.Curves;
+import interisland.node.config.GatewayConfig;
+import interisland.node.config.NodeConfig;
+import interisland.node.config.ZoneSource;
+import interisland.node.gateway.Genesis;
 import interisland.ticket.Tickets;
-import interisland.trust.Curves;
-import interisland.zonefile.ZoneFiles;
+import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,25 +1,25 @@
 package interisland.node;
 
-import interisland.admin.HealthWatch;
-import interisland.config.Addresses;
-import interisland.config.ConfigWatch;
-import interisland.config.GatewayConfig;
-import interisland.config.NodeConfig;
-import interisland.consensus.CheckpointPolicy;
-import interisland.consensus.Member;
-import interisland.consensus.Surroundings;
-import interisland.fence.FencePort;
-import interisland.gateway.Gateway;
-import interisland.health.Alarms;
-import interisland.link.UdpWire;
-import interisland.peer.Lanes;
-import interisland.peer.TlsNetwork;
-import interisland.server.DnsServer;
-import interisland.time.Loop;
-import interisland.time.ThreadLoop;
-import interisland.trust.Curves;
-import interisland.udp.Urgency;
-import interisland.upstream.SocketDialer;
+import interisland.base.health.Alarms;
+import interisland.base.time.Loop;
+import interisland.base.time.ThreadLoop;
+import interisland.base.udp.ThreadPriority;
+import interisland.cluster.fence.FencePort;
+import interisland.cluster.peer.Lanes;
+import interisland.cluster.peer.TlsNetwork;
+import interisland.cluster.raft.CheckpointPolicy;
+import interisland.cluster.raft.Environment;
+import interisland.cluster.raft.Member;
+import interisland.dtn.link.UdpConvergenceLayer;
+import interisland.external.xfr.SocketDialer;
+import interisland.federation.trust.Curves;
+import interisland.node.admin.HealthWatch;
+import interisland.node.config.Addresses;
+import interisland.node.config.ConfigWatch;
+import interisland.node.config.GatewayConfig;
+import interisland.node.config.NodeConfig;
+import interisland.node.gateway.Gateway;
+import interisland.serve.dns.DnsServer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -51,7 +51,7 @@ public final class GatewayProcess {
     TlsNetwork peers = new TlsNetwork(own.peer(), own.peerTls(), alarms);
     Lanes lanes = new Lanes(peers);
     FencePort fencePort = new FencePort(own.peer());
-    UdpWire wire = UdpWire.open(config.link(), config.neighbours(), alarms);
+    UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
     Loop linkLoop = new ThreadLoop("link");
     Member self =
@@ -63,7 +63,7 @@ public final class GatewayProcess {
         new Gateway(
             new Gateway.Identity(
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
-            new Surroundings(
+            new Environment(
                 urgentLoop("raft"),
                 urgentLoop("state"),
                 pool("checkpoint"),
@@ -122,7 +122,7 @@ public final class GatewayProcess {
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
   private static Loop urgentLoop(String name) {
     Loop loop = new ThreadLoop(name);
-    loop.execute(Urgency.WRITES::claim);
+    loop.execute(ThreadPriority.WRITES::claim);
     return loop;
   }
 

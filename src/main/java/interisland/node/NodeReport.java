@@ -1,19 +1,19 @@
 package interisland.node;
 
-import interisland.admin.HealthWatch;
-import interisland.admin.LinkHealth;
-import interisland.consensus.ClusterStatus;
-import interisland.consensus.ReplicatedLog;
-import interisland.feed.FeedStatus;
-import interisland.gateway.Gateway;
-import interisland.gateway.Island;
-import interisland.health.Health;
-import interisland.health.Refusal;
-import interisland.http.Call;
-import interisland.http.Metrics;
-import interisland.http.StatusRoutes;
-import interisland.post.PostStatus;
-import interisland.server.Counters;
+import interisland.base.health.Health;
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.ClusterStatus;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.dtn.stream.TransportStatus;
+import interisland.node.admin.HealthWatch;
+import interisland.node.admin.LinkHealth;
+import interisland.node.gateway.Gateway;
+import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedStatus;
+import interisland.serve.dns.Counters;
+import interisland.serve.http.Call;
+import interisland.serve.http.Metrics;
+import interisland.serve.http.StatusRoutes;
 import interisland.zone.ZoneTables;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ import org.xbill.DNS.Rcode;
 final class NodeReport implements StatusRoutes.Extras {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private record Traffic(FeedStatus feeds, PostStatus post) {}
+  private record Traffic(FeedStatus feeds, TransportStatus post) {}
 
   private final Gateway gateway;
   private final HealthWatch watch;

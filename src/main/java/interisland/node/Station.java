@@ -1,8 +1,8 @@
 package interisland.node;
 
-import interisland.bundle.Bundle;
-import interisland.codec.MalformedException;
-import interisland.config.Addresses;
+import interisland.base.codec.MalformedException;
+import interisland.dtn.bundle.Bundle;
+import interisland.node.config.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,11 +1,11 @@
 package interisland.ticket;
 
+import interisland.cluster.state.Replica;
 import interisland.dns.Name;
-import interisland.lookup.Answer;
-import interisland.lookup.Lookup;
-import interisland.partial.Partials;
-import interisland.state.Replica;
+import interisland.replication.partial.Partials;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +36,7 @@ final class Audit {
   }
 
   /** Looks at some more tickets, and returns the awaited names of those that are stuck. */
-  List<Name> step(TicketBook book) {
+  List<Name> step(TicketStore book) {
     if (book.open() == 0) {
       floor = book.issued() + 1;
       return List.of();

@@ -1,9 +1,9 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.store.Page;
-import interisland.store.Store;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +19,9 @@ final class Counts {
   static final long SWEEP_PAUSE_MS = Duration.ofDays(180).toMillis();
 
   private static final int SLICE = 256;
-  private static final byte[] SWEEP = Table.SWEEP.key().toBytes();
-  private static final byte[] FIRST = Table.ISSUED.key().toBytes();
-  private static final byte[] END = Store.after(Table.INBOX_SIZES.key().toBytes());
+  private static final byte[] SWEEP = TicketTable.SWEEP.key().toBytes();
+  private static final byte[] FIRST = TicketTable.ISSUED.key().toBytes();
+  private static final byte[] END = Store.after(TicketTable.INBOX_SIZES.key().toBytes());
 
   private final Store store;
   private final Tallies issued;
@@ -33,9 +33,9 @@ final class Counts {
 
   Counts(Store store, long salt) {
     this.store = store;
-    issued = new Tallies(store, Table.ISSUED, salt);
-    inboxSizes = new Tallies(store, Table.INBOX_SIZES, salt);
-    answeredToSecrets = new Tallies(store, Table.ANSWERED_TO_SECRETS, salt);
+    issued = new Tallies(store, TicketTable.ISSUED, salt);
+    inboxSizes = new Tallies(store, TicketTable.INBOX_SIZES, salt);
+    answeredToSecrets = new Tallies(store, TicketTable.ANSWERED_TO_SECRETS, salt);
     byte[] sweep = store.get(SWEEP);
     if (sweep != null) {
       ByteReader in = new ByteReader(sweep);
@@ -68,12 +68,12 @@ final class Counts {
     return inboxSizes.get(inbox);
   }
 
-  void issue(Application application) {
+  void issue(TicketRequest application) {
     issued.addOne(application.address());
   }
 
   /** Returns the ticket's place in its inbox. */
-  long answer(Application application) {
+  long answer(TicketRequest application) {
     if (!Arrays.equals(application.inbox(), application.address())) {
       answeredToSecrets.addOne(application.address());
     }
@@ -138,6 +138,6 @@ final class Counts {
   }
 
   private static byte[] baseKey(byte[] inbox) {
-    return Table.INBOX_BASES.key().raw(inbox).toBytes();
+    return TicketTable.INBOX_BASES.key().raw(inbox).toBytes();
   }
 }

@@ -1,23 +1,23 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.Cbor;
-import interisland.consensus.Member;
-import interisland.state.Replica;
-import interisland.store.Store;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Store;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.Replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The stored {@link Era}, and the steps from one to the next. The state loop owns it. */
 final class Eras {
-  private static final byte[] KEY = Table.ERA.key().toBytes();
+  private static final byte[] KEY = TicketTable.ERA.key().toBytes();
 
   private final Replica replica;
-  private final TicketBook book;
+  private final TicketStore book;
   private Era era;
 
-  Eras(Replica replica, TicketBook book) {
+  Eras(Replica replica, TicketStore book) {
     this.replica = replica;
     this.book = book;
     era = read(replica.store());

@@ -1,7 +1,7 @@
 package interisland.ticket;
 
-import interisland.health.Refusal;
-import interisland.time.Loop;
+import interisland.base.health.Refusal;
+import interisland.base.time.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

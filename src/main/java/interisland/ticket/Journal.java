@@ -2,18 +2,18 @@ package interisland.ticket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
-import interisland.consensus.Member;
-import interisland.consensus.ReplicatedLog;
-import interisland.health.Refusal;
-import interisland.peer.PeerNetwork;
-import interisland.state.Replica;
-import interisland.state.View;
-import interisland.store.Disk;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.base.store.Disk;
+import interisland.base.time.Gathering;
+import interisland.base.time.Loop;
+import interisland.cluster.peer.PeerNetwork;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.View;
 import interisland.ticket.JournalMessage.Kind;
-import interisland.time.Gathering;
-import interisland.time.Loop;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,13 +67,13 @@ public final class Journal {
     /** Ends once it is folded, or its era is over. */
     final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
-    private final Batch batch;
+    private final JournalBatch batch;
     private final long since;
     private final Set<Member> synced = new HashSet<>();
     private @Nullable Member sender;
     private long record;
 
-    private Held(Batch batch, long since) {
+    private Held(JournalBatch batch, long since) {
       this.batch = batch;
       this.since = since;
     }
@@ -176,7 +176,8 @@ public final class Journal {
    * peer replies, so its sync waits for that, and takes in the batch that the peer may bring.
    */
   Held append(Era era, int count, byte[] applications) {
-    Batch batch = new Batch(era.epoch(), era.number(), ports.run, ++lastSeq, count, applications);
+    JournalBatch batch =
+        new JournalBatch(era.epoch(), era.number(), ports.run, ++lastSeq, count, applications);
     tell(era, Kind.APPEND, batch);
     Held held = hold(own, batch);
     held.sender = self;
@@ -213,7 +214,7 @@ public final class Journal {
         });
   }
 
-  private Held hold(Issuer issuer, Batch batch) {
+  private Held hold(Issuer issuer, JournalBatch batch) {
     return issuer.held.computeIfAbsent(
         batch.seq(),
         _ -> {
@@ -226,7 +227,7 @@ public final class Journal {
     return issuers.computeIfAbsent(run, _ -> new Issuer());
   }
 
-  private void tell(Era era, Kind kind, @Nullable Batch batch) {
+  private void tell(Era era, Kind kind, @Nullable JournalBatch batch) {
     long through = own.held.isEmpty() ? lastSeq : own.held.firstKey() - 1;
     through = batch == null ? through : Math.min(through, batch.seq() - 1);
     JournalMessage message = new JournalMessage(kind, self, ports.run, through, batch);
@@ -255,7 +256,7 @@ public final class Journal {
       release(issuer, issuer.held.firstEntry().getValue(), true);
     }
     Era era = era();
-    Batch batch = message.batch();
+    JournalBatch batch = message.batch();
     if (era == null) {
       return;
     }
@@ -276,7 +277,7 @@ public final class Journal {
   }
 
   /** A node that lags may take a batch of an era that it has yet to reach. */
-  private boolean takes(Era era, Issuer issuer, Batch batch) {
+  private boolean takes(Era era, Issuer issuer, JournalBatch batch) {
     return batch.epoch() == era.epoch()
         && batch.era() > sealed
         && batch.era() >= era.number() + (era.closing() == null ? 0 : 1)
@@ -296,7 +297,7 @@ public final class Journal {
     syncDue = false;
     List<Held> group = new ArrayList<>(unsynced);
     unsynced.clear();
-    List<Batch> batches = new ArrayList<>();
+    List<JournalBatch> batches = new ArrayList<>();
     group.forEach(held -> batches.add(held.batch));
     if (files == null || (group.isEmpty() && !failing)) {
       return;
@@ -362,8 +363,8 @@ public final class Journal {
     if (issuer.folding || issuer.held.isEmpty() || era() == null) {
       return;
     }
-    Batch first = issuer.held.firstEntry().getValue().batch;
-    boolean due = issuer.equals(own) && (!pausing || own.count >= Batch.MAX_COUNT);
+    JournalBatch first = issuer.held.firstEntry().getValue().batch;
+    boolean due = issuer.equals(own) && (!pausing || own.count >= JournalBatch.MAX_COUNT);
     if (!due && first.seq() > issuer.urgentThrough) {
       return;
     }
@@ -372,7 +373,7 @@ public final class Journal {
     int count = 0;
     for (Held held : issuer.held.values()) {
       count += held.batch.count();
-      if (count > Batch.MAX_COUNT || held.batch.era() != first.era()) {
+      if (count > JournalBatch.MAX_COUNT || held.batch.era() != first.era()) {
         break;
       }
       group.add(held);

@@ -1,10 +1,10 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
-import interisland.store.Disk;
-import interisland.store.Folders;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,7 +30,8 @@ final class JournalFiles {
   private static final int FORMAT = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private record Entry(int file, int end, long number, long oldestNeeded, List<Batch> batches) {}
+  private record Entry(
+      int file, int end, long number, long oldestNeeded, List<JournalBatch> batches) {}
 
   private final Disk disk;
   private final Path folder;
@@ -43,7 +44,7 @@ final class JournalFiles {
   private long lapStart;
 
   /** Hands over the batches that may still be needed, in order, each with its record's number. */
-  JournalFiles(Disk disk, long random, ObjLongConsumer<Batch> needed) {
+  JournalFiles(Disk disk, long random, ObjLongConsumer<JournalBatch> needed) {
     this.disk = disk;
     folder = disk.root().resolve("tickets");
     List<Entry> entries = new ArrayList<>();
@@ -71,7 +72,7 @@ final class JournalFiles {
    * @param oldestNeeded the lowest number of an earlier record that must be kept, or any higher
    *     than all
    */
-  long append(List<Batch> batches, long oldestNeeded) {
+  long append(List<JournalBatch> batches, long oldestNeeded) {
     prepare();
     if (end >= LAP_BYTES && oldestNeeded >= lapStart) {
       file ^= 1;
@@ -125,9 +126,9 @@ final class JournalFiles {
         throw new MalformedException(path(which) + " was written by a later version");
       }
       long oldestNeeded = expected - in.varint();
-      List<Batch> batches = new ArrayList<>();
+      List<JournalBatch> batches = new ArrayList<>();
       while (in.remaining() > 0) {
-        batches.add(Batch.read(in));
+        batches.add(JournalBatch.read(in));
       }
       entries.add(new Entry(which, bytes.position(), expected, oldestNeeded, batches));
     }

@@ -1,8 +1,8 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.consensus.Member;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.raft.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param seq all of that run's batches up to this one are folded; in an acknowledgement, the one
  *     that is synced
  */
-record JournalMessage(Kind kind, Member sender, long issuer, long seq, @Nullable Batch batch) {
+record JournalMessage(
+    Kind kind, Member sender, long issuer, long seq, @Nullable JournalBatch batch) {
   /** Their order is part of the format. */
   enum Kind {
     /** The sender is alive, and may bring a batch. */
@@ -39,6 +40,6 @@ record JournalMessage(Kind kind, Member sender, long issuer, long seq, @Nullable
         new Member(in.text(), in.text()),
         in.u64(),
         in.varint(),
-        in.u8() == 0 ? null : Batch.read(in));
+        in.u8() == 0 ? null : JournalBatch.read(in));
   }
 }

@@ -2,12 +2,12 @@ package interisland.ticket;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteWriter;
-import interisland.health.Refusal;
-import interisland.lookup.Expectation;
-import interisland.partial.Partials;
-import interisland.state.Replica;
-import interisland.time.Loop;
+import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
+import interisland.base.time.Loop;
+import interisland.cluster.state.Replica;
+import interisland.replication.partial.Partials;
+import interisland.zone.lookup.Expectation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +65,7 @@ final class LogIssuer {
     }
     List<Miss> batch = new ArrayList<>();
     ByteWriter out = new ByteWriter();
-    while (batch.size() < Batch.MAX_COUNT && turns.hasNext()) {
+    while (batch.size() < JournalBatch.MAX_COUNT && turns.hasNext()) {
       batch.add(turns.take());
       batch.getLast().application().write(out);
     }
@@ -90,7 +90,7 @@ final class LogIssuer {
         });
     Map<Partials.Fetch, Expectation> times = new HashMap<>();
     for (int i = 0; i < batch.size(); i++) {
-      CompletableFuture<TicketDesk.Pending> result = batch.get(i).result();
+      CompletableFuture<TicketIssuer.Pending> result = batch.get(i).result();
       switch (results == null ? null : results.get(i)) {
         case null -> result.completeExceptionally(requireNonNull(failure));
         case TicketCommand.Denied denied -> result.completeExceptionally(denied.refusal());
@@ -100,7 +100,7 @@ final class LogIssuer {
               fetch == null
                   ? Expectation.of(replica.clock().now())
                   : times.computeIfAbsent(fetch, tickets.partials::expectedAt);
-          result.complete(new TicketDesk.Pending(granted.id(), expectedAt));
+          result.complete(new TicketIssuer.Pending(granted.id(), expectedAt));
         }
       }
     }

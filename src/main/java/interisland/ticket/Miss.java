@@ -2,6 +2,9 @@ package interisland.ticket;
 
 import java.util.concurrent.CompletableFuture;
 
-/** An application that waits on this node for its ticket, with its {@link Application#key}. */
+/** An application that waits on this node for its ticket, with its {@link TicketRequest#key}. */
 record Miss(
-    Host host, Application application, String key, CompletableFuture<TicketDesk.Pending> result) {}
+    Host host,
+    TicketRequest application,
+    String key,
+    CompletableFuture<TicketIssuer.Pending> result) {}

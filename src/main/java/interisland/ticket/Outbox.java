@@ -1,11 +1,11 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
-import interisland.consensus.Member;
-import interisland.peer.PeerNetwork;
-import interisland.time.Loop;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.time.Loop;
+import interisland.cluster.peer.PeerNetwork;
+import interisland.cluster.raft.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
-import interisland.lookup.Answer;
+import interisland.zone.lookup.Answer;
 import org.jspecify.annotations.Nullable;
 
 /**

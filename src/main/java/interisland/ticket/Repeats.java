@@ -1,8 +1,8 @@
 package interisland.ticket;
 
-import interisland.state.Replica;
-import interisland.ticket.TicketDesk.Pending;
-import interisland.time.Loop;
+import interisland.base.time.Loop;
+import interisland.cluster.state.Replica;
+import interisland.ticket.TicketIssuer.Pending;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class Repeats {
     this.replica = replica;
   }
 
-  /** By {@link Application#key}. */
+  /** By {@link TicketRequest#key}. */
   @Nullable Pending find(String key) {
     Known found = known.get(key);
     return found != null && found.holdsAt(replica.clock().now()) ? found.ticket : null;
@@ -55,7 +55,7 @@ final class Repeats {
   }
 
   /** The ticket is answered. */
-  void forget(Application application) {
+  void forget(TicketRequest application) {
     if (!known.isEmpty()) {
       known.remove(application.key());
     }

@@ -2,7 +2,7 @@ package interisland.ticket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import interisland.codec.Sha256;
+import interisland.base.codec.Sha256;
 import java.net.InetAddress;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

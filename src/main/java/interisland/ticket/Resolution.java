@@ -1,15 +1,15 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
+import interisland.cluster.state.Replica;
 import interisland.dns.Name;
-import interisland.lookup.Answer;
-import interisland.partial.Partials;
-import interisland.partial.Partials.Arrival;
-import interisland.state.Replica;
-import interisland.store.Page;
-import interisland.store.Store;
-import interisland.store.StoredQueue;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.Partials.Arrival;
+import interisland.zone.lookup.Answer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -66,19 +66,20 @@ final class Resolution {
 
   private final Replica replica;
   private final Partials partials;
-  private final TicketBook book;
-  private final Consumer<Application> delivered;
+  private final TicketStore book;
+  private final Consumer<TicketRequest> delivered;
   private final StoredQueue names;
   private final StoredQueue subtrees;
 
   /** The consumer hears of each ticket that enters its inbox. */
-  Resolution(Replica replica, Partials partials, TicketBook book, Consumer<Application> delivered) {
+  Resolution(
+      Replica replica, Partials partials, TicketStore book, Consumer<TicketRequest> delivered) {
     this.replica = replica;
     this.partials = partials;
     this.book = book;
     this.delivered = delivered;
-    names = new StoredQueue(replica.store(), Table.NAME_WAKES.key().toBytes());
-    subtrees = new StoredQueue(replica.store(), Table.ZONE_WAKES.key().toBytes());
+    names = new StoredQueue(replica.store(), TicketTable.NAME_WAKES.key().toBytes());
+    subtrees = new StoredQueue(replica.store(), TicketTable.ZONE_WAKES.key().toBytes());
   }
 
   void wake(Name name, Arrival arrival) {
@@ -103,7 +104,7 @@ final class Resolution {
       boolean exact = !names.isEmpty();
       StoredQueue queue = exact ? names : subtrees;
       Wake wake = Wake.read(queue.first());
-      ByteWriter within = TicketBook.waitingWithin(wake.name);
+      ByteWriter within = TicketStore.waitingWithin(wake.name);
       byte[] prefix = (exact ? within.u8(0) : within).toBytes();
       byte[] from = wake.from.length == 0 ? prefix : wake.from;
       Page page = Page.read(replica.store(), from, Store.after(prefix), left);
@@ -115,7 +116,7 @@ final class Resolution {
       }
       Map<Question, Fate> fates = new TreeMap<>(QUESTIONS);
       for (Page.Row row : page.rows()) {
-        Ticket ticket = TicketBook.waiter(row);
+        Ticket ticket = TicketStore.waiter(row);
         Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
         if (fate.awaited == null) {
           answer(ticket, fate.homeless);

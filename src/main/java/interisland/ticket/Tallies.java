@@ -1,8 +1,8 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.store.Store;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Store;
 
 /**
  * One table of counts that only rise, by address or inbox. Every change is written through, and
@@ -10,10 +10,10 @@ import interisland.store.Store;
  */
 final class Tallies {
   private final Store store;
-  private final Table table;
+  private final TicketTable table;
   private final CountCache cache;
 
-  Tallies(Store store, Table table, long salt) {
+  Tallies(Store store, TicketTable table, long salt) {
     this.store = store;
     this.table = table;
     cache = new CountCache(salt);

@@ -1,7 +1,7 @@
 package interisland.ticket;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 
 /**
@@ -14,11 +14,11 @@ import interisland.dns.Name;
  * @param homeless the origin replied that it has no zone for the awaited name
  */
 record Ticket(
-    long number, long stamp, Application application, Name awaited, long seq, boolean homeless) {
+    long number, long stamp, TicketRequest application, Name awaited, long seq, boolean homeless) {
   static Ticket read(long number, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     long stamp = readStamp(in);
-    Application application = Application.read(in);
+    TicketRequest application = TicketRequest.read(in);
     long mark = in.varint();
     Name awaited = in.remaining() == 0 ? application.question().name() : Name.fromWire(in.sized());
     return new Ticket(number, stamp, application, awaited, mark >>> 1, (mark & 1) != 0);
@@ -33,7 +33,7 @@ record Ticket(
   /** Reads a pending ticket from what {@link #toWaitingBytes} gave. */
   static Ticket readWaiting(long number, Name awaited, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new Ticket(number, readStamp(in), Application.read(in, awaited), awaited, 0, false);
+    return new Ticket(number, readStamp(in), TicketRequest.read(in, awaited), awaited, 0, false);
   }
 
   /** A pending ticket, without its number and the awaited name. */

@@ -1,11 +1,11 @@
 package interisland.ticket;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import interisland.consensus.Member;
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import interisland.health.Refusal;
-import interisland.partial.Partials;
-import interisland.state.Command;
+import interisland.replication.partial.Partials;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,11 +2,11 @@ package interisland.ticket;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.Sha256;
-import interisland.store.Page;
-import interisland.store.Store;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Sha256;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -50,7 +50,7 @@ final class TicketIds {
     keysByFirstNumber.put(0L, new Key(Sha256.of(founding)));
     Page.walk(
         store,
-        Table.RENEWALS.key().toBytes(),
+        TicketTable.RENEWALS.key().toBytes(),
         row -> {
           ByteReader in = new ByteReader(row.value());
           add(in.sized(), in.varint());
@@ -74,7 +74,7 @@ final class TicketIds {
   void renew(byte[] secret, long nextNumber) {
     if (!hasUsed(secret)) {
       store.put(
-          Table.RENEWALS.key().u32(secrets.size()).toBytes(),
+          TicketTable.RENEWALS.key().u32(secrets.size()).toBytes(),
           new ByteWriter().sized(secret).varint(nextNumber).toBytes());
       add(secret, nextNumber);
     }
@@ -126,7 +126,7 @@ final class TicketIds {
    * Stands for a requester and a question, across renewals. It is keyed, so that no host can search
    * for a collision, and too long to be matched with a given one even by those who have the key.
    */
-  byte[] fingerprint(Application application) {
+  byte[] fingerprint(TicketRequest application) {
     ByteWriter text = new ByteWriter().raw(founding).sized(application.inbox());
     return Arrays.copyOf(
         digest.digest(application.question().write(text, null).toBytes()), INDEX_BYTES);

@@ -3,26 +3,26 @@ package interisland.ticket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.ByteReader;
-import interisland.codec.Cbor;
-import interisland.codec.Sha256;
-import interisland.consensus.Member;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.Cbor;
+import interisland.base.codec.Sha256;
+import interisland.base.health.Refusal;
+import interisland.base.store.Disk;
+import interisland.base.store.Keyspace;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.cluster.state.View;
 import interisland.dns.Name;
-import interisland.health.Refusal;
-import interisland.ledger.Ledger;
-import interisland.lookup.Answer;
-import interisland.lookup.Lookup;
-import interisland.partial.Partials;
-import interisland.partial.Turn;
-import interisland.state.Chore;
-import interisland.state.Command;
-import interisland.state.Replica;
-import interisland.state.Subject;
-import interisland.state.View;
-import interisland.store.Disk;
-import interisland.store.Keyspace;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.Turn;
 import interisland.ticket.TicketCommand.Issued;
 import interisland.zone.Head;
+import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An island's tickets (P6). Each is durable before it is shown, in the {@link Journal} or the log.
  * One log entry answers it, so it enters its inbox exactly once. The state loop owns it; clients
- * reach it through {@link BatchingDesk} and {@link Counter}.
+ * reach it through {@link BatchingIssuer} and {@link TicketReader}.
  */
-public final class Tickets implements Subject<TicketCommand> {
+public final class Tickets implements StateModule<TicketCommand> {
   /** High, because a site's forwarding resolver asks for all of its hosts from one address. */
   public static final long DEFAULT_LIMIT_PER_ADDRESS = 10_000_000;
 
@@ -50,12 +50,12 @@ public final class Tickets implements Subject<TicketCommand> {
   private static final int RESERVE_SHARES = 100;
 
   private static final int EXPIRE_AT_ONCE = 256;
-  private static final byte[] SETTINGS = Table.SETTINGS.key().toBytes();
+  private static final byte[] SETTINGS = TicketTable.SETTINGS.key().toBytes();
 
   private record Settings(byte[] secret, long limitPerAddress, long nameLimit) {}
 
   /** What is rebuilt whenever the store is replaced. */
-  private record Loaded(TicketBook book, Eras eras, Resolution resolution) {}
+  private record Loaded(TicketStore book, Eras eras, Resolution resolution) {}
 
   final Replica replica;
   final Partials partials;
@@ -63,7 +63,7 @@ public final class Tickets implements Subject<TicketCommand> {
   final Repeats repeats;
   final Turnover turnover;
   private final Audit audit;
-  private final Chore chore;
+  private final LeaderTask chore;
   private @Nullable Loaded loaded;
   private @Nullable Journal journal;
   private volatile byte @Nullable [] nodeSecret;
@@ -81,7 +81,7 @@ public final class Tickets implements Subject<TicketCommand> {
     repeats = new Repeats(replica);
     turnover = new Turnover(this);
     audit = new Audit(replica, partials);
-    chore = new Chore(replica, this::due);
+    chore = new LeaderTask(replica, this::due);
     Arrivals arrivals = new Arrivals();
     partials.listen(arrivals);
     ledger.listen(arrivals);
@@ -173,7 +173,7 @@ public final class Tickets implements Subject<TicketCommand> {
     return nameLimit;
   }
 
-  TicketBook book() {
+  TicketStore book() {
     return loaded().book;
   }
 
@@ -207,7 +207,7 @@ public final class Tickets implements Subject<TicketCommand> {
     Settings settings = settings();
     limitPerAddress = settings.limitPerAddress;
     nameLimit = settings.nameLimit;
-    TicketBook book = new TicketBook(replica.store(), settings.secret);
+    TicketStore book = new TicketStore(replica.store(), settings.secret);
     Resolution resolution = new Resolution(replica, partials, book, this::delivered);
     loaded = new Loaded(book, new Eras(replica, book), resolution);
     repeats.clear();
@@ -215,7 +215,7 @@ public final class Tickets implements Subject<TicketCommand> {
     watchers.wakeAll();
   }
 
-  private void delivered(Application application) {
+  private void delivered(TicketRequest application) {
     repeats.forget(application);
     watchers.delivered(application.inbox());
   }
@@ -230,7 +230,7 @@ public final class Tickets implements Subject<TicketCommand> {
           book().ids.renew(issue.newSecret(), book().issued() + 1);
         }
         for (ByteReader in = new ByteReader(issue.applications()); in.remaining() > 0; ) {
-          results.add(issue(Application.read(in), issue.diskNearlyFull()));
+          results.add(issue(TicketRequest.read(in), issue.diskNearlyFull()));
         }
       }
       case TicketCommand.Fold fold -> results.addAll(fold(fold));
@@ -256,7 +256,7 @@ public final class Tickets implements Subject<TicketCommand> {
   }
 
   private void publish(boolean reloaded) {
-    TicketBook book = book();
+    TicketStore book = book();
     Terms before = terms;
     Era era = loaded().eras.current();
     TicketIds ids =
@@ -283,7 +283,7 @@ public final class Tickets implements Subject<TicketCommand> {
       return List.of(denied(Refusal.Reason.CONFLICT, "its era is over"));
     }
     for (ByteReader in = new ByteReader(fold.applications()); in.remaining() > 0; ) {
-      Application application = Application.read(in);
+      TicketRequest application = TicketRequest.read(in);
       byte[] fingerprint = book().ids.fingerprint(application);
       if (book().latest(fingerprint) == null) {
         Question question = application.question();
@@ -295,15 +295,15 @@ public final class Tickets implements Subject<TicketCommand> {
 
   /** Folds what a stopped node's journal holds, after its log has been applied. */
   public void salvage(Disk disk) {
-    List<Batch> batches = new ArrayList<>();
+    List<JournalBatch> batches = new ArrayList<>();
     var _ = new JournalFiles(disk, 0, (batch, _) -> batches.add(batch));
-    for (Batch batch : batches) {
+    for (JournalBatch batch : batches) {
       apply(new TicketCommand.Fold(batch.epoch(), batch.era(), batch.applications()));
     }
   }
 
-  private Issued issue(Application application, boolean diskNearlyFull) {
-    TicketBook book = book();
+  private Issued issue(TicketRequest application, boolean diskNearlyFull) {
+    TicketStore book = book();
     Question question = application.question();
     Answer answer = partials.lookUp(question.name(), question.type());
     // The miss was seen in an earlier view, and its reply may have come since.
@@ -335,8 +335,8 @@ public final class Tickets implements Subject<TicketCommand> {
 
   private record Added(Ticket ticket, Partials.@Nullable Fetch fetch) {}
 
-  private Added add(Application application, byte[] fingerprint, boolean renewed, Answer answer) {
-    TicketBook book = book();
+  private Added add(TicketRequest application, byte[] fingerprint, boolean renewed, Answer answer) {
+    TicketStore book = book();
     Question question = application.question();
     long era = replica.format() == 1 ? 0 : loaded().eras.forNewTicket();
     long stamp = renewed || era == 0 ? replica.epoch() : -era;

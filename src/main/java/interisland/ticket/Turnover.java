@@ -1,10 +1,10 @@
 package interisland.ticket;
 
-import interisland.consensus.Member;
-import interisland.health.Refusal;
-import interisland.state.Chore;
-import interisland.state.Replica;
-import interisland.state.View;
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,14 +19,14 @@ final class Turnover {
 
   private final Tickets tickets;
   private final Replica replica;
-  private final Chore following;
+  private final LeaderTask following;
   private final List<Waiter> waiters = new ArrayList<>();
   private Supplier<List<Member>> voters = List::of;
 
   Turnover(Tickets tickets) {
     this.tickets = tickets;
     replica = tickets.replica;
-    following = new Chore(replica, () -> isOutdated() ? closing() : null);
+    following = new LeaderTask(replica, () -> isOutdated() ? closing() : null);
   }
 
   void watch(Supplier<View> built) {

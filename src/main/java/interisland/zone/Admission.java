@@ -1,10 +1,10 @@
 package interisland.zone;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rdata;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
-import interisland.health.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;

@@ -52,7 +52,7 @@ final class Contents {
   }
 
   /** Takes back all that was written after a version was frozen. */
-  void revert(Table version, Summary itsSummary) {
+  void revert(NameTable version, Summary itsSummary) {
     writer.revert(version);
     written = null;
     setSummary(itsSummary);
@@ -85,8 +85,8 @@ final class Contents {
   }
 
   /**
-   * The node must be what {@link Table#seek} has just given for the name. Returns the size of the
-   * ancestors that had to be copied.
+   * The node must be what {@link NameTable#seek} has just given for the name. Returns the size of
+   * the ancestors that had to be copied.
    */
   long put(byte[] name, int from, int to, long hash, byte[] records, int length, Node node) {
     boolean existed = node.exists();

@@ -1,7 +1,7 @@
 package interisland.zone;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +30,11 @@ final class LargeZoneFiles {
 
   /** Writes or links the files, and names them after the zone's description. */
   static void save(
-      Table table, ByteWriter description, Path main, @Nullable Path previous, boolean mayAddDelta)
+      NameTable table,
+      ByteWriter description,
+      Path main,
+      @Nullable Path previous,
+      boolean mayAddDelta)
       throws IOException {
     List<Shard> shards = table.layout().shards();
     Base base =
@@ -110,7 +114,7 @@ final class LargeZoneFiles {
   }
 
   private static OwnFile saveDelta(
-      Table table, Base base, List<Shard> repacked, byte[] description, Path main)
+      NameTable table, Base base, List<Shard> repacked, byte[] description, Path main)
       throws IOException {
     return OwnFile.write(
         main,
@@ -131,7 +135,7 @@ final class LargeZoneFiles {
         });
   }
 
-  private static void writeFrame(ByteWriter entries, Frames.Writer out) throws IOException {
+  private static void writeFrame(ByteWriter entries, ZoneFrames.Writer out) throws IOException {
     out.write(new ByteWriter().sized(entries.array(), 0, entries.size()).finish());
     entries.clear();
   }

@@ -26,7 +26,7 @@ public final class Namesakes {
   private static final int MAX_SEARCHED = 48;
 
   /** Names that a {@link TagIndex} gave, whose entries are read only when they are asked for. */
-  private record Listed(Table table, List<Name> names) {}
+  private record Listed(NameTable table, List<Name> names) {}
 
   private @Nullable Listed listed;
   private long bytesRead;
@@ -86,7 +86,7 @@ public final class Namesakes {
     listed = null;
   }
 
-  void list(Table table, List<Name> names) {
+  void list(NameTable table, List<Name> names) {
     listed = new Listed(table, names);
     count = names.size();
   }

@@ -1,8 +1,8 @@
 package interisland.zone;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
@@ -36,7 +36,7 @@ public final class Node {
   private static final int FOREIGN = 32;
   private static final int FOREIGN_HEADER_BYTES = 5;
 
-  /** Where {@link Table#seek} found the entry, or the complement of where it would go. */
+  /** Where {@link NameTable#seek} found the entry, or the complement of where it would go. */
   int slot;
 
   private byte[] bytes = new byte[128];

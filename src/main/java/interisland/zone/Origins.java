@@ -1,7 +1,7 @@
 package interisland.zone;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.HashMap;

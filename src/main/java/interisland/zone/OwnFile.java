@@ -3,10 +3,10 @@ package interisland.zone;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
-import interisland.codec.Sha256;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.codec.Sha256;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +23,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of {@link Frames} beside a checkpoint's main file of zones. It is named after its
+ * A file of {@link ZoneFrames} beside a checkpoint's main file of zones. It is named after its
  * contents, and later checkpoints link to it while those last.
  *
  * @param parts how many shards of one large zone it holds, or how many small zones
@@ -32,11 +32,11 @@ record OwnFile(String name, long parts) {
   private static final String PREFIX = "zone-";
 
   interface Writing {
-    void to(Frames.Writer out) throws IOException;
+    void to(ZoneFrames.Writer out) throws IOException;
   }
 
   interface Reading<T> {
-    T from(Frames.Reader frames) throws IOException;
+    T from(ZoneFrames.Reader frames) throws IOException;
   }
 
   static OwnFile described(ByteReader in) {
@@ -55,7 +55,7 @@ record OwnFile(String name, long parts) {
     MessageDigest identity = Sha256.newDigest();
     identity.update(description);
     try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
-        Frames.Writer out = new Frames.Writer(channel, 1, identity::update)) {
+        ZoneFrames.Writer out = new ZoneFrames.Writer(channel, 1, identity::update)) {
       writing.to(out);
       out.sync();
     }
@@ -82,7 +82,7 @@ record OwnFile(String name, long parts) {
   /** Its shards, mapped. Only the operating system's own files can be. */
   List<Shard> shards(Path main) throws IOException {
     return main.getFileSystem().equals(FileSystems.getDefault())
-        ? Frames.map(beside(main), parts).stream().map(Shard::mapped).toList()
+        ? ZoneFrames.map(beside(main), parts).stream().map(Shard::mapped).toList()
         : read(main, frames -> SavedZones.readShards(frames, parts));
   }
 
@@ -96,7 +96,7 @@ record OwnFile(String name, long parts) {
   <T> T read(Path main, Reading<T> reading) throws IOException {
     Path file = beside(main);
     try (InputStream stream = Files.newInputStream(file)) {
-      return reading.from(new Frames.Reader(stream, file));
+      return reading.from(new ZoneFrames.Reader(stream, file));
     } catch (EOFException e) {
       throw new MalformedException(file + " ends early", e);
     }

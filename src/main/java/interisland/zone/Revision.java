@@ -13,7 +13,7 @@ public final class Revision {
   private static final ZoneInfo UNSHOWN = new ZoneInfo("", 0, 0, true);
 
   private final Contents contents;
-  private final Table base;
+  private final NameTable base;
   private final Contents.Summary baseSummary;
   private final Head head;
   private final Rr soa;
@@ -84,7 +84,7 @@ public final class Revision {
     contents.hold(name, verdict);
   }
 
-  Table base() {
+  NameTable base() {
     return base;
   }
 
@@ -100,7 +100,7 @@ public final class Revision {
     open = false;
   }
 
-  private Table latest() {
+  private NameTable latest() {
     if (!open) {
       throw new IllegalStateException(apex() + " changed under a draft");
     }

@@ -4,9 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,9 +19,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The zones in a checkpoint, as {@link Frames}: one for the claims and confirmations, then for each
- * zone one that describes it and one for each shard's block, which loading only copies. A large
- * zone has {@link LargeZoneFiles}, and the small zones share an {@link OwnFile} if they are many.
+ * The zones in a checkpoint, as {@link ZoneFrames}: one for the claims and confirmations, then for
+ * each zone one that describes it and one for each shard's block, which loading only copies. A
+ * large zone has {@link LargeZoneFiles}, and the small zones share an {@link OwnFile} if they are
+ * many.
  */
 record SavedZones(Origins origins, List<Loaded> zones) {
 
@@ -33,8 +34,8 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   static void write(TableZones zones, Path file, @Nullable Path previous, boolean mayAddDeltas) {
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
-        Frames.Writer out =
-            new Frames.Writer(channel, mayAddDeltas ? Frames.VERSION : 1, _ -> {})) {
+        ZoneFrames.Writer out =
+            new ZoneFrames.Writer(channel, mayAddDeltas ? ZoneFrames.VERSION : 1, _ -> {})) {
       List<TableZone> all = zones.zones();
       ByteWriter top = Origins.of(zones).write(new ByteWriter());
       List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
@@ -87,14 +88,15 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     return own;
   }
 
-  private static void writeSmall(TableZone zone, Frames.Writer out) throws IOException {
-    Table table = zone.table();
+  private static void writeSmall(TableZone zone, ZoneFrames.Writer out) throws IOException {
+    NameTable table = zone.table();
     List<Shard> shards = table.layout().shards();
     out.write(describe(zone).varint(shards.size()).toBytes());
     writeShards(table, shards, out);
   }
 
-  static void writeShards(Table table, List<Shard> shards, Frames.Writer out) throws IOException {
+  static void writeShards(NameTable table, List<Shard> shards, ZoneFrames.Writer out)
+      throws IOException {
     for (Shard shard : shards) {
       out.write(table.block(shard, out.scratch(shard.capacity())));
     }
@@ -102,7 +104,7 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   static SavedZones read(Path file) {
     try (InputStream stream = Files.newInputStream(file)) {
-      Frames.Reader frames = new Frames.Reader(stream, file);
+      ZoneFrames.Reader frames = new ZoneFrames.Reader(stream, file);
       ByteReader top = frames.next();
       Origins origins = Origins.read(top);
       List<Loaded> zones = readZones(frames, top.varint(), null);
@@ -125,8 +127,8 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     return Description.of(zone).write(new ByteWriter(USUAL_DESCRIPTION_BYTES));
   }
 
-  private static List<Loaded> readZones(Frames.Reader frames, long count, @Nullable OwnFile shared)
-      throws IOException {
+  private static List<Loaded> readZones(
+      ZoneFrames.Reader frames, long count, @Nullable OwnFile shared) throws IOException {
     List<Loaded> zones = new ArrayList<>();
     while (zones.size() < count) {
       ByteReader in = frames.next();
@@ -145,7 +147,7 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     return zones;
   }
 
-  static List<Shard> readShards(Frames.Reader frames, long count) throws IOException {
+  static List<Shard> readShards(ZoneFrames.Reader frames, long count) throws IOException {
     List<Shard> shards = new ArrayList<>();
     try {
       for (long left = count; left > 0; left--) {

@@ -4,7 +4,7 @@ import static interisland.zone.OffHeap.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import interisland.codec.MalformedException;
+import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Wire;
 import java.io.IOException;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Bytes of an entry never change. An appended one is preceded by its version and the offset of
  * the one that it replaces, so a reader walks back to the one that its version may see. An index
  * slot is an offset in its low bits and a part of the hash in the rest; zero is empty. Callers keep
- * a {@link Layout} that lists the shard reachable while they use it.
+ * a {@link ShardMap} that lists the shard reachable while they use it.
  *
  * <p>Anyone can choose names whose {@link Name#hash} is the same. An index that such names have
  * clogged is made anew by {@link SecretHash}, in memory only.
@@ -64,7 +64,7 @@ final class Shard {
   volatile LargeZoneFiles.@Nullable Base base;
 
   /** If set, the block is in a checkpoint's file, and takes no entries. */
-  private final Frames.@Nullable Mapped mapped;
+  private final ZoneFrames.@Nullable Mapped mapped;
 
   private final boolean secret;
   private final int slots;
@@ -104,7 +104,7 @@ final class Shard {
   }
 
   /** Reads a block where it lies, in its file or else in a copy of the shard's capacity. */
-  private Shard(MemorySegment block, Frames.@Nullable Mapped mapped) {
+  private Shard(MemorySegment block, ZoneFrames.@Nullable Mapped mapped) {
     this.mapped = mapped;
     secret = false;
     depth = block.get(INT, 0);
@@ -118,7 +118,7 @@ final class Shard {
     address = block.address();
   }
 
-  static Shard mapped(Frames.Mapped frame) {
+  static Shard mapped(ZoneFrames.Mapped frame) {
     return new Shard(frame.bytes(), frame);
   }
 
@@ -128,7 +128,7 @@ final class Shard {
 
   /** A mapped shard in memory, with every slot and entry where it was. The copy is checked. */
   Shard unmapped(OffHeap.Place place) {
-    Frames.Mapped frame = Objects.requireNonNull(mapped);
+    ZoneFrames.Mapped frame = Objects.requireNonNull(mapped);
     MemorySegment block = ALL.asSlice(OffHeap.allocate(capacity, place), packedEnd);
     try {
       frame.check(block.copyFrom(frame.bytes()));

@@ -9,12 +9,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the next version of a {@link Table}. One thread owns it. An entry is appended to its
+ * Writes the next version of a {@link NameTable}. One thread owns it. An entry is appended to its
  * shard; a full shard is repacked into a new block, and earlier versions keep the old one.
  */
 final class TableWriter {
-  private Table next;
-  private @Nullable Table frozen;
+  private NameTable next;
+  private @Nullable NameTable frozen;
   private boolean layoutShared;
   private Room room;
   private long churn;
@@ -25,7 +25,7 @@ final class TableWriter {
 
   /** The room is what a shard gets when it has filled up. */
   TableWriter(Name apex, List<Shard> shards, Room room) {
-    this.next = new Table(apex, new Layout(shards, 0), 0);
+    this.next = new NameTable(apex, new ShardMap(shards, 0), 0);
     this.room = room;
     churn = shards.stream().filter(Shard::isRoomy).mapToLong(Shard::capacity).sum();
     shards.stream().filter(Shard::isClogged).forEach(this::unclog);
@@ -36,14 +36,14 @@ final class TableWriter {
         apex, List.of(new ShardImage(0, 0, 0, 0).toShard(room, 0, Place.ANYWHERE)), room);
   }
 
-  static TableWriter copyOf(Table table) {
+  static TableWriter copyOf(NameTable table) {
     List<Shard> shards =
         table.images().map(image -> image.toShard(Room.SERVING, 0, Place.ANYWHERE)).toList();
     return new TableWriter(table.apex(), shards, Room.BUSY);
   }
 
   /** Includes what is not yet frozen, so it is for the owning thread alone. */
-  Table latest() {
+  NameTable latest() {
     return next;
   }
 
@@ -51,10 +51,10 @@ final class TableWriter {
     return frozen != null;
   }
 
-  Table freeze() {
+  NameTable freeze() {
     if (frozen == null) {
       frozen = next;
-      next = new Table(next.apex(), next.layout(), next.version() + 1);
+      next = new NameTable(next.apex(), next.layout(), next.version() + 1);
       layoutShared = true;
     }
     return frozen;
@@ -67,11 +67,11 @@ final class TableWriter {
     }
   }
 
-  /** Writes an entry to the slot that {@link Table#seek} has just noted in its node. */
+  /** Writes an entry to the slot that {@link NameTable#seek} has just noted in its node. */
   void write(long hash, Node entry) {
     frozen = null;
     for (int slot = entry.slot; ; ) {
-      Layout layout = next.layout();
+      ShardMap layout = next.layout();
       Shard shard = layout.shard(hash);
       try {
         if (shard.append(slot, hash, entry, next.version())) {
@@ -89,10 +89,10 @@ final class TableWriter {
 
   /** Takes back all that was written after a version, which must be the last that was frozen. */
   @SuppressWarnings("ReferenceEquality") // the same object until something is written
-  void revert(Table version) {
+  void revert(NameTable version) {
     if (frozen != version) {
       version.layout().shards().forEach(shard -> shard.revert(version.version()));
-      next = new Table(version.apex(), version.layout(), version.version() + 1);
+      next = new NameTable(version.apex(), version.layout(), version.version() + 1);
       frozen = version;
       layoutShared = true;
     }
@@ -134,7 +134,7 @@ final class TableWriter {
 
   /** Notes that the table will not be written again. */
   void retire() {
-    Layout layout = next.layout();
+    ShardMap layout = next.layout();
     try {
       layout.shards().forEach(Shard::retire);
     } finally {
@@ -174,11 +174,11 @@ final class TableWriter {
   }
 
   private void replace(Shard shard, List<Shard> parts) {
-    Layout old = next.layout();
+    ShardMap old = next.layout();
     int depth = Math.max(old.depth(), parts.getFirst().depth);
     if (layoutShared || depth > old.depth()) {
-      Layout layout = layoutShared ? old.copy(depth) : old.deepen(depth);
-      next = new Table(next.apex(), layout, next.version());
+      ShardMap layout = layoutShared ? old.copy(depth) : old.deepen(depth);
+      next = new NameTable(next.apex(), layout, next.version());
       layoutShared = false;
     }
     if (shard.isShared()) {

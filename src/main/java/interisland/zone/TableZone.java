@@ -9,10 +9,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
-/** A version of a zone, read from a {@link Table}. Any thread may read it. */
+/** A version of a zone, read from a {@link NameTable}. Any thread may read it. */
 final class TableZone implements Zone {
   /** It may be swapped for one with the same entries, which lie elsewhere. */
-  private volatile Table table;
+  private volatile NameTable table;
 
   private final Name apex;
   private final Contents.Summary summary;
@@ -26,7 +26,7 @@ final class TableZone implements Zone {
   /** The file of small zones that this version was last saved in. */
   volatile @Nullable OwnFile savedAs;
 
-  TableZone(Table table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {
+  TableZone(NameTable table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {
     this.table = table;
     this.apex = table.apex();
     this.summary = summary;
@@ -46,11 +46,11 @@ final class TableZone implements Zone {
     return contents != null ? contents : new Contents(TableWriter.copyOf(table), summary);
   }
 
-  Table table() {
+  NameTable table() {
     return table;
   }
 
-  void moved(Table same) {
+  void moved(NameTable same) {
     table = same;
   }
 

@@ -1,8 +1,8 @@
 package interisland.zone;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.health.Refusal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package interisland.zone;
 
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class ZoneChanges {
     var _ = touch(apex, 0);
   }
 
-  void replaced(Table table) {
+  void replaced(NameTable table) {
     touch(table.apex(), table.bytes()).replaced = true;
   }
 

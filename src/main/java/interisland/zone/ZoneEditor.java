@@ -102,7 +102,7 @@ public interface ZoneEditor {
 
   /**
    * Replaces everything with a saved state. Damage throws {@link
-   * interisland.codec.MalformedException}.
+   * interisland.base.codec.MalformedException}.
    */
   void load(Path file);
 }

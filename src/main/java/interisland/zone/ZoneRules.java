@@ -1,9 +1,9 @@
 package interisland.zone;
 
-import interisland.codec.MalformedException;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.health.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;

@@ -2,12 +2,12 @@ package interisland.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.health.Refusal;
-import interisland.lab.Shell;
+import interisland.base.health.Refusal;
+import interisland.tools.lab.Shell;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
-import interisland.zonefile.RecordText;
-import interisland.zonefile.ZoneFiles;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

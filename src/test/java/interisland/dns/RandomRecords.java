@@ -2,7 +2,7 @@ package interisland.dns;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.zonefile.RecordText;
+import interisland.zone.file.RecordText;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;

@@ -3,9 +3,9 @@ package interisland.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteWriter;
 import interisland.zone.Admission;
-import interisland.zonefile.RecordText;
+import interisland.zone.file.RecordText;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Random;

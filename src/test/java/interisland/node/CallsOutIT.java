@@ -1,12 +1,12 @@
 package interisland.node;
 
-import static interisland.lab.RunningLab.eventually;
 import static interisland.node.SealedSite.NODE;
 import static interisland.node.SealedSite.PRIVATE;
 import static interisland.node.SealedSite.PUBLIC;
+import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.lab.Shell;
+import interisland.tools.lab.Shell;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;

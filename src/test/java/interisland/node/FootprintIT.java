@@ -1,11 +1,11 @@
 package interisland.node;
 
-import static interisland.lab.RunningLab.eventually;
+import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.lab.Lab;
-import interisland.lab.RunningLab;
-import interisland.lab.Shell;
+import interisland.tools.lab.Lab;
+import interisland.tools.lab.RunningLab;
+import interisland.tools.lab.Shell;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

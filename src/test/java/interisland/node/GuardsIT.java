@@ -1,13 +1,13 @@
 package interisland.node;
 
-import static interisland.lab.RunningLab.eventually;
 import static interisland.node.SealedSite.NODE;
 import static interisland.node.SealedSite.PRIVATE;
 import static interisland.node.SealedSite.PUBLIC;
+import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.lab.Shell;
 import interisland.node.Specification.Operation;
+import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

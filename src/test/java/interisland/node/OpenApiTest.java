@@ -2,10 +2,10 @@ package interisland.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.access.Access;
-import interisland.admin.HealthWatch;
 import interisland.dns.Name;
-import interisland.http.Router;
+import interisland.dns.access.Access;
+import interisland.node.admin.HealthWatch;
+import interisland.serve.http.Router;
 import interisland.simulation.Blueprint;
 import interisland.simulation.World;
 import java.util.List;

@@ -1,10 +1,10 @@
 package interisland.node;
 
-import static interisland.lab.RunningLab.eventually;
+import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.lab.RunningLab;
-import interisland.lab.Shell;
+import interisland.tools.lab.RunningLab;
+import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

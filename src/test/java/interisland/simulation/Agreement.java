@@ -2,10 +2,10 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.health.Alarms;
-import interisland.state.IslandState;
-import interisland.state.View;
-import interisland.store.Folders;
+import interisland.base.health.Alarms;
+import interisland.base.store.Folders;
+import interisland.cluster.state.IslandState;
+import interisland.cluster.state.View;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;

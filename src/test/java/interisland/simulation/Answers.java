@@ -1,9 +1,9 @@
 package interisland.simulation;
 
 import interisland.dns.Rr;
-import interisland.lookup.Answer.Status;
 import interisland.simulation.ZoneModel.Version;
 import interisland.ticket.Question;
+import interisland.zone.lookup.Answer.Status;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,12 +2,12 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.IslandState;
+import interisland.cluster.state.StateModule;
 import interisland.dns.Serials;
-import interisland.shown.Rewind;
+import interisland.origin.serial.Rewind;
 import interisland.simulation.ZoneModel.Version;
-import interisland.state.IslandState;
-import interisland.state.Subject;
-import interisland.store.Keyspace;
 import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +61,7 @@ final class Bars {
     IslandState state = machine.gateway().island().state();
     state.add(
         // The product's own subject comes first, and takes these commands.
-        new Subject<Rewind>() {
+        new StateModule<Rewind>() {
           @Override
           public Keyspace keyspace() {
             return Keyspace.SHOWN;

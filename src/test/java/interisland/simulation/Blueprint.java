@@ -1,12 +1,12 @@
 package interisland.simulation;
 
-import interisland.config.Scenario.Noise;
-import interisland.config.Scenario.NoisyContact;
-import interisland.consensus.CheckpointPolicy;
+import interisland.cluster.raft.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.gateway.Genesis.OwnZone;
-import interisland.plan.Contact;
+import interisland.federation.plan.Contact;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.config.Scenario.NoisyContact;
+import interisland.node.gateway.Genesis.OwnZone;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,10 +1,10 @@
 package interisland.simulation;
 
-import interisland.bundle.Bundle;
-import interisland.codec.ByteReader;
+import interisland.base.codec.ByteReader;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.MulticastPacket;
+import interisland.dtn.link.Packet;
 import interisland.federation.Party;
-import interisland.link.Crate;
-import interisland.link.Parcel;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -45,21 +45,21 @@ final class Breakdown {
 
   private static String kind(ByteReader frame) {
     return switch (frame.u8() & 0xf) {
-      case 0 -> parcel(frame);
+      case 0 -> packet(frame);
       case 1 -> "repair";
       case 2 -> "report";
       default -> "other";
     };
   }
 
-  private static String parcel(ByteReader frame) {
+  private static String packet(ByteReader frame) {
     var _ = frame.u32();
     var _ = frame.varint();
     var _ = frame.varint();
-    Parcel parcel = Parcel.read(frame.raw(frame.remaining()));
-    Crate crate = Crate.of(parcel);
-    return PRIORITIES.get(parcel.priority())
-        + (crate.enclosure().length > 0 ? " enclosure" : " sheet")
-        + (crate.addressees().size() > 1 ? " crate" : "");
+    Packet packet = Packet.read(frame.raw(frame.remaining()));
+    MulticastPacket multicastPacket = MulticastPacket.of(packet);
+    return PRIORITIES.get(packet.priority())
+        + (multicastPacket.sharedPayload().length > 0 ? " shared payload" : " stream frame")
+        + (multicastPacket.addressees().size() > 1 ? " multicast packet" : "");
   }
 }

@@ -89,6 +89,6 @@ public final class Campaign {
     totals.merge("updates", tally.updates(), Long::sum);
     totals.merge("tickets", tally.tickets(), Long::sum);
     totals.merge("requests", tally.requests(), Long::sum);
-    totals.merge("enclosures", tally.enclosures(), Long::sum);
+    totals.merge("enclosures", tally.sharedPayloads(), Long::sum);
   }
 }

@@ -5,13 +5,13 @@ import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.directory.DirectoryCommand;
+import interisland.base.health.Alarms;
+import interisland.cluster.state.Timekeeper;
 import interisland.dns.Name;
-import interisland.health.Alarms;
-import interisland.lookup.Answer;
-import interisland.state.Timekeeper;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.trust.CheapCurves;
 import interisland.ticket.Question;
-import interisland.trust.CheapCurves;
+import interisland.zone.lookup.Answer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.gateway.Island;
-import interisland.ledger.Ledger;
+import interisland.node.gateway.Island;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -3,9 +3,9 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.config.Scenario;
 import interisland.dns.Name;
-import interisland.lab.FederationSketch;
+import interisland.node.config.Scenario;
+import interisland.tools.lab.FederationSketch;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,12 +76,12 @@ class CrowdTest {
   }
 
   @Test
-  void aQuietFeedCostsEachSubscriberFewSheetsAndItsCratesNoSpares(@TempDir Path folder)
-      throws IOException {
+  void aQuietFeedCostsEachSubscriberFewStreamFramesAndItsMulticastPacketsNoSpares(
+      @TempDir Path folder) throws IOException {
     World world = world(folder, 20, 10);
     Breakdown breakdown = new Breakdown(world);
     new Traffic(world, Set.of()).run(2 * World.HOUR);
-    assertThat(requireNonNull(breakdown.shares.get("delta sheet crate")).bytes())
+    assertThat(requireNonNull(breakdown.shares.get("delta stream frame multicast packet")).bytes())
         .isLessThan(82_000);
     assertThat(requireNonNull(breakdown.shares.get("repair")).bytes()).isLessThan(50_000);
   }
@@ -102,7 +102,7 @@ class CrowdTest {
 
   /** By the plan, an outpost whose pass has just ended is soonest reached through another. */
   @Test
-  void parcelsDoNotCircleOnDetoursToADeadRelay(@TempDir Path folder) throws IOException {
+  void packetsDoNotCircleOnDetoursToADeadRelay(@TempDir Path folder) throws IOException {
     World world = world(folder, 20, 60);
     world.space().cutOff("orbiter1a", true);
     Traffic traffic = new Traffic(world, Set.of("orbiter1a"));

@@ -1,9 +1,9 @@
 package interisland.simulation;
 
-import interisland.config.Scenario.NoisyContact;
-import interisland.directory.DirectoryCommand;
-import interisland.plan.Contact;
-import interisland.trust.CheapCurves;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.NoisyContact;
 import java.util.List;
 import java.util.stream.IntStream;
 

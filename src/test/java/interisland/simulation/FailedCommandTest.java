@@ -2,20 +2,20 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.config.Scenario.Noise;
+import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.gateway.Genesis.OwnZone;
-import interisland.health.Alarms;
-import interisland.ledger.Ledger;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Applied;
+import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
-import interisland.update.Applied;
-import interisland.update.Transaction;
 import interisland.zone.Head;
 import interisland.zone.Zone;
-import interisland.zonefile.RecordText;
-import interisland.zonefile.ZoneFiles;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;

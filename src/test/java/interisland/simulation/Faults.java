@@ -2,7 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.store.MemoryDisk;
+import interisland.base.store.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

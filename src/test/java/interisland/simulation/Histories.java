@@ -1,15 +1,15 @@
 package interisland.simulation;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.health.Refusal;
-import interisland.ledger.Ledger;
-import interisland.ledger.Step;
+import interisland.origin.update.Applied;
+import interisland.origin.update.Transaction;
 import interisland.simulation.ZoneModel.Version;
-import interisland.update.Applied;
-import interisland.update.Transaction;
 import interisland.zone.Head;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

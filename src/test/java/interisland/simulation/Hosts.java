@@ -1,11 +1,11 @@
 package interisland.simulation;
 
-import interisland.gateway.Gateway;
-import interisland.lookup.Answer;
-import interisland.lookup.Lookup;
+import interisland.node.gateway.Gateway;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

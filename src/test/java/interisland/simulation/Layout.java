@@ -2,17 +2,17 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.config.Scenario.Noise;
-import interisland.config.Scenario.NoisyContact;
-import interisland.consensus.CheckpointPolicy;
+import interisland.cluster.raft.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
-import interisland.gateway.Genesis.OwnZone;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.config.Scenario.NoisyContact;
+import interisland.node.gateway.Genesis.OwnZone;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.ZoneBuilder;
-import interisland.zonefile.RecordText;
+import interisland.zone.file.RecordText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,13 +34,13 @@ final class Layout {
   final Model model = new Model();
   final Workload workload;
 
-  /** Whether some zones and transactions are too large for one letter or log entry. */
+  /** Whether some zones and transactions are too large for one message or log entry. */
   final boolean bulky;
 
   private final RandomGenerator random;
   private final List<String> islands;
 
-  /** Whether several subscribers lie behind the same relays, so that they share letters. */
+  /** Whether several subscribers lie behind the same relays, so that they share messages. */
   final boolean fanned;
 
   Layout(RandomGenerator random, boolean fanned) {

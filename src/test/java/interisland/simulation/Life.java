@@ -1,7 +1,7 @@
 package interisland.simulation;
 
-import interisland.time.Loop;
-import interisland.time.Scheduler;
+import interisland.base.time.Loop;
+import interisland.base.time.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 

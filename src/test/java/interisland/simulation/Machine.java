@@ -2,19 +2,19 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.access.Access;
-import interisland.consensus.Member;
-import interisland.consensus.ReplicatedLog;
-import interisland.consensus.Surroundings;
-import interisland.gateway.Gateway;
-import interisland.health.Alarms;
-import interisland.peer.Lanes;
-import interisland.peer.PeerNetwork;
-import interisland.store.Disk;
-import interisland.store.MemoryDisk;
-import interisland.time.Loop;
-import interisland.time.Scheduler;
-import interisland.trust.CheapCurves;
+import interisland.base.health.Alarms;
+import interisland.base.store.Disk;
+import interisland.base.store.MemoryDisk;
+import interisland.base.time.Loop;
+import interisland.base.time.Scheduler;
+import interisland.cluster.peer.Lanes;
+import interisland.cluster.peer.PeerNetwork;
+import interisland.cluster.raft.Environment;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.dns.access.Access;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.gateway.Gateway;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -68,7 +68,7 @@ public final class Machine {
     Alarms alarms = new Alarms();
     Disk mortal = new MortalDisk(disk, life, this::beforeWrite);
     var around =
-        new Surroundings(
+        new Environment(
             raft,
             state,
             background,

@@ -2,8 +2,8 @@ package interisland.simulation;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.lookup.Answer.Status;
 import interisland.simulation.ZoneModel.Version;
+import interisland.zone.lookup.Answer.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

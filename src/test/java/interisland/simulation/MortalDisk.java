@@ -1,7 +1,7 @@
 package interisland.simulation;
 
-import interisland.store.Disk;
-import interisland.store.Store;
+import interisland.base.store.Disk;
+import interisland.base.store.Store;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.BiPredicate;

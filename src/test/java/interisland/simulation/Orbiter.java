@@ -2,14 +2,14 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.directory.RelayDirectory;
+import interisland.base.health.Alarms;
+import interisland.base.store.MemoryStore;
+import interisland.base.time.Loop;
+import interisland.dtn.directory.RelayDirectory;
+import interisland.dtn.link.Link;
 import interisland.federation.Federation;
-import interisland.health.Alarms;
-import interisland.link.Link;
-import interisland.relay.Relay;
-import interisland.store.MemoryStore;
-import interisland.time.Loop;
-import interisland.trust.CheapCurves;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.relay.Relay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +95,8 @@ public final class Orbiter {
         + (running == null
             ? " is down"
             : ": "
-                + running.relay.parcels()
-                + " parcels, "
+                + running.relay.packets()
+                + " packets, "
                 + running.relay.link().status()
                 + running.alarms.active());
   }

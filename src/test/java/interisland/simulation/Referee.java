@@ -1,6 +1,6 @@
 package interisland.simulation;
 
-import interisland.health.Refusal;
+import interisland.base.health.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;

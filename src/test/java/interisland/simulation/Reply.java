@@ -2,8 +2,8 @@ package interisland.simulation;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.lookup.Answer;
-import interisland.lookup.Answer.Status;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Answer.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;

@@ -2,16 +2,16 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.bundle.Bundle;
-import interisland.codec.ByteReader;
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
-import interisland.link.Crate;
-import interisland.link.Parcel;
-import interisland.partial.AnsweredNames;
-import interisland.trust.CheapCurves;
-import interisland.trust.Keyring;
-import interisland.trust.PartyKey;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.MulticastPacket;
+import interisland.dtn.link.Packet;
+import interisland.federation.trust.CheapCurves;
+import interisland.federation.trust.Keyring;
+import interisland.federation.trust.PartyKey;
+import interisland.replication.partial.AnsweredNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,8 +24,8 @@ import java.util.TreeMap;
 
 /**
  * Reads the requests and replies that leave each island, off the wire (P7). A piece that the link
- * or the post repeats is the same request. Each further request for a name uses up a reply that
- * answered that very name, so two are never outstanding, except across a restore.
+ * or the transport repeats is the same request. Each further request for a name uses up a reply
+ * that answered that very name, so two are never outstanding, except across a restore.
  */
 final class Requests {
   private record Stream(String from, String to, int channel, long epoch, long renewedFor) {}
@@ -35,7 +35,7 @@ final class Requests {
   private record Answered(
       String asker, long askerEpoch, String origin, long originEpoch, Name name) {}
 
-  private static final byte[] SHEET_CONTEXT = {0x70, 1};
+  private static final byte[] STREAM_FRAME_CONTEXT = {0x70, 1};
   private static final int SOURCE_FRAME = 0x10;
   private static final int BULK = 1;
   private static final int REQUEST = 2;
@@ -50,8 +50,8 @@ final class Requests {
 
   long names;
 
-  /** Datagrams that carried a part of one letter for several islands. */
-  long enclosures;
+  /** Datagrams that carried a part of one message for several islands. */
+  long sharedPayloads;
 
   private final World world;
   private final Model model;
@@ -60,7 +60,7 @@ final class Requests {
   private final Map<String, Keyring> keyrings = new HashMap<>();
   private final Map<Stream, NavigableMap<Long, byte[]>> pieces = new HashMap<>();
   private final Map<Stream, Long> nextPiece = new HashMap<>();
-  private final Map<Stream, ByteWriter> letters = new HashMap<>();
+  private final Map<Stream, ByteWriter> messages = new HashMap<>();
   private final Set<Asked> asked = new HashSet<>();
   private final Map<Answered, Integer> unusedReplies = new HashMap<>();
 
@@ -98,33 +98,39 @@ final class Requests {
     frame.u32();
     frame.varint();
     frame.varint();
-    Crate crate = Crate.of(Parcel.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES)));
-    if (crate.enclosure().length == 0) {
-      crate.addressees().forEach(addressee -> read(sender, crate.sheet(addressee)));
-    } else if (crate.addressees().size() > 1) {
-      enclosures++;
+    MulticastPacket multicastPacket =
+        MulticastPacket.of(Packet.read(frame.raw(frame.remaining() - Keyring.MAC_BYTES)));
+    if (multicastPacket.sharedPayload().length == 0) {
+      multicastPacket
+          .addressees()
+          .forEach(addressee -> read(sender, multicastPacket.streamFrame(addressee)));
+    } else if (multicastPacket.addressees().size() > 1) {
+      sharedPayloads++;
     }
   }
 
-  private void read(String sender, Parcel parcel) {
-    String to = party(parcel.destination());
+  private void read(String sender, Packet packet) {
+    String to = party(packet.destination());
     byte[] plain =
-        party(parcel.source()).equals(sender) && keys.containsKey(to) && keys.containsKey(sender)
-            ? keyring(to).open(sender, SHEET_CONTEXT, parcel.sealed()).orElse(null)
+        party(packet.source()).equals(sender) && keys.containsKey(to) && keys.containsKey(sender)
+            ? keyring(to).open(sender, STREAM_FRAME_CONTEXT, packet.sealed()).orElse(null)
             : null;
     if (plain == null) {
       return;
     }
-    ByteReader sheet = new ByteReader(plain);
-    long epoch = sheet.varint();
-    long theirEpoch = sheet.varint();
-    int kind = sheet.u8();
+    ByteReader streamFrame = new ByteReader(plain);
+    long epoch = streamFrame.varint();
+    long theirEpoch = streamFrame.varint();
+    int kind = streamFrame.u8();
     int channel = kind & 7;
     Stream stream = new Stream(sender, to, channel, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
     if (channel == BULK || channel == REQUEST || channel == REPLY) {
-      long number = sheet.varint();
+      long number = streamFrame.varint();
       byte[] piece =
-          new ByteWriter().u8(kind & LAST_PIECE).raw(sheet.raw(sheet.remaining())).toBytes();
+          new ByteWriter()
+              .u8(kind & LAST_PIECE)
+              .raw(streamFrame.raw(streamFrame.remaining()))
+              .toBytes();
       byte[] earlier =
           pieces.computeIfAbsent(stream, _ -> new TreeMap<>()).putIfAbsent(number, piece);
       referee.require(
@@ -139,17 +145,17 @@ final class Requests {
     var known = requireNonNull(pieces.get(stream));
     for (byte[] piece; (piece = known.get(nextPiece.getOrDefault(stream, 0L))) != null; ) {
       nextPiece.merge(stream, 1L, Long::sum);
-      ByteWriter letter =
-          letters
+      ByteWriter message =
+          messages
               .computeIfAbsent(stream, _ -> new ByteWriter())
               .raw(Arrays.copyOfRange(piece, 1, piece.length));
       if (piece[0] == LAST_PIECE) {
-        letters.remove(stream);
+        messages.remove(stream);
         if (stream.channel == REQUEST
-            || (stream.channel == BULK && !AnsweredNames.isLate(letter.toBytes()))) {
-          readLetter(stream, theirEpoch, letter.toBytes());
+            || (stream.channel == BULK && !AnsweredNames.isLate(message.toBytes()))) {
+          readMessage(stream, theirEpoch, message.toBytes());
         } else {
-          for (Name name : AnsweredNames.in(letter.toBytes())) {
+          for (Name name : AnsweredNames.in(message.toBytes())) {
             unusedReplies.merge(
                 new Answered(stream.to, theirEpoch, stream.from, stream.epoch, name),
                 1,
@@ -160,8 +166,8 @@ final class Requests {
     }
   }
 
-  private void readLetter(Stream stream, long theirEpoch, byte[] letter) {
-    for (Name name : AnsweredNames.askedIn(letter)) {
+  private void readMessage(Stream stream, long theirEpoch, byte[] message) {
+    for (Name name : AnsweredNames.askedIn(message)) {
       names++;
       if (asked.add(
           new Asked(

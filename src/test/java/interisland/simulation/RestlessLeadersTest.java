@@ -3,15 +3,15 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.config.Scenario.Noise;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.gateway.Genesis.OwnZone;
-import interisland.update.Transaction;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
 import interisland.zone.Zone;
-import interisland.zonefile.RecordText;
-import interisland.zonefile.ZoneFiles;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

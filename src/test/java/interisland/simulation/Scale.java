@@ -2,9 +2,9 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.codec.Json;
-import interisland.config.Scenario;
-import interisland.lab.FederationSketch;
+import interisland.base.codec.Json;
+import interisland.node.config.Scenario;
+import interisland.tools.lab.FederationSketch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.config.Scenario.NoisyContact;
-import interisland.emulator.LinkModel;
-import interisland.link.Wire;
+import interisland.dtn.link.ConvergenceLayer;
+import interisland.node.config.Scenario.NoisyContact;
+import interisland.tools.emulator.LinkModel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -101,8 +101,8 @@ public final class Space {
   }
 
   /** The socket of one of a party's receivers. */
-  Wire wire(String from, int receiver, BooleanSupplier alive) {
-    return new Wire() {
+  ConvergenceLayer wire(String from, int receiver, BooleanSupplier alive) {
+    return new ConvergenceLayer() {
       @Override
       public void send(String to, byte[] datagram) {
         if (alive.getAsBoolean()) {
@@ -120,7 +120,7 @@ public final class Space {
   private void carry(Direction direction, int sender, byte[] datagram) {
     world.record(datagram);
     tap.accept(direction.from, datagram);
-    direction.bytes += Wire.isSpare(datagram) ? 0 : datagram.length;
+    direction.bytes += ConvergenceLayer.isSpare(datagram) ? 0 : datagram.length;
     direction.model.setDown(direction.down);
     int aim = direction.aim;
     Runnable arrive =

@@ -2,13 +2,13 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.health.Refusal;
-import interisland.lookup.Answer;
-import interisland.ticket.Counter;
+import interisland.base.health.Refusal;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
+import interisland.ticket.TicketReader;
 import interisland.ticket.Tickets;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,7 +92,7 @@ final class TicketHolders {
 
   /** Replies may cross, so either ticket may be the older. */
   private void requireOneAnswered(Machine machine, String one, String other) {
-    Counter counter = machine.gateway().counter();
+    TicketReader counter = machine.gateway().counter();
     referee.expect(
         machine,
         counter
@@ -126,7 +126,7 @@ final class TicketHolders {
         machine,
         machine.gateway().counter().ticket(id),
         collected -> {
-          Counter.Slip slip = collected.slips().getFirst();
+          TicketReader.Slip slip = collected.slips().getFirst();
           require(slip.seq() > 0 || !wasAnswered, () -> id + " is pending again on " + machine);
           take(machine, before, held.asked.requester, slip, collected.zones(), false);
         },
@@ -153,7 +153,7 @@ final class TicketHolders {
         machine.gateway().counter().inbox(requester, after, waitMs),
         collected -> {
           long seq = after;
-          for (Counter.Slip slip : collected.slips()) {
+          for (TicketReader.Slip slip : collected.slips()) {
             require(
                 slip.seq() == ++seq, () -> "the inbox on " + machine + " has a gap before " + slip);
             take(machine, before, requester, slip, collected.zones(), true);
@@ -167,7 +167,7 @@ final class TicketHolders {
       Machine machine,
       Answers.Before before,
       Requester requester,
-      Counter.Slip slip,
+      TicketReader.Slip slip,
       Zones zones,
       boolean fromInbox) {
     Held held = issued.get(slip.id());

@@ -3,17 +3,17 @@ package interisland.simulation;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.config.Scenario.Noise;
+import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
-import interisland.gateway.Genesis.OwnZone;
-import interisland.gateway.Restoration;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.node.gateway.Restoration;
 import interisland.simulation.Blueprint.Hours;
-import interisland.store.MemoryDisk;
-import interisland.ticket.Counter;
 import interisland.ticket.TicketCommand;
-import interisland.ticket.TicketDesk;
-import interisland.trust.CheapCurves;
-import interisland.zonefile.ZoneFiles;
+import interisland.ticket.TicketIssuer;
+import interisland.ticket.TicketReader;
+import interisland.zone.file.ZoneFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +57,7 @@ class TicketJournalTest {
     return new Blueprint.Island(name, nodes, List.of(Name.of(name)), zones, List.of(), true);
   }
 
-  private static CompletableFuture<TicketDesk.Pending> miss(Machine node, String name) {
+  private static CompletableFuture<TicketIssuer.Pending> miss(Machine node, String name) {
     return node.gateway().desk().issue(host(1), Name.of(name), Type.A, false);
   }
 
@@ -74,7 +74,7 @@ class TicketJournalTest {
     return id;
   }
 
-  private Counter.Slip slip(Machine node, String id) {
+  private TicketReader.Slip slip(Machine node, String id) {
     assertThat(world.runUntil(node::serves, 30_000)).isTrue();
     return world.await(node.gateway().counter().ticket(id)).slips().getFirst();
   }
@@ -85,7 +85,7 @@ class TicketJournalTest {
     assertThat(world.runUntil(() -> node.gateway().island().tickets().open() == 0, 60_000))
         .isTrue();
     assertThat(world.await(node.gateway().counter().inbox(host(1), 0, 0)).slips())
-        .extracting(Counter.Slip::id)
+        .extracting(TicketReader.Slip::id)
         .containsExactly(id);
   }
 
@@ -206,7 +206,7 @@ class TicketJournalTest {
     world.await(old.gateway().cluster().add(next.member));
     assertThat(world.runUntil(next::serves, 10_000)).isTrue();
     var removal = next.gateway().cluster().remove(old.member.name());
-    List<CompletableFuture<TicketDesk.Pending>> asked = new ArrayList<>();
+    List<CompletableFuture<TicketIssuer.Pending>> asked = new ArrayList<>();
     while (!removal.isDone()) {
       asked.add(miss(old, "n" + asked.size() + ".earth"));
       world.run(5);

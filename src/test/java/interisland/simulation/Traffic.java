@@ -2,19 +2,19 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.config.Scenario;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.gateway.Genesis.OwnZone;
-import interisland.ledger.Ledger;
-import interisland.plan.Hop;
-import interisland.plan.Plan;
-import interisland.plan.Routes;
-import interisland.update.Transaction;
+import interisland.federation.plan.Hop;
+import interisland.federation.plan.Plan;
+import interisland.federation.plan.Routes;
+import interisland.node.config.Scenario;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
 import interisland.zone.Head;
-import interisland.zonefile.RecordText;
-import interisland.zonefile.ZoneFiles;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +51,7 @@ final class Traffic {
   private static final int EARTH_EDITS = 200;
   private static final int BULK_EDITS = 1000;
   private static final int BYTES_AN_EDIT = 8;
-  private static final int BYTES_A_LETTER = 300;
+  private static final int BYTES_A_MESSAGE = 300;
 
   private final World world;
   private final Set<String> dead;
@@ -136,7 +136,7 @@ final class Traffic {
     for (Seen each : seen) {
       if (each.origin.equals(EARTH) == fromEarth) {
         Written source = requireNonNull(written.get(each.origin)).get(each.index);
-        long bytes = BYTES_A_LETTER + (long) BYTES_AN_EDIT * source.edits;
+        long bytes = BYTES_A_MESSAGE + (long) BYTES_AN_EDIT * source.edits;
         long least =
             routes
                 .route(each.origin, each.island, source.at, bytes, dead)

@@ -24,7 +24,7 @@ final class Trial {
       long updates,
       long tickets,
       long requests,
-      long enclosures) {}
+      long sharedPayloads) {}
 
   /** Multiples of this go on to a year's {@link Exile}. */
   static final int EXILE_EVERY = 50;
@@ -120,7 +120,7 @@ final class Trial {
         histories.acknowledged,
         sum(each -> each.holders.count()),
         requests.names,
-        requests.enclosures);
+        requests.sharedPayloads);
   }
 
   /** Clients come in bursts, so that requests share log entries and meet faults together. */
@@ -147,7 +147,7 @@ final class Trial {
     Machine machine = layout.workload.pick(world.site(zone.origin).machines());
     int bulk = random.nextInt(30) == 0 ? random.nextInt(150) : 0;
     if (layout.fanned && zone.origin.equals("earth") && random.nextBoolean()) {
-      bulk = random.nextInt(900); // a letter of several enclosures
+      bulk = random.nextInt(900); // a message of several shared payloads
     }
     if (bulkLeft > 0 && random.nextInt(20) == 0) {
       bulkLeft--;

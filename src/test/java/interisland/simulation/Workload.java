@@ -1,10 +1,10 @@
 package interisland.simulation;
 
-import interisland.codec.ByteWriter;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.update.Transaction;
+import interisland.origin.update.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;

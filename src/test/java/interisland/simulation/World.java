@@ -2,15 +2,15 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.config.Scenario.NoisyContact;
-import interisland.consensus.CheckpointPolicy;
+import interisland.base.time.MissionClock;
+import interisland.base.time.Scheduler;
+import interisland.cluster.raft.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.gateway.Genesis;
-import interisland.time.MissionClock;
-import interisland.time.Scheduler;
-import interisland.trust.CheapCurves;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.NoisyContact;
+import interisland.node.gateway.Genesis;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

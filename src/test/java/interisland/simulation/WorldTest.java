@@ -3,24 +3,24 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.config.Scenario.Noise;
-import interisland.directory.DirectoryCommand;
+import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.feed.FeedCommand;
-import interisland.gateway.Genesis.OwnZone;
-import interisland.plan.Contact;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
-import interisland.state.Command;
 import interisland.ticket.Requester;
-import interisland.trust.CheapCurves;
-import interisland.update.Transaction;
 import interisland.zone.Zone;
-import interisland.zonefile.RecordText;
-import interisland.zonefile.ZoneFiles;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -74,7 +74,7 @@ class WorldTest {
     first(world, "earth").clockErrorMs = 0;
     first(world, "earth").kill();
     first(world, "earth").start();
-    world.run(3000); // the repairs for its last parcels are lost too
+    world.run(3000); // the repairs for its last packets are lost too
     world.space.cutOff("earth", false);
 
     assertArrives(world, 20_000);
@@ -112,7 +112,7 @@ class WorldTest {
     World world =
         start(islands(1, false).link("earth", "tharsis", bursts, 64_000, 1000, Noise.NONE));
     miss(world);
-    // The backup is taken between contacts, with a receipt waiting to leave.
+    // The backup is taken between contacts, with an acknowledgement waiting to leave.
     world.run(9300);
     long before = first(world, "tharsis").gateway().island().partials().requestsSent();
 
@@ -198,7 +198,7 @@ class WorldTest {
   }
 
   @Test
-  void aParcelSurvivesALinkThreadThatSleptThroughTwoChangesOfRole() {
+  void aPacketSurvivesALinkThreadThatSleptThroughTwoChangesOfRole() {
     World world = start(byRelay(1, true));
     Machine earth = first(world, "earth");
     world.run(3000);
@@ -246,7 +246,7 @@ class WorldTest {
   }
 
   @Test
-  void aNewSubscriberIsServedByAHubThatAdoptsBeforeItsFirstLetter() {
+  void aNewSubscriberIsServedByAHubThatAdoptsBeforeItsFirstMessage() {
     Hours later = new Hours(World.HOUR, World.DAY, World.DAY, Contact.FOR_EVER);
     World world =
         start(
@@ -330,7 +330,7 @@ class WorldTest {
   }
 
   @Test
-  void parcelsUnderARetiredKeyRaiseNoAlarmUnlessTheyKeepComing() {
+  void packetsUnderARetiredKeyRaiseNoAlarmUnlessTheyKeepComing() {
     World world = start(byRelay(1, true));
     world.run(5000);
     update(world);

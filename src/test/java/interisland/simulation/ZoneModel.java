@@ -3,7 +3,7 @@ package interisland.simulation;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.update.Transaction;
+import interisland.origin.update.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -4,8 +4,8 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.store.Page;
-import interisland.store.Store;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +31,11 @@ class CountsTest {
   }
 
   private long rows() {
-    return Stream.of(Table.ISSUED, Table.INBOX_SIZES, Table.ANSWERED_TO_SECRETS, Table.INBOX_BASES)
+    return Stream.of(
+            TicketTable.ISSUED,
+            TicketTable.INBOX_SIZES,
+            TicketTable.ANSWERED_TO_SECRETS,
+            TicketTable.INBOX_BASES)
         .map(table -> table.key().toBytes())
         .mapToLong(
             key -> Page.read(mars.replica.state.store(), key, Store.after(key), 9999).rows().size())
@@ -40,7 +44,7 @@ class CountsTest {
 
   private List<Long> seqs(Requester requester, long after) {
     return mars.replica.await(mars.counter.inbox(requester, after, 0)).slips().stream()
-        .map(Counter.Slip::seq)
+        .map(TicketReader.Slip::seq)
         .toList();
   }
 

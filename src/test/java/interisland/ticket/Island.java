@@ -2,35 +2,35 @@ package interisland.ticket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import interisland.consensus.Member;
+import interisland.base.store.MemoryDisk;
+import interisland.base.store.MemoryStore;
+import interisland.base.store.Store;
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.base.time.Scheduler;
+import interisland.cluster.peer.PeerNetwork;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.LocalReplica;
+import interisland.cluster.state.Views;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.ledger.Draft;
-import interisland.ledger.StoredLedger;
-import interisland.lookup.Answer;
-import interisland.lookup.Lookup;
-import interisland.partial.Partials;
-import interisland.partial.ZoneLists;
-import interisland.peer.PeerNetwork;
-import interisland.post.MemoryPost;
-import interisland.post.Post;
-import interisland.state.LocalReplica;
-import interisland.state.Views;
-import interisland.store.MemoryDisk;
-import interisland.store.MemoryStore;
-import interisland.store.Store;
-import interisland.time.Loop;
-import interisland.time.MissionClock;
-import interisland.time.Scheduler;
+import interisland.dtn.stream.MemoryTransport;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.ZoneLists;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
-import interisland.zonefile.RecordText;
+import interisland.zone.file.RecordText;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.StoredLedger;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +47,7 @@ public final class Island implements ZoneLists {
   /** Islands that share a scheduler, a clock and a post. */
   public static final class World {
     public final Scheduler scheduler = new Scheduler();
-    public final MemoryPost.Network network = new MemoryPost.Network();
+    public final MemoryTransport.Network network = new MemoryTransport.Network();
     public final MissionClock clock =
         () -> 1_800_000_000_000L + this.skippedMs + scheduler.millis();
     public long skippedMs;
@@ -60,19 +60,21 @@ public final class Island implements ZoneLists {
       network.open = (from, to) -> open;
     }
 
-    public long letters(Post.Channel channel) {
-      return network.sent.stream().filter(letter -> letter.channel() == channel).count();
+    public long messages(Transport.Channel channel) {
+      return network.sent.stream()
+          .filter(streamMessage -> streamMessage.channel() == channel)
+          .count();
     }
   }
 
   public final LocalReplica replica;
   public final ZoneTables zones = new ZoneTables();
   public final StoredLedger ledger;
-  public final MemoryPost post;
+  public final MemoryTransport post;
   public final Partials partials;
   public final Tickets tickets;
-  public final TicketDesk desk;
-  public final Counter counter;
+  public final TicketIssuer desk;
+  public final TicketReader counter;
   public final Set<String> followed = new TreeSet<>();
   public long adoptedEpoch = LocalReplica.EPOCH;
   private final String name;
@@ -91,7 +93,7 @@ public final class Island implements ZoneLists {
     tickets.found(name.getBytes(UTF_8), Tickets.DEFAULT_LIMIT_PER_ADDRESS);
     partials.start();
     desk = desk(tickets, replica, replica.state.loop());
-    counter = new Counter(tickets, replica);
+    counter = new TicketReader(tickets, replica);
     replica.entry(
         () -> {
           zones.setConfirmedAt(name, Zones.ALWAYS);
@@ -103,7 +105,7 @@ public final class Island implements ZoneLists {
   }
 
   /** The desk of a {@link LocalReplica}, or of any island with one node. */
-  public static TicketDesk desk(Tickets tickets, Views views, Loop loop) {
+  public static TicketIssuer desk(Tickets tickets, Views views, Loop loop) {
     PeerNetwork alone =
         new PeerNetwork() {
           @Override
@@ -119,7 +121,7 @@ public final class Island implements ZoneLists {
         new Journal(
             tickets, views::latest, new Journal.Ports(self, loop, new MemoryDisk(), alone, 1));
     journal.start();
-    return new BatchingDesk(tickets, journal, views);
+    return new BatchingIssuer(tickets, journal, views);
   }
 
   @Override
@@ -218,7 +220,7 @@ public final class Island implements ZoneLists {
     return id;
   }
 
-  public Counter.Slip slip(String id) {
+  public TicketReader.Slip slip(String id) {
     return replica.await(counter.ticket(id)).slips().getFirst();
   }
 
@@ -226,7 +228,7 @@ public final class Island implements ZoneLists {
     return slip(id).seq() != 0;
   }
 
-  public List<Counter.Slip> inbox(Requester requester) {
+  public List<TicketReader.Slip> inbox(Requester requester) {
     return replica.await(counter.inbox(requester, 0, 0)).slips();
   }
 }

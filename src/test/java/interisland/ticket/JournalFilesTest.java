@@ -2,7 +2,7 @@ package interisland.ticket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.store.MemoryDisk;
+import interisland.base.store.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class JournalFilesTest {
   private final MemoryDisk disk = new MemoryDisk();
 
-  private static List<Batch> batch(long seq, int bytes) {
-    return List.of(new Batch(1, 1, 7, seq, 1, new byte[bytes]));
+  private static List<JournalBatch> batch(long seq, int bytes) {
+    return List.of(new JournalBatch(1, 1, 7, seq, 1, new byte[bytes]));
   }
 
   private List<Long> recovered() {

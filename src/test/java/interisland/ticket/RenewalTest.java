@@ -46,7 +46,10 @@ class RenewalTest {
     world.link(true);
     world.settle();
     assertThat(mars.isAnswered(early)).isTrue();
-    assertThat(mars.inbox(host(1))).extracting(Counter.Slip::id).hasSize(3).contains(early, late);
+    assertThat(mars.inbox(host(1)))
+        .extracting(TicketReader.Slip::id)
+        .hasSize(3)
+        .contains(early, late);
   }
 
   @Test

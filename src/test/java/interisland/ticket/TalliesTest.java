@@ -2,7 +2,7 @@ package interisland.ticket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.store.MemoryStore;
+import interisland.base.store.MemoryStore;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,7 +16,7 @@ class TalliesTest {
 
   @Test
   void countsSurviveTheCachesGrowthAndEvictions() {
-    Tallies tallies = new Tallies(new MemoryStore(), Table.ISSUED, 7);
+    Tallies tallies = new Tallies(new MemoryStore(), TicketTable.ISSUED, 7);
     long[] expected = new long[30_000];
     new SplittableRandom(1)
         .ints(200_000, 0, expected.length)

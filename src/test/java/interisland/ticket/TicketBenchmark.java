@@ -1,10 +1,10 @@
 package interisland.ticket;
 
 import com.sun.management.OperatingSystemMXBean;
+import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
+import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.store.Folders;
-import interisland.store.RocksDisk;
-import interisland.store.Store;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -4,9 +4,9 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.time.IslandClock;
 import interisland.dns.Name;
-import interisland.post.Post;
-import interisland.time.IslandClock;
+import interisland.dtn.stream.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -51,7 +51,7 @@ class TicketsTest {
     assertThat(mars.tickets.open()).isZero();
     assertThat(mars.records("www.earth")).containsExactly(WWW);
     for (int i = 0; i < ids.size(); i++) {
-      assertThat(mars.inbox(host(i))).extracting(Counter.Slip::id).containsExactly(ids.get(i));
+      assertThat(mars.inbox(host(i))).extracting(TicketReader.Slip::id).containsExactly(ids.get(i));
     }
   }
 
@@ -70,7 +70,7 @@ class TicketsTest {
     assertThat(mars.tickets.open()).as("others are still waiting").isPositive();
     world.settle();
     assertThat(mars.tickets.open()).isZero();
-    assertThat(mars.inbox(host(9999))).extracting(Counter.Slip::id).containsExactly(last);
+    assertThat(mars.inbox(host(9999))).extracting(TicketReader.Slip::id).containsExactly(last);
   }
 
   @Test
@@ -92,23 +92,23 @@ class TicketsTest {
   }
 
   @Test
-  void manyNamesShareALetterAndAnInboxHasNoGaps() {
+  void manyNamesShareAMessageAndAnInboxHasNoGaps() {
     world.link(false);
     IntStream.range(0, 900).forEach(i -> mars.ask("n" + i + ".earth"));
     world.link(true);
     world.settle();
-    assertThat(world.letters(Post.Channel.REQUEST)).isOne();
+    assertThat(world.messages(Transport.Channel.REQUEST)).isOne();
     assertThat(mars.partials.requestsSent()).isEqualTo(900);
-    assertThat(mars.inbox(host(1)).stream().map(Counter.Slip::seq))
+    assertThat(mars.inbox(host(1)).stream().map(TicketReader.Slip::seq))
         .containsExactlyElementsOf(LongStream.rangeClosed(1, 900).boxed().toList());
   }
 
   @Test
-  void aSteadyFlowOfMissesSharesLetters() {
+  void aSteadyFlowOfMissesSharesMessages() {
     IntStream.range(0, 500).forEach(i -> mars.ask("n" + i + ".earth"));
     world.settle();
     assertThat(mars.tickets.open()).isZero();
-    assertThat(world.letters(Post.Channel.REQUEST)).isLessThan(10);
+    assertThat(world.messages(Transport.Channel.REQUEST)).isLessThan(10);
   }
 
   @Test
@@ -119,9 +119,10 @@ class TicketsTest {
         .allSatisfy(
             after ->
                 assertThat(mars.replica.await(mars.counter.inbox(host(1), after, 0)).slips())
-                    .map(Counter.Slip::seq)
+                    .map(TicketReader.Slip::seq)
                     .isEqualTo(
-                        LongStream.rangeClosed(after + 1, Math.min(2500, after + Counter.MAX_PAGE))
+                        LongStream.rangeClosed(
+                                after + 1, Math.min(2500, after + TicketReader.MAX_PAGE))
                             .boxed()
                             .toList()));
   }
@@ -170,7 +171,7 @@ class TicketsTest {
   void retriesOfAMissThatWaitsTakeNoRoomInTheQueue() {
     world.link(false);
     var retries =
-        IntStream.range(0, 2 * BatchingDesk.MAX_QUEUED)
+        IntStream.range(0, 2 * BatchingIssuer.MAX_QUEUED)
             .mapToObj(i -> mars.desk.issue(host(i % 2), Name.of("www.earth"), Type.A, false))
             .toList();
     assertThat(retries.stream().map(retry -> mars.replica.await(retry).id()).distinct()).hasSize(2);
@@ -252,7 +253,9 @@ class TicketsTest {
     String second = mars.ask(host(1), "none.earth", true);
     assertThat(mars.isAnswered(second)).isFalse();
     world.settle();
-    assertThat(mars.inbox(host(1))).extracting(Counter.Slip::id).containsExactly(first, second);
+    assertThat(mars.inbox(host(1)))
+        .extracting(TicketReader.Slip::id)
+        .containsExactly(first, second);
     assertThat(mars.partials.requestsSent()).isEqualTo(2);
   }
 
@@ -333,7 +336,7 @@ class TicketsTest {
     assertThat(mars.inbox(host(1))).isEmpty();
     assertThat(mars.inbox(host(2))).isEmpty();
     assertThat(mars.inbox(new Requester(host(3).address(), "10.0.0.2")))
-        .extracting(Counter.Slip::id)
+        .extracting(TicketReader.Slip::id)
         .containsExactly(id);
   }
 
@@ -373,7 +376,9 @@ class TicketsTest {
     world.settle();
     String second = mars.ask("dome.luna");
     world.settle();
-    assertThat(mars.inbox(host(1))).extracting(Counter.Slip::id).containsExactly(first, second);
+    assertThat(mars.inbox(host(1)))
+        .extracting(TicketReader.Slip::id)
+        .containsExactly(first, second);
     assertThat(mars.slip(first).seq()).isOne();
 
     world.skippedMs = Tickets.KEEP_ANSWERED_MS + 60_000;
@@ -395,7 +400,7 @@ class TicketsTest {
     String later = old.ask("b.earth");
     world.link(true);
     world.settle();
-    assertThat(old.inbox(host(1))).extracting(Counter.Slip::id).containsOnly(id, later);
+    assertThat(old.inbox(host(1))).extracting(TicketReader.Slip::id).containsOnly(id, later);
   }
 
   @Test
@@ -409,7 +414,7 @@ class TicketsTest {
     world.settle();
     old.replica.upgrade();
     world.settle();
-    assertThat(old.inbox(host(1))).extracting(Counter.Slip::id).containsOnly(id);
+    assertThat(old.inbox(host(1))).extracting(TicketReader.Slip::id).containsOnly(id);
 
     world.skippedMs += Tickets.KEEP_ANSWERED_MS;
     old.replica

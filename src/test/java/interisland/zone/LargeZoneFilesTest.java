@@ -3,10 +3,10 @@ package interisland.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.codec.MalformedException;
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Folders;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.store.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.jimfs.Jimfs;
-import interisland.codec.ByteWriter;
-import interisland.codec.MalformedException;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;

@@ -1,2 +1,0 @@
-/** Who may look up, update, transfer and administer. */
-package interisland.access;

@@ -1,5 +1,0 @@
-/** Everyday administration over HTTP: zones, feeds, parties, keys and the contact plan. */
-@NullMarked
-package interisland.admin;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,111 @@
+package interisland.base.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Builds a compact binary value. Fixed-width integers are big-endian, so they sort as keys. */
+public final class ByteWriter {
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  /** Starts with room for this many bytes. */
+  public ByteWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
+
+  public ByteWriter u8(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter u16(int value) {
+    return u8(value >>> 8).u8(value);
+  }
+
+  public ByteWriter u32(int value) {
+    return u16(value >>> 16).u16(value);
+  }
+
+  public ByteWriter u64(long value) {
+    return u32((int) (value >>> 32)).u32((int) value);
+  }
+
+  /** Unsigned LEB128. */
+  public ByteWriter varint(long value) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      u8((int) rest | 0x80);
+    }
+    return u8((int) rest);
+  }
+
+  public ByteWriter raw(byte[] value) {
+    return raw(value, 0, value.length);
+  }
+
+  public ByteWriter raw(byte[] value, int offset, int length) {
+    reserve(length);
+    System.arraycopy(value, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  /** The length, then the bytes. */
+  public ByteWriter sized(byte[] value) {
+    return varint(value.length).raw(value);
+  }
+
+  public ByteWriter sized(byte[] value, int offset, int length) {
+    return varint(length).raw(value, offset, length);
+  }
+
+  public ByteWriter text(String value) {
+    return sized(value.getBytes(UTF_8));
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Holds what was written, from its start. A later write may go to another array. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** Adds bytes that the caller is to fill in, and returns where they start in {@link #array}. */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** As {@link #toBytes}, for a writer that is not used again. A large last part is not copied. */
+  public byte[] finish() {
+    return size == bytes.length ? bytes : toBytes();
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - size) {
+      grow(more);
+    }
+  }
+
+  /** Apart, so that the compiler does not copy it into every write. */
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
+  }
+}

@@ -1,0 +1,2 @@
+/** Values as bytes, for disks and links. */
+package interisland.base.codec;

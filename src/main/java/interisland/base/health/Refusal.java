@@ -1,0 +1,46 @@
+package interisland.base.health;
+
+/**
+ * A request that is turned down, with a message for the person who made it. Whoever throws it has
+ * changed nothing.
+ */
+public final class Refusal extends RuntimeException {
+  /** Each interface maps these to its own codes. */
+  public enum Reason {
+    /** The request is wrong in itself. */
+    INVALID,
+    /** It names something that is not here. */
+    NOT_FOUND,
+    /** The caller may not do this. */
+    FORBIDDEN,
+    /** It does not fit the present state. */
+    CONFLICT,
+    /** It is larger than a stated limit. */
+    TOO_LARGE,
+    /** The caller, or a queue, is past a stated limit. */
+    TOO_MANY,
+    DISK_FULL,
+    /** This node cannot act now, and another may. */
+    UNAVAILABLE
+  }
+
+  private final Reason reason;
+
+  public Refusal(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  public static Refusal invalid(String message) {
+    return new Refusal(Reason.INVALID, message);
+  }
+
+  public Reason reason() {
+    return reason;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

@@ -1,0 +1,73 @@
+package interisland.base.health;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+
+/**
+ * Alarms of one kind, for exchanges with other islands that have made no progress for three planned
+ * round trips. A blackout that the plan shows raises none. One loop owns it.
+ */
+public final class Stalls {
+  private static final int ROUND_TRIPS = 3;
+  private static final long MARGIN_MS = 20_000;
+
+  /** So that a skip of the clock, which leaves no time for progress, raises nothing. */
+  private static final long OVERDUE_REAL_NANOS = 30_000_000_000L;
+
+  private static final class Watch {
+    final long progress;
+    final long since;
+    OptionalLong overdueFromNanos = OptionalLong.empty();
+
+    Watch(long progress, long since) {
+      this.progress = progress;
+      this.since = since;
+    }
+  }
+
+  private final Alarms alarms;
+  private final String kind;
+  private final Map<String, Watch> watches = new HashMap<>();
+
+  public Stalls(Alarms alarms, String kind) {
+    this.alarms = alarms;
+    this.kind = kind;
+  }
+
+  /**
+   * Looks at an exchange that waits for something.
+   *
+   * @param progress any number that changes when it gets on
+   * @param roundTrip when, by the plan, the answer to what is sent at a mission time is back
+   */
+  public void waiting(
+      String subject,
+      long progress,
+      long now,
+      long nanos,
+      LongFunction<OptionalLong> roundTrip,
+      String cause) {
+    Watch watch = watches.get(subject);
+    if (watch == null || watch.progress != progress || watch.since > now) {
+      done(subject);
+      watches.put(subject, new Watch(progress, now));
+    } else if (watch.overdueFromNanos.isEmpty()) {
+      long due = watch.since;
+      for (int trip = 0; trip < ROUND_TRIPS && due < now; trip++) {
+        due = roundTrip.apply(due + MARGIN_MS).orElse(now);
+      }
+      watch.overdueFromNanos = due < now ? OptionalLong.of(nanos) : OptionalLong.empty();
+    } else if (nanos - watch.overdueFromNanos.getAsLong() >= OVERDUE_REAL_NANOS) {
+      alarms.raise(kind, subject, cause);
+    }
+  }
+
+  /** The exchange waits for nothing. */
+  public void done(String subject) {
+    if (watches.remove(subject) != null) {
+      alarms.clear(kind, subject);
+    }
+  }
+}

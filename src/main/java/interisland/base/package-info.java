@@ -1,0 +1,2 @@
+/** Plumbing that knows nothing of DNS or of islands. */
+package interisland.base;

@@ -1,0 +1,53 @@
+package interisland.base.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data folder. Reach its files through {@link #root}, which may be a simulated file
+ * system.
+ */
+public interface Disk {
+  Path root();
+
+  /** Opens or creates a store whose synced writes survive a crash. */
+  Store open(Path folder);
+
+  /**
+   * Opens a scratch store in {@code working}, replacing any there: empty, or a copy of a saved one.
+   */
+  Store openCopy(@Nullable Path saved, Path working);
+
+  long freeBytes();
+
+  /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
+  default void sync(Path path) {
+    Folders.sync(path);
+  }
+
+  /**
+   * Writes into a file, which it creates if need be, and returns once those bytes are durable. Over
+   * bytes that were written before, that changes no metadata, and so is the cheapest sync.
+   */
+  default void overwrite(Path file, long position, byte[] bytes) {
+    try (FileChannel channel = Folders.openSynced(file)) {
+      Folders.write(channel, position, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What the file system knows a file by, and no copy of the file can have. */
+  default String identity(Path file) {
+    try {
+      return new TreeMap<>(Files.readAttributes(file, "unix:ino,ctime")).toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

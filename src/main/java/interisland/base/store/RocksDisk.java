@@ -1,0 +1,126 @@
+package interisland.base.store;
+
+import interisland.base.health.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A data folder on a real disk, with RocksDB stores. One process at a time may have it open. */
+public final class RocksDisk implements Disk, AutoCloseable {
+  private final Path root;
+  private final FileChannel lock;
+  private final Map<Path, FileChannel> overwritten = new ConcurrentHashMap<>();
+
+  /** Creates the folder if need be. If it is in use, refuses with CONFLICT. */
+  public RocksDisk(Path root) {
+    this.root = Folders.create(root.toAbsolutePath());
+    try {
+      keepPrivate(this.root);
+      lock =
+          FileChannel.open(
+              this.root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (tryLock() == null) {
+        lock.close();
+        throw new Refusal(Refusal.Reason.CONFLICT, this.root + " is in use by a running node");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The folder holds private keys, and its node must be able to write all that is in it. */
+  private static void keepPrivate(Path folder) throws IOException {
+    Path lockFile = folder.resolve("lock");
+    String owner = Files.getOwner(Files.exists(lockFile) ? lockFile : folder).getName();
+    String user = System.getProperty("user.name");
+    if (user.equals("root") && !owner.equals(user)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "%s belongs to %s, who could not use files that root writes there. Put `runuser -u %2$s --` before the command"
+              .formatted(folder, owner));
+    }
+    Set<PosixFilePermission> mode = Files.getPosixFilePermissions(folder);
+    if (Files.getOwner(folder).getName().equals(user)
+        && mode.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+      Files.setPosixFilePermissions(folder, mode);
+    }
+  }
+
+  @Override
+  public Path root() {
+    return root;
+  }
+
+  @Override
+  public Store open(Path folder) {
+    RocksSettings.loadLibrary(root.resolve("native"));
+    return RocksStore.durable(Folders.create(folder), RocksSettings.durable());
+  }
+
+  @Override
+  public Store openCopy(@Nullable Path saved, Path working) {
+    RocksSettings.loadLibrary(root.resolve("native"));
+    Folders.delete(working);
+    Folders.create(working);
+    if (saved != null) {
+      try {
+        boolean sameDisk =
+            Files.getAttribute(saved, "unix:dev").equals(Files.getAttribute(working, "unix:dev"));
+        for (Path file : Folders.list(saved)) {
+          Path copy = working.resolve(file.getFileName());
+          if (sameDisk && RocksStore.isTable(file.toString())) {
+            Files.createLink(copy, file);
+          } else {
+            Files.copy(file, copy);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return new RocksStore(working, RocksSettings.scratch());
+  }
+
+  /** The file stays open. */
+  @Override
+  public void overwrite(Path file, long position, byte[] bytes) {
+    Folders.write(overwritten.computeIfAbsent(file, Folders::openSynced), position, bytes);
+  }
+
+  @Override
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  /** Releases the folder. Close its stores first. */
+  @Override
+  public void close() {
+    try {
+      lock.close();
+      for (FileChannel file : overwritten.values()) {
+        file.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable FileLock tryLock() throws IOException {
+    try {
+      return lock.tryLock();
+    } catch (OverlappingFileLockException e) {
+      return null;
+    }
+  }
+}

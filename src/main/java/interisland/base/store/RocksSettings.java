@@ -1,0 +1,138 @@
+package interisland.base.store;
+
+import com.github.luben.zstd.util.Native;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WALRecoveryMode;
+
+/**
+ * RocksDB's settings. Memory is bounded whatever the stores hold: a few small write buffers each,
+ * and one cache for the process, through which indexes and filters are paged like the data.
+ */
+final class RocksSettings {
+  private static final long MIB = 1 << 20;
+  private static final int LARGE_VALUE_BYTES = 4 << 10;
+
+  /** Created on first use, after the library has loaded, and kept for the life of the process. */
+  private static final class Shared {
+    static final Cache CACHE = new LRUCache(16 * MIB, 2, false, 0.5);
+    static final BloomFilter FILTER = new BloomFilter(10);
+  }
+
+  private static boolean loaded;
+
+  private RocksSettings() {}
+
+  /**
+   * Loads RocksDB's and zstd's native libraries through copies in the folder, which last only until
+   * they are mapped. Left alone, zstd would use the temporary folder, and only when first needed.
+   */
+  static synchronized void loadLibrary(Path folder) {
+    if (loaded) {
+      return;
+    }
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(Folders.create(folder).toString());
+      RocksDB.loadLibrary();
+      Native.load(folder.toFile());
+      loaded = true;
+    } catch (UnsatisfiedLinkError e) {
+      throw new UncheckedIOException(
+          new IOException(
+              "cannot execute a library in %s. Is it mounted noexec? (%s)"
+                  .formatted(folder, e.getMessage()),
+              e));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  /** For logs and queues: written once, in order, and soon deleted. */
+  static Options durable() {
+    // Each write-ahead file says where the one before it ended, so that a gap between them shows.
+    Properties linked = new Properties();
+    linked.setProperty("track_and_verify_wals", "true");
+    try (DBOptions database = DBOptions.getDBOptionsFromProps(linked);
+        ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+      return common(new Options(database, family), tables())
+          .setWriteBufferSize(4 * MIB)
+          .setCompressionType(CompressionType.NO_COMPRESSION);
+    }
+  }
+
+  /** For replicated state: random keys, many of them looked up and not found. */
+  static Options scratch() {
+    return common(new Options(), tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
+        .setWriteBufferSize(8 * MIB)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.03)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Blocks of history are written once, beside the tables, and compaction passes them by.
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(LARGE_VALUE_BYTES)
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobFileSize(32 * MIB)
+        // Each compaction rewrites this share of them, so that a few live values pin no old files.
+        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionAgeCutoff(0.03);
+  }
+
+  private static BlockBasedTableConfig tables() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(Shared.CACHE)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinL0FilterAndIndexBlocksInCache(true)
+        .setPinTopLevelIndexAndFilter(true);
+  }
+
+  private static Options common(Options options, BlockBasedTableConfig tables) {
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    return options
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tables)
+        .setMaxWriteBufferNumber(3)
+        .setArenaBlockSize(256 << 10)
+        .setMemtableMaxRangeDeletions(1000)
+        // Writes gather in a buffer, so that a put costs no system call.
+        .setManualWalFlush(true)
+        // The default would silently drop all that follows a damaged record.
+        .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+        .setAllowFAllocate(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setAvoidUnnecessaryBlockingIO(true)
+        // Small steps of write-back keep the log's syncs from queueing behind a whole table.
+        .setBytesPerSync(MIB)
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60)
+        .setMaxBytesForLevelBase(64 * MIB)
+        .setTargetFileSizeBase(32 * MIB)
+        .setCompactionReadaheadSize(256 << 10)
+        .setMaxOpenFiles(512)
+        .setMaxFileOpeningThreads(1)
+        .setMaxManifestFileSize(MIB)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(MIB)
+        .setKeepLogFileNum(2);
+  }
+}

@@ -1,0 +1,319 @@
+package interisland.base.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.LogFile;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A store on RocksDB. A call after {@link #close} fails, and never reaches freed memory. */
+final class RocksStore implements Store {
+  private interface Action {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+
+  private final Path folder;
+  private final Options options;
+  private final RocksDB database;
+  private final WriteOptions writes = new WriteOptions();
+  private final PendingWrites pending;
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+  private final List<KeyFilter> filters = new CopyOnWriteArrayList<>();
+  private @Nullable SyncMark mark;
+  private boolean closed;
+
+  RocksStore(Path folder, Options options) {
+    this.folder = folder;
+    this.options = options;
+    try {
+      database = RocksDB.open(options, folder.toString());
+      pending = new PendingWrites(database, writes);
+    } catch (RocksDBException e) {
+      options.close();
+      writes.close();
+      throw failure(e);
+    }
+  }
+
+  /**
+   * Opens a store that keeps what was synced. It reads the write-ahead files up to the first fault
+   * or gap in them, and is damaged if that comes before its mark.
+   */
+  static RocksStore durable(Path folder, Options options) {
+    RocksStore store = null;
+    try {
+      long synced = SyncMark.read(folder);
+      store =
+          new RocksStore(
+              folder,
+              synced < 0
+                  ? options
+                  : options.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery));
+      long found = store.database.getLatestSequenceNumber();
+      if (found < synced) {
+        throw new IOException("only %d of %d synced writes can be read".formatted(found, synced));
+      }
+      store.mark = new SyncMark(folder, found);
+      return store;
+    } catch (IOException e) {
+      if (store != null) {
+        store.close();
+      }
+      throw new UncheckedIOException(folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Tables and files of large values never change, so copies of a store share them by hard links.
+   */
+  static boolean isTable(String file) {
+    return file.endsWith(".sst") || file.endsWith(".blob");
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    enter();
+    try {
+      PendingWrites.Write write = pending.get(key);
+      return write == null ? database.get(key) : write.value();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] probe(byte[] key) {
+    KeyFilter filter = filterOf(key);
+    if (filter == null) {
+      filter = new KeyFilter(this, Arrays.copyOf(key, KeyFilter.TABLE_BYTES), KeyFilter.WORDS);
+      filters.add(filter);
+    }
+    return filter.rulesOut(key, System.nanoTime()) ? null : get(key);
+  }
+
+  @Override
+  public byte @Nullable [] peek(byte[] key) {
+    KeyFilter filter = filterOf(key);
+    return filter != null && filter.rulesOut(key) ? null : get(key);
+  }
+
+  private @Nullable KeyFilter filterOf(byte[] key) {
+    for (KeyFilter filter : filters) {
+      if (filter.covers(key)) {
+        return filter;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    KeyFilter filter = filterOf(key);
+    if (filter != null) {
+      filter.add(key);
+    }
+    write(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    write(key, null);
+  }
+
+  private void write(byte[] key, byte @Nullable [] value) {
+    enter();
+    try {
+      pending.add(key, value);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      run(() -> pending.deleteRange(from, to));
+    }
+  }
+
+  @Override
+  public void redo(byte[] writes, int from, int to) {
+    filters.clear();
+    run(() -> pending.redo(writes, from, to));
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    runFlushed(
+        () -> {
+          try (Slice end = new Slice(to);
+              ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+              RocksIterator cursor = database.newIterator(bounded)) {
+            cursor.seek(from);
+            while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
+              cursor.next();
+            }
+            cursor.status();
+          }
+        });
+  }
+
+  @Override
+  public void sync() {
+    runFlushed(
+        () -> {
+          database.flushWal(true);
+          if (mark != null) {
+            mark.set(database.getLatestSequenceNumber());
+          }
+        });
+  }
+
+  @Override
+  public void saveTo(Path target) {
+    beginSave(target).run();
+  }
+
+  /**
+   * RocksDB's own checkpoint call would flush the write buffer on this thread. Instead we note how
+   * long its append-only files are now, and the task copies that much of them.
+   */
+  @Override
+  public Runnable beginSave(Path target) {
+    Map<String, Long> lengths = new TreeMap<>();
+    runFlushed(
+        () -> {
+          database.flushWal(false);
+          database.disableFileDeletions();
+          try {
+            // Tables first: a write-ahead file that is flushed in between is still listed after
+            // them.
+            RocksDB.LiveFiles live = database.getLiveFiles(false);
+            for (String file : live.files) {
+              if (isTable(file) || file.startsWith("/MANIFEST")) {
+                lengths.put(file.substring(1), live.manifestFileSize);
+              }
+            }
+            for (LogFile file : database.getSortedWalFiles()) {
+              lengths.put(file.pathName().substring(1), file.sizeFileBytes());
+            }
+          } catch (RocksDBException e) {
+            database.enableFileDeletions();
+            throw e;
+          }
+        });
+    return () ->
+        run(
+            () -> {
+              try {
+                copyFiles(lengths, Folders.create(target));
+              } finally {
+                database.enableFileDeletions();
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    lifetime.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        try (var _ = mark) {
+          pending.flush();
+        } finally {
+          database.closeE();
+        }
+      }
+    } catch (RocksDBException | IOException e) {
+      LOG.debug("{} did not close cleanly; only unsynced writes are affected", folder, e);
+    } finally {
+      options.close();
+      writes.close();
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  private void copyFiles(Map<String, Long> lengths, Path target) throws IOException {
+    for (Map.Entry<String, Long> file : lengths.entrySet()) {
+      String name = file.getKey();
+      if (isTable(name)) {
+        Files.createLink(target.resolve(name), folder.resolve(name));
+        continue;
+      }
+      Files.copy(folder.resolve(name), target.resolve(name));
+      try (FileChannel copy = FileChannel.open(target.resolve(name), StandardOpenOption.WRITE)) {
+        copy.truncate(file.getValue()).force(true);
+      }
+      if (name.startsWith("MANIFEST")) {
+        Files.writeString(
+            target.resolve("CURRENT"),
+            name + "\n",
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.SYNC);
+      }
+    }
+    try (FileChannel directory = FileChannel.open(target)) {
+      directory.force(true);
+    }
+  }
+
+  private void runFlushed(Action action) {
+    run(
+        () -> {
+          pending.flush();
+          action.run();
+        });
+  }
+
+  private void run(Action action) {
+    enter();
+    try {
+      action.run();
+    } catch (RocksDBException | IOException e) {
+      throw failure(e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  /** Takes the read lock, unless it throws. */
+  private void enter() {
+    lifetime.readLock().lock();
+    if (closed) {
+      lifetime.readLock().unlock();
+      throw failure(new IOException("the store is closed"));
+    }
+  }
+
+  private UncheckedIOException failure(Exception cause) {
+    return new UncheckedIOException(folder + ": " + cause.getMessage(), new IOException(cause));
+  }
+}

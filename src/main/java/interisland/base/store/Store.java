@@ -1,0 +1,82 @@
+package interisland.base.store;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map of bytes (unsigned, lexicographic). One thread writes, and any may read. Writes
+ * are readable at once. A crash keeps all that came before the last {@link #sync} and some prefix
+ * of the rest. An array that goes in or comes out must not be changed afterwards. Disk failures are
+ * {@link java.io.UncheckedIOException}s.
+ */
+public interface Store extends AutoCloseable {
+  byte @Nullable [] get(byte[] key);
+
+  /**
+   * Like {@link #get}, for a key that is seldom there. Its first two bytes are its table, as {@link
+   * Keyspace#key} writes them. Only the writer may call.
+   */
+  default byte @Nullable [] probe(byte[] key) {
+    return get(key);
+  }
+
+  /**
+   * Like {@link #probe}, for any other thread. It may miss a write that is being made at the time.
+   */
+  default byte @Nullable [] peek(byte[] key) {
+    return get(key);
+  }
+
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Deletes from the first key up to, and not including, the second. */
+  void deleteRange(byte[] from, byte[] to);
+
+  /** Visits keys and values in order, up to and not including {@code to}, while it returns true. */
+  void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
+  /** Makes the {@link NotedWrites} that lie between two places in an array. */
+  default void redo(byte[] writes, int from, int to) {
+    NotedWrites.redoEach(writes, from, to, this);
+  }
+
+  void sync();
+
+  /** Writes a durable copy into a new folder, which {@link Disk#openCopy} opens. */
+  void saveTo(Path folder);
+
+  /**
+   * Like {@link #saveTo}, but only fixes what the copy holds. The task, which must be run, finishes
+   * it on any thread while writes go on.
+   */
+  default Runnable beginSave(Path folder) {
+    saveTo(folder);
+    return () -> {};
+  }
+
+  @Override
+  void close();
+
+  default void scanPrefix(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+    scan(prefix, after(prefix), visitor);
+  }
+
+  default void deletePrefix(byte[] prefix) {
+    deleteRange(prefix, after(prefix));
+  }
+
+  /** The first key above all that start with the prefix. */
+  static byte[] after(byte[] prefix) {
+    int last = prefix.length - 1;
+    while (prefix[last] == (byte) 0xff) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(prefix, last + 1);
+    end[last]++;
+    return end;
+  }
+}

@@ -1,0 +1,72 @@
+package interisland.base.time;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * What an island has agreed about time. Mission time is elapsed time plus an offset, which holds
+ * all that no running gateway saw pass: power cuts, and clocks that were set.
+ *
+ * @param elapsed see {@link MissionClock#elapsed}
+ * @param offset the highest that a majority of the clocks have reached, and at least the floor
+ * @param floor an offset that has stood for a day. Time does not go back past it without an order.
+ * @param offsetSince the elapsed time at which the offset last moved
+ * @param clocks each voter's own offset, as last reported
+ */
+public record AgreedTime(
+    long elapsed, long offset, long floor, long offsetSince, NavigableMap<String, Long> clocks) {
+  /** Clocks that differ by no more than this much real time agree. */
+  public static final long TOLERANCE_MS = 30_000;
+
+  public static final long SETTLES_AFTER_MS = Duration.ofDays(1).toMillis();
+
+  /**
+   * One gateway's clock at one moment.
+   *
+   * @param tolerance {@link #TOLERANCE_MS} in mission time
+   */
+  public record Reading(String node, long elapsed, long offset, long tolerance) {}
+
+  public static AgreedTime from(long elapsed) {
+    return new AgreedTime(elapsed, 0, 0, elapsed, new TreeMap<>());
+  }
+
+  public AgreedTime after(Reading reading, List<String> voters) {
+    if (reading.elapsed < elapsed - reading.tolerance) {
+      return this;
+    }
+    // This gateway saw time pass that the others did not, and that their offsets stood in for.
+    boolean leaps = reading.elapsed > elapsed + reading.tolerance;
+    NavigableMap<String, Long> known = leaps ? new TreeMap<>() : new TreeMap<>(clocks);
+    known.put(reading.node, reading.offset);
+    known.keySet().retainAll(voters);
+    long held = leaps ? Math.min(offset, reading.offset) : offset;
+    long next = Math.max(floor, reachedByMajority(known, voters).orElse(held));
+    long now = Math.max(elapsed, reading.elapsed);
+    long since = Math.abs(next - offset) > reading.tolerance ? now : offsetSince;
+    boolean settles = now - since >= SETTLES_AFTER_MS && next > floor + reading.tolerance;
+    return new AgreedTime(now, next, settles ? next : floor, since, known);
+  }
+
+  /** Takes the majority's clocks as right, even if they have gone back. */
+  public AgreedTime accepted(List<String> voters) {
+    long next = reachedByMajority(clocks, voters).orElse(offset);
+    return new AgreedTime(elapsed, next, next, elapsed, clocks);
+  }
+
+  private static OptionalLong reachedByMajority(
+      NavigableMap<String, Long> clocks, List<String> voters) {
+    return voters.stream()
+        .map(clocks::get)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.reverseOrder())
+        .skip(voters.size() / 2)
+        .mapToLong(Long::longValue)
+        .findFirst();
+  }
+}

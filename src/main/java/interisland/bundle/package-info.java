@@ -1,2 +1,0 @@
-/** The wire format of the Bundle Protocol, version 7. */
-package interisland.bundle;

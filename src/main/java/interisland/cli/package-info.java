@@ -1,2 +1,0 @@
-/** The interisland command, with a class for each subcommand. */
-package interisland.cli;

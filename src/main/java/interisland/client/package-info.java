@@ -1,2 +1,0 @@
-/** Calls an island's HTTP interface, failing over between its nodes. */
-package interisland.client;

@@ -1,0 +1,272 @@
+package interisland.cluster.fence;
+
+import interisland.base.codec.Sha256;
+import interisland.base.time.Loop;
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read fence: a quorum register over log positions, by which no read on any node of an island
+ * sees an older view than a read that ended before it began. It needs no leader, and trusts no
+ * clock. See docs/fence.md.
+ *
+ * <p>Any thread may call, except as noted. Futures end on the fence's loop, which should not be the
+ * state loop.
+ */
+public final class Fence implements Views {
+  /** The largest query or answer that may be passed between nodes. */
+  public static final int MAX_PASSED_BYTES = 8192;
+
+  private static final long BEAT_MS = 100;
+  private static final long RECHECK_MS = 10;
+
+  private final Loop loop;
+  private final FenceNetwork network;
+  private final RandomGenerator random;
+  private final Register register;
+  private final FenceCodec receivingWire;
+  private final AtomicBoolean stepQueued = new AtomicBoolean();
+  private final long beatChannel;
+  private volatile long beats;
+  private volatile Consumer<List<PassedQuery>> answerer =
+      queries -> queries.forEach(PassedQuery::fail);
+
+  // The loop owns these.
+  private final FenceCodec wire;
+  private final Reads reads;
+  private final Passing passing;
+  private final DatagramPacker answers;
+  private long announced;
+  private boolean recheckSet;
+
+  /** The randomness must differ at each start, as it is what makes an old reply worthless. */
+  public Fence(String self, Loop loop, FenceNetwork network, RandomGenerator random) {
+    this.loop = loop;
+    this.network = network;
+    this.random = random;
+    this.register = new Register(self, loop::nanos, this::wake);
+    this.receivingWire = new FenceCodec(register);
+    this.wire = new FenceCodec(register);
+    this.beatChannel = random.nextLong();
+    this.reads = new Reads(register, loop, network, random.nextLong());
+    this.passing =
+        new Passing(
+            register,
+            loop,
+            new DatagramPacker(FenceMessage.Kind.QUERIES, loop, network, wire),
+            random.nextLong());
+    this.answers = new DatagramPacker(FenceMessage.Kind.ANSWERS, loop, network, wire);
+    loop.repeat(BEAT_MS, this::beat);
+  }
+
+  /** Takes each new view, in order, from the state loop. */
+  public void publish(View view) {
+    register.add(view);
+  }
+
+  /**
+   * Lets the node count in rounds and answer, with the last view published as its floor. Call it on
+   * the state loop once a Raft read, begun after this process started, has ended. Call it again to
+   * change the secret.
+   *
+   * @param secret known to the island's nodes alone
+   * @param founding differs between any two histories of log positions that share the secret
+   */
+  public void join(byte[] secret, String founding) {
+    register.join(
+        Sha256.newHmac(secret).doFinal(("fence " + founding).getBytes(StandardCharsets.UTF_8)));
+    loop.execute(() -> register.peers().forEach(this::ping));
+  }
+
+  /** Rounds for a thread that sends from, and receives on, a socket of its own. */
+  public synchronized Rounds newRounds(FenceNetwork socket, Rounds.Listener listener) {
+    return new Rounds(register, socket, random.nextLong(), listener);
+  }
+
+  /**
+   * Takes a datagram from the peer port, on one thread at a time.
+   *
+   * @return the reply to send to where it came from, if any
+   */
+  public byte @Nullable [] receive(byte[] datagram) {
+    FenceMessage message = register.offer() == null ? null : receivingWire.read(datagram);
+    if (message == null) {
+      return null;
+    }
+    FencePeer peer = register.hear(message);
+    switch (message.kind()) {
+      case PROBE -> {
+        if (peer != null && !peer.responsive() && message.position() == 0) {
+          loop.execute(() -> greet(peer));
+        }
+        long floor = register.raise(message.position());
+        return receivingWire.write(
+            FenceMessage.Kind.FLOOR,
+            message.channel(),
+            message.number(),
+            floor,
+            FenceMessage.NO_BODY);
+      }
+      case FLOOR -> {
+        if (message.channel() != beatChannel) {
+          loop.execute(() -> reads.receive(message));
+        } else if (peer != null && beats - message.number() <= 2) {
+          register.compare(message.position());
+          peer.replied();
+        }
+      }
+      case QUERIES -> {
+        if (peer != null) {
+          loop.execute(() -> answerFor(peer, message));
+        }
+      }
+      case ANSWERS -> loop.execute(() -> passing.receive(message));
+      case BUILT -> {}
+    }
+    return null;
+  }
+
+  @Override
+  public CompletableFuture<View> readAtLeast(long position) {
+    return submit(position, false).thenApply(Optional::orElseThrow);
+  }
+
+  /** As {@link #read}, but empty if the node is left behind: then {@link #pass} the query. */
+  public CompletableFuture<Optional<View>> readPromptly() {
+    if (!mayAnswer()) {
+      return CompletableFuture.failedFuture(Reads.noMajority());
+    }
+    return register.leftBehind(loop.nanos())
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : submit(0, true);
+  }
+
+  /** Has a peer answer queries. Those that none answers soon fail. */
+  public void pass(List<PassedQuery> queries) {
+    loop.execute(() -> passing.pass(queries));
+  }
+
+  /** Sets what answers the queries that peers pass here. It is called on the loop. */
+  public void answerPassed(Consumer<List<PassedQuery>> answerer) {
+    this.answerer = answerer;
+  }
+
+  @Override
+  public View latest() {
+    return register.latest();
+  }
+
+  /**
+   * Not before a node has once caught up, as passing its queries on would take the CPU that it
+   * needs for that. It counts in rounds meanwhile, and serves the reads that can wait.
+   */
+  @Override
+  public boolean mayAnswer() {
+    return register.mayAnswer() && !register.catchingUp();
+  }
+
+  private CompletableFuture<Optional<View>> submit(long position, boolean prompt) {
+    if (!register.mayAnswer()) {
+      return CompletableFuture.failedFuture(Reads.noMajority());
+    }
+    Reads.Read read = new Reads.Read(position, prompt, loop.nanos(), new CompletableFuture<>());
+    loop.execute(() -> reads.add(read));
+    return read.result();
+  }
+
+  /** The answer goes to the peer's own address, so a replayed query tells its sender nothing. */
+  private void answerFor(FencePeer peer, FenceMessage message) {
+    List<PassedQuery> queries = new ArrayList<>();
+    for (DatagramPacker.Item item : DatagramPacker.unpack(message)) {
+      queries.add(
+          new PassedQuery(
+              item.bytes(),
+              answer -> {
+                byte[] sent = answer.length > MAX_PASSED_BYTES ? FenceMessage.NO_BODY : answer;
+                answers.add(peer, message.channel(), new DatagramPacker.Item(item.number(), sent));
+              }));
+    }
+    answerer.accept(queries);
+  }
+
+  private void wake() {
+    if (stepQueued.compareAndSet(false, true)) {
+      loop.execute(this::step);
+    }
+  }
+
+  private void step() {
+    stepQueued.set(false);
+    if (register.built() > announced) {
+      announced = register.built();
+      byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, 0, FenceMessage.NO_BODY);
+      for (FencePeer peer : register.peers()) {
+        if (peer.responsive()) {
+          network.send(peer.member.address(), note);
+        }
+      }
+    }
+    reads.step();
+    long offered = Objects.requireNonNull(register.offer()).view().position();
+    if (offered < announced && !recheckSet) {
+      recheckSet = true;
+      loop.schedule(RECHECK_MS, () -> recheck(offered));
+    }
+  }
+
+  /** An offer that has not moved may be waiting for a lost note, or for a peer that is overdue. */
+  private void recheck(long offeredBefore) {
+    recheckSet = false;
+    register.reconsider();
+    long offered = Objects.requireNonNull(register.offer()).view().position();
+    for (FencePeer peer : register.peers()) {
+      if (offered == offeredBefore && peer.responsive() && peer.built <= offered) {
+        ping(peer);
+      }
+    }
+    step();
+  }
+
+  @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
+  private void beat() {
+    Register.Offer offer = register.offer();
+    if (offer == null) {
+      return;
+    }
+    beats++;
+    for (FencePeer peer : register.peers()) {
+      if (peer.beat()) {
+        ping(peer);
+      }
+    }
+    if (offer.quorum().spansChange()) {
+      read(); // seals the change while the old members are still there
+    }
+    reads.expire();
+    passing.expire(loop.nanos());
+  }
+
+  /** Finds out at once that a silent peer is back, but at most once a beat. */
+  private void greet(FencePeer peer) {
+    if (peer.greetedAt != beats) {
+      peer.greetedAt = beats;
+      ping(peer);
+    }
+  }
+
+  private void ping(FencePeer peer) {
+    network.send(
+        peer.member.address(),
+        wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0, FenceMessage.NO_BODY));
+  }
+}

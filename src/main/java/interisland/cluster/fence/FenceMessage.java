@@ -1,0 +1,41 @@
+package interisland.cluster.fence;
+
+/**
+ * One datagram between an island's nodes.
+ *
+ * @param sender the {@link FencePeer#idOf} of the sending node
+ * @param channel chosen at random by the asker each time that it starts; a reply echoes it
+ * @param number counts the asker's requests on that channel; a reply echoes it
+ * @param position in a probe, the view's position; in a floor, the floor
+ * @param built the position of the sender's newest view
+ * @param sealed see {@link Register#sealed}
+ */
+record FenceMessage(
+    Kind kind,
+    long sender,
+    long channel,
+    long number,
+    long position,
+    long built,
+    long sealed,
+    byte[] body) {
+  static final byte[] NO_BODY = {};
+
+  /** What a message asks or tells. */
+  enum Kind {
+    /** Raise your floor to this position, and tell me your floor. */
+    PROBE(1),
+    FLOOR(2),
+    /** I have built a new view. It needs no reply. */
+    BUILT(3),
+    /** Answer these for me, as I am behind. The body is a {@link DatagramPacker}'s. */
+    QUERIES(6),
+    ANSWERS(7);
+
+    final byte code;
+
+    Kind(int code) {
+      this.code = (byte) code;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package interisland.cluster.fence;
+
+import interisland.cluster.raft.Member;
+import interisland.dns.Name;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What this node knows of another. Safety rests on none of it. Any thread may use it. */
+final class FencePeer {
+  /** Counted in beats, not time, so that a pause of this node condemns no other. */
+  private static final int SILENT_AFTER_BEATS = 6;
+
+  final Member member;
+  final long id;
+
+  /** The newest position that it has said it built. Written under the register's lock. */
+  volatile long built;
+
+  /** The beat in which it was last pinged out of turn. The fence loop owns it. */
+  long greetedAt = -1;
+
+  private final AtomicInteger quietBeats = new AtomicInteger();
+
+  FencePeer(Member member) {
+    this.member = member;
+    this.id = idOf(member.name());
+  }
+
+  static long idOf(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    return Name.hash(bytes, 0, bytes.length);
+  }
+
+  boolean responsive() {
+    return quietBeats.get() < SILENT_AFTER_BEATS;
+  }
+
+  void replied() {
+    if (quietBeats.get() != 0) {
+      quietBeats.set(0);
+    }
+  }
+
+  void giveUp() {
+    quietBeats.set(SILENT_AFTER_BEATS);
+  }
+
+  /** Counts a beat, and says whether the peer has not replied since the last one. */
+  boolean beat() {
+    return quietBeats.getAndUpdate(beats -> Math.min(beats + 1, SILENT_AFTER_BEATS)) > 0;
+  }
+}

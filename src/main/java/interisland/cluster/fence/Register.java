@@ -1,0 +1,298 @@
+package interisland.cluster.fence;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.View;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part of the quorum register: its floor, the views that it has built, and the one that
+ * its rounds offer. Any thread may call; while nothing changes, no call takes the lock.
+ *
+ * <p>The floor and the offer never go down. The offer is at or above the floor unless the node has
+ * yet to build such a view. Which view is offered is otherwise a matter of speed, not of safety.
+ */
+final class Register {
+  /** How far a peer may lag in building views before the others go on without it. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * How far it may lag while no read awaits a later view. A node that is left behind serves nobody,
+   * and is left behind when the island is busiest.
+   */
+  private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** How long the floor may be above the newest view before queries go to a peer. */
+  private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A starting node that trails its peers by less has caught up. They may never wait for it. */
+  private static final long NEARLY_LEVEL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int MAX_VIEWS = 4096;
+  private static final long NOT_BEHIND = Long.MIN_VALUE;
+
+  record Offer(View view, Quorum quorum) {}
+
+  private record Change(long position, List<Member> before) {}
+
+  final long selfId;
+
+  private final String self;
+  private final LongSupplier clock;
+  private final Runnable moved;
+  private final NavigableMap<Long, View> views = new TreeMap<>();
+  private final Overdue overdue = new Overdue(PATIENCE_NANOS);
+  private final Overdue longOverdue = new Overdue(LONG_PATIENCE_NANOS);
+  private final Overdue earlierFloor = new Overdue(NEARLY_LEVEL_NANOS);
+  private final Deque<Change> unsealed = new ArrayDeque<>();
+  private List<List<Member>> offeredEarlier = List.of();
+  private boolean compared;
+
+  private volatile @Nullable View latest;
+  private volatile @Nullable Offer offer;
+  private volatile List<FencePeer> peers = List.of();
+  private volatile byte[] key = {};
+  private volatile long floor;
+  private volatile long awaited;
+  private volatile long sealed;
+  private volatile long behindSince = NOT_BEHIND;
+  private volatile boolean caughtUp;
+
+  /** The task runs, under the lock, when there is a new view or a new offer. */
+  Register(String self, LongSupplier clock, Runnable moved) {
+    this.self = self;
+    this.selfId = FencePeer.idOf(self);
+    this.clock = clock;
+    this.moved = moved;
+  }
+
+  synchronized void add(View view) {
+    View before = latest;
+    if (offer == null || before == null) {
+      latest = view;
+      return;
+    }
+    if (view.position() <= before.position()) {
+      return;
+    }
+    latest = view;
+    views.put(view.position(), view);
+    overdue.add(view.position(), clock.getAsLong());
+    longOverdue.add(view.position(), clock.getAsLong());
+    if (views.size() > MAX_VIEWS) {
+      views.pollFirstEntry();
+    }
+    if (!view.voters().equals(before.voters())) {
+      unsealed.add(new Change(view.position(), before.voters()));
+      view.voters().stream().filter(member -> !member.name().equals(self)).forEach(this::peer);
+    }
+    reconsider();
+    moved.run();
+  }
+
+  synchronized void join(byte[] islandKey) {
+    View view = latest();
+    key = islandKey;
+    if (offer != null) {
+      raise(view.position());
+      return;
+    }
+    floor = view.position();
+    sealed = view.position();
+    views.put(view.position(), view);
+    Quorum quorum = new Quorum(self, view.voters(), List.of(), this::peer);
+    peers.forEach(FencePeer::giveUp);
+    offer = new Offer(view, quorum);
+  }
+
+  /** Raises the floor to at least a position, and returns the floor. */
+  long raise(long position) {
+    if (position > floor) {
+      synchronized (this) {
+        floor = Math.max(floor, position);
+        reconsider();
+      }
+    }
+    return floor;
+  }
+
+  /** Notes that a read waits for a position to be offered. The fence loop calls it. */
+  void await(long position) {
+    if (position > awaited) {
+      awaited = position;
+    }
+  }
+
+  /** Takes the floor that a peer gave when pinged, by which a node knows that it has caught up. */
+  void compare(long peersFloor) {
+    raise(peersFloor);
+    if (!caughtUp) {
+      synchronized (this) {
+        compared = true;
+        earlierFloor.add(floor, clock.getAsLong());
+        reconsider();
+      }
+    }
+  }
+
+  /** Notes that the nodes of every membership replaced up to this position can no longer answer. */
+  void seal(long position) {
+    if (position > sealed) {
+      synchronized (this) {
+        sealed = Math.max(sealed, position);
+        reconsider();
+      }
+    }
+  }
+
+  /** Takes in what any message says of its sender. Returns the sender, if it is a peer. */
+  @Nullable FencePeer hear(FenceMessage message) {
+    seal(message.sealed());
+    for (FencePeer peer : peers) {
+      if (peer.id == message.sender()) {
+        if (message.built() > peer.built) {
+          synchronized (this) {
+            peer.built = Math.max(peer.built, message.built());
+            reconsider();
+          }
+        }
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  /** Moves the offer as far as the floor demands and the peers allow. */
+  synchronized void reconsider() {
+    Offer old = offer;
+    if (old == null) {
+      return;
+    }
+    long now = clock.getAsLong();
+    Map.Entry<Long, View> next = views.ceilingEntry(Math.max(floor, builtWidely(now)));
+    View view = next == null ? latest() : next.getValue();
+    views.headMap(view.position()).clear();
+    behindSince = floor <= built() ? NOT_BEHIND : behindSince == NOT_BEHIND ? now : behindSince;
+    if (compared && !caughtUp) {
+      long trailed = earlierFloor.at(now);
+      caughtUp = built() >= (trailed == 0 ? floor : trailed);
+    }
+
+    unsealed.removeIf(change -> change.position() <= sealed);
+    List<List<Member>> earlier =
+        unsealed.isEmpty()
+            ? List.of()
+            : unsealed.stream()
+                .filter(change -> change.position() <= view.position())
+                .map(Change::before)
+                .toList();
+    if (earlier.isEmpty()) {
+      sealed = Math.max(sealed, view.position());
+    }
+    if (!view.voters().equals(old.quorum().voters) || !earlier.equals(offeredEarlier)) {
+      offeredEarlier = earlier;
+      offer = new Offer(view, new Quorum(self, view.voters(), earlier, this::peer));
+      if (unsealed.isEmpty()) {
+        peers =
+            peers.stream().filter(peer -> isVoter(view, peer) || isVoter(latest(), peer)).toList();
+      }
+      moved.run();
+    } else if (view.position() != old.view().position()) {
+      offer = new Offer(view, old.quorum());
+      moved.run();
+    }
+  }
+
+  /** The highest position built by a majority, and by every peer that is worth waiting for. */
+  private long builtWidely(long now) {
+    long due = Math.max(longOverdue.at(now), Math.min(overdue.at(now), awaited));
+    List<Member> voters = latest().voters();
+    long[] positions = new long[voters.size()];
+    long slowest = built();
+    for (int i = 0; i < positions.length; i++) {
+      if (voters.get(i).name().equals(self)) {
+        positions[i] = built();
+      } else {
+        FencePeer peer = peer(voters.get(i));
+        positions[i] = peer.built;
+        if (peer.responsive() && peer.built >= due) {
+          slowest = Math.min(slowest, peer.built);
+        }
+      }
+    }
+    Arrays.sort(positions);
+    return positions.length == 0
+        ? slowest
+        : Math.min(slowest, positions[(positions.length - 1) / 2]);
+  }
+
+  private static boolean isVoter(View view, FencePeer peer) {
+    return view.voters().contains(peer.member);
+  }
+
+  private FencePeer peer(Member member) {
+    for (FencePeer peer : peers) {
+      if (peer.member.equals(member)) {
+        return peer;
+      }
+    }
+    FencePeer added = new FencePeer(member);
+    peers = Stream.concat(Stream.of(added), peers.stream()).toList();
+    return added;
+  }
+
+  /** Null until the node has joined. */
+  @Nullable Offer offer() {
+    return offer;
+  }
+
+  View latest() {
+    View view = latest;
+    if (view == null) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node is still starting");
+    }
+    return view;
+  }
+
+  long built() {
+    return latest().position();
+  }
+
+  /** A position up to which each replaced membership has been shut out by its nodes' floors. */
+  long sealed() {
+    return sealed;
+  }
+
+  byte[] key() {
+    return key;
+  }
+
+  List<FencePeer> peers() {
+    return peers;
+  }
+
+  boolean mayAnswer() {
+    Offer current = offer;
+    return current != null && current.quorum().withinReach();
+  }
+
+  /** Whether the node is behind, and has been ever since it started. */
+  boolean catchingUp() {
+    return !caughtUp && behindSince != NOT_BEHIND;
+  }
+
+  boolean leftBehind(long now) {
+    long since = behindSince;
+    return since != NOT_BEHIND && now - since >= BEHIND_NANOS;
+  }
+}

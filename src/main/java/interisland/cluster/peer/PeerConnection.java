@@ -1,0 +1,168 @@
+package interisland.cluster.peer;
+
+import interisland.base.health.Alarms;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to reach a peer. A sender writes a short message itself if nothing is ahead of it;
+ * the rest is queued for the thread that connects. When the connection fails or falls idle it ends,
+ * with what was queued, and the next message starts another.
+ */
+final class PeerConnection {
+  /** The framing's version, which a listener sends once it has accepted our certificate. */
+  static final int WELCOME = 1;
+
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+  private static final int MAX_QUEUED_MESSAGES = 4096;
+  private static final int SHORT_BYTES = 16 << 10;
+  private static final int RETRY_MS = 100;
+  private static final int REJECTED_RETRY_MS = 1000;
+
+  /** Unused for between one and two of these, it ends before the peer would give up on it. */
+  private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 3;
+
+  /** Time enough for a handshake between two busy machines that have just started. */
+  private static final long YOUNG_NANOS = 2_500_000_000L;
+
+  private static final String ALARM = "peer-credentials";
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+
+  private final String address;
+  private final long beganNanos = System.nanoTime();
+  private volatile boolean ended;
+
+  // Guarded by this.
+  private final Queue<byte[]> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private @Nullable TlsWriter writer;
+  private boolean sendersMayWrite;
+  private boolean used;
+  private boolean closed;
+
+  private PeerConnection(String address) {
+    this.address = address;
+  }
+
+  static PeerConnection start(String address, SSLContext tls, Alarms alarms) {
+    PeerConnection outbound = new PeerConnection(address);
+    Thread.ofPlatform().name("peer-out").daemon().start(() -> outbound.run(tls, alarms));
+    return outbound;
+  }
+
+  /** Never waits for the peer. */
+  synchronized void offer(byte[] message) {
+    used = true;
+    if (sendersMayWrite && writer != null && message.length <= SHORT_BYTES) {
+      try {
+        if (writer.write(message)) {
+          return;
+        }
+      } catch (IOException e) {
+        LOG.debug("a write to {} failed", address, e);
+        close();
+      }
+    } else if (!closed && queuedBytes < MAX_QUEUED_BYTES && queue.size() < MAX_QUEUED_MESSAGES) {
+      queue.add(message);
+      queuedBytes += message.length;
+    }
+    sendersMayWrite = false;
+    notifyAll();
+  }
+
+  void doubt() {
+    if (System.nanoTime() - beganNanos > YOUNG_NANOS) {
+      close();
+    }
+  }
+
+  boolean ended() {
+    return ended;
+  }
+
+  synchronized void close() {
+    closed = true;
+    sendersMayWrite = false;
+    queue.clear();
+    if (writer != null) {
+      writer.abort();
+    }
+    notifyAll();
+  }
+
+  private void run(SSLContext tls, Alarms alarms) {
+    try {
+      int pauseMs = converse(tls, alarms);
+      close();
+      Thread.sleep(pauseMs);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      ended = true;
+    }
+  }
+
+  /** Returns how long to wait before another attempt. */
+  private int converse(SSLContext tls, Alarms alarms) throws InterruptedException {
+    try (TlsWriter connection = new TlsWriter(tls)) {
+      synchronized (this) {
+        writer = connection;
+      }
+      URI where = URI.create("//" + address);
+      if (connection.connect(new InetSocketAddress(where.getHost(), where.getPort())) != WELCOME) {
+        throw new IOException("the peer did not welcome us");
+      }
+      alarms.clear(ALARM, address);
+      do {
+        connection.finish();
+        for (byte[] message; (message = next()) != null; connection.finish()) {
+          connection.write(message);
+        }
+      } while (awaitWork());
+      return 0;
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.debug("connection to {} ended", address, e);
+      if (e instanceof SSLHandshakeException) {
+        alarms.raise(
+            ALARM,
+            address,
+            "the TLS handshake failed ("
+                + e.getMessage()
+                + "); give both nodes the island's peer credentials");
+        return REJECTED_RETRY_MS;
+      }
+      if (e instanceof ConnectException) {
+        alarms.clear(ALARM, address);
+      }
+      return RETRY_MS;
+    }
+  }
+
+  private synchronized byte @Nullable [] next() {
+    byte[] message = queue.poll();
+    queuedBytes -= message == null ? 0 : message.length;
+    return message;
+  }
+
+  /** Leaves the writer to the senders until they need this thread. False if it should end. */
+  private synchronized boolean awaitWork() throws InterruptedException {
+    sendersMayWrite = queue.isEmpty() && !closed;
+    while (sendersMayWrite) {
+      used = false;
+      wait(IDLE_MS);
+      if (!used) {
+        close();
+      }
+    }
+    return !closed;
+  }
+}

@@ -1,0 +1,93 @@
+package interisland.cluster.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.base.codec.Pem;
+import interisland.base.health.Refusal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * What a node shows its peers, and whom it accepts as one. Each value is PEM text.
+ *
+ * @param certificate this node's certificate, then any intermediate ones
+ * @param privateKey its PKCS #8 key, which is secret
+ * @param trusted the certificates that a peer's must be, or be signed by
+ */
+public record PeerCredentials(String certificate, String privateKey, String trusted) {
+  /** Makes one set, which all the nodes of an island share. It never expires. */
+  public static PeerCredentials generate(String island) {
+    try {
+      KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+      String certificate = Pem.format("CERTIFICATE", SelfSigned.certificate(island, keys));
+      return new PeerCredentials(
+          certificate, Pem.format("PRIVATE KEY", keys.getPrivate().getEncoded()), certificate);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** A TLS context for both ends of a connection. Unusable values are refused as INVALID. */
+  public SSLContext context() {
+    try {
+      Certificate[] chain = certificates(certificate);
+      byte[] encoded =
+          Base64.getMimeDecoder().decode(privateKey.replaceAll("-----[A-Z ]+-----", ""));
+      PrivateKey key =
+          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
+              .generatePrivate(new PKCS8EncodedKeySpec(encoded));
+      // The store stays in memory, so PKCS #12's slow password hashing would protect nothing.
+      KeyStore store = KeyStore.getInstance("JKS");
+      store.load(null, null);
+      store.setKeyEntry("self", key, new char[0], chain);
+      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+      keys.init(store, new char[0]);
+
+      KeyStore anchors = KeyStore.getInstance("JKS");
+      anchors.load(null, null);
+      for (Certificate anchor : certificates(trusted)) {
+        anchors.setCertificateEntry("anchor-" + anchors.size(), anchor);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(anchors);
+
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          "the peer certificate or key is not valid PEM: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "PeerCredentials[secret]";
+  }
+
+  private static Certificate[] certificates(String pem) throws CertificateException {
+    Certificate[] all =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
+            .toArray(Certificate[]::new);
+    if (all.length == 0) {
+      throw new CertificateException("no certificate found");
+    }
+    return all;
+  }
+}

@@ -1,0 +1,150 @@
+package interisland.cluster.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A folder that holds the replicated state at one position. It never changes once sealed. */
+record Checkpoint(Path folder, Manifest manifest) {
+  static final String STORE = "store";
+  private static final String MANIFEST = "manifest";
+  private static final long LARGE_BYTES = 1 << 20;
+
+  /** Reads the manifest alone. */
+  static Checkpoint read(Path folder) {
+    try {
+      return new Checkpoint(folder, Manifest.decode(Files.readAllBytes(folder.resolve(MANIFEST))));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + folder.resolve(MANIFEST), e);
+    }
+  }
+
+  /**
+   * Lists the folder's files in a manifest, reading only those not shared with the previous one.
+   */
+  static Checkpoint seal(
+      Disk disk, Path folder, long cluster, Mark mark, @Nullable Checkpoint previous) {
+    Map<String, Manifest.File> before = new HashMap<>();
+    if (previous != null) {
+      previous.manifest.files().forEach(file -> before.put(file.path(), file));
+    }
+    List<Manifest.File> files = new ArrayList<>();
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path file : all.filter(Files::isRegularFile).sorted().toList()) {
+        String path = folder.relativize(file).toString();
+        Manifest.File old = before.get(path);
+        if (previous != null && old != null && isSameFile(file, previous.folder.resolve(path))) {
+          files.add(old);
+        } else if (!path.equals(MANIFEST)) {
+          disk.sync(file);
+          files.add(describe(folder, path));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Checkpoint sealed = new Checkpoint(folder, new Manifest(cluster, mark, files));
+    sealed.writeManifest(disk);
+    return sealed;
+  }
+
+  long position() {
+    return manifest.position();
+  }
+
+  Path store() {
+    return folder.resolve(STORE);
+  }
+
+  /** Reads every file, and throws {@link MalformedException} for one that has changed. */
+  Checkpoint verified() {
+    manifest.files().forEach(file -> check(file, true));
+    return this;
+  }
+
+  /** The same, but of a large file with checksums of its own it checks only the size. */
+  Checkpoint glanced() {
+    for (Manifest.File file : manifest.files()) {
+      // The store would take a damaged end of its write-ahead file for a torn one.
+      check(
+          file, file.size() < LARGE_BYTES || file.path().matches(STORE + "/(.*\\.log|MANIFEST.*)"));
+    }
+    return this;
+  }
+
+  /** Links one of its files into another folder, if it has that very file and it is sound. */
+  boolean share(Manifest.File file, Path other) {
+    try {
+      if (file.size() < LARGE_BYTES || !manifest.files().contains(file)) {
+        return false;
+      }
+      check(file, true);
+      Path link = other.resolve(file.path());
+      Folders.create(requireNonNull(link.getParent()));
+      Files.createLink(link, folder.resolve(file.path()));
+      return true;
+    } catch (IOException | UncheckedIOException | MalformedException _) {
+      return false;
+    }
+  }
+
+  private void check(Manifest.File file, boolean contents) {
+    Path path = folder.resolve(file.path());
+    try {
+      if (!Files.exists(path)
+          || Files.size(path) != file.size()
+          || (contents && !describe(folder, file.path()).equals(file))) {
+        throw new MalformedException(path + " is missing or damaged");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Checks files that were copied into the folder, and makes them a durable checkpoint. */
+  void adopt(Disk disk) {
+    verified().manifest.files().forEach(file -> disk.sync(folder.resolve(file.path())));
+    writeManifest(disk);
+  }
+
+  private void writeManifest(Disk disk) {
+    try (Stream<Path> all = Files.walk(folder)) {
+      disk.sync(Files.write(folder.resolve(MANIFEST), manifest.encode()));
+      all.filter(Files::isDirectory).forEach(disk::sync);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isSameFile(Path file, Path other) throws IOException {
+    return Files.exists(other) && Files.isSameFile(file, other);
+  }
+
+  private static Manifest.File describe(Path folder, String path) {
+    CRC32C checksum = new CRC32C();
+    try (FileChannel in = FileChannel.open(folder.resolve(path))) {
+      ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(in.size(), 1, 256 << 10));
+      while (in.read(buffer.clear()) >= 0) {
+        checksum.update(buffer.flip());
+      }
+      return new Manifest.File(path, in.position(), (int) checksum.getValue());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package interisland.cluster.raft;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable checkpoints: the newest, and older ones while they are pinned. It also says how much
+ * of the log they allow to be dropped. The raft loop owns it.
+ */
+final class CheckpointStore {
+  /** The entries from one checkpoint up to a position. */
+  private record Stretch(long end, long logBytes) {}
+
+  private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
+
+  private static final int SLOW_PEER_FACTOR = 8;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
+
+  private final DataFolder data;
+  private final Environment around;
+  private final List<Checkpoint> pins = new ArrayList<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Deque<Stretch> stretches = new ArrayDeque<>();
+  private @Nullable Checkpoint newest;
+
+  CheckpointStore(DataFolder data, Environment around) {
+    this.data = data;
+    this.around = around;
+  }
+
+  long position() {
+    return newest == null ? 0 : newest.position();
+  }
+
+  /** About what another checkpoint would take: the store's tables are shared, the rest is not. */
+  long bytesToWrite() {
+    return newest == null
+        ? 0
+        : newest.manifest().files().stream()
+            .filter(file -> !file.path().startsWith(Checkpoint.STORE + "/"))
+            .mapToLong(Manifest.File::size)
+            .sum();
+  }
+
+  long bytes() {
+    return newest == null ? 0 : newest.manifest().bytes();
+  }
+
+  /** Starts over from what a start found on disk. */
+  void reset(Checkpoint found) {
+    stretches.clear();
+    add(found, 0);
+  }
+
+  void add(Checkpoint published, long logBytes) {
+    newest = published;
+    stretches.add(new Stretch(published.position(), logBytes));
+    List<Waiter> due =
+        waiters.stream().filter(waiter -> waiter.position() <= published.position()).toList();
+    waiters.removeAll(due);
+    due.forEach(waiter -> waiter.future().complete(pin(published)));
+    sweep();
+  }
+
+  /** Pins the newest checkpoint, once that is at or past a position. */
+  CompletableFuture<PinnedCheckpoint> pinAtLeast(long position) {
+    if (newest != null && newest.position() >= position) {
+      return CompletableFuture.completedFuture(pin(newest));
+    }
+    Waiter waiter = new Waiter(position, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.future();
+  }
+
+  void failWaiters(Refusal why) {
+    List<Waiter> all = List.copyOf(waiters);
+    waiters.clear();
+    all.forEach(waiter -> waiter.future().completeExceptionally(why));
+  }
+
+  /**
+   * The position through which the log may go. About {@code keptBytes} stay below the newest
+   * checkpoint, and some times more while a peer needs the entries after {@code needed}.
+   */
+  long droppable(long keptBytes, long needed) {
+    while (stretches.size() > 1) {
+      List<Stretch> kept = stretches.stream().skip(1).toList();
+      long limit = kept.getFirst().end() > needed ? keptBytes * SLOW_PEER_FACTOR : keptBytes;
+      if (kept.stream().mapToLong(Stretch::logBytes).sum() <= limit) {
+        break;
+      }
+      stretches.removeFirst();
+    }
+    return pins.stream()
+        .mapToLong(Checkpoint::position)
+        .reduce(stretches.getFirst().end(), Math::min);
+  }
+
+  PinnedCheckpoint pin(Checkpoint checkpoint) {
+    pins.add(checkpoint);
+    return new PinnedCheckpoint(
+        checkpoint,
+        () ->
+            around
+                .raft()
+                .execute(
+                    () -> {
+                      pins.remove(checkpoint);
+                      sweep();
+                    }));
+  }
+
+  private void sweep() {
+    try {
+      for (Path folder : data.checkpoints()) {
+        if (newest != null
+            && folder.compareTo(newest.folder()) < 0
+            && pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
+          Path bin = data.newScratch("old");
+          Folders.move(folder, bin.resolve("checkpoint"));
+          data.discard(bin, around.background());
+        }
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("an old checkpoint could not be removed: {}", e.getMessage());
+    }
+  }
+}

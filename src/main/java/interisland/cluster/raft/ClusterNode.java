@@ -1,0 +1,239 @@
+package interisland.cluster.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Store;
+import interisland.cluster.raft.ClusterStatus.Condition;
+import interisland.cluster.raft.Operation.Item;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's share of its island's log. Build it, give {@link #store} to the machine, and {@link
+ * #start}. Any thread may call, and futures end on the state loop.
+ */
+public final class ClusterNode implements ReplicatedLog {
+  /** The largest command. */
+  public static final int MAX_COMMAND_BYTES = Proposer.MAX_COMMAND_BYTES;
+
+  private final Member self;
+  private final List<Member> seeds;
+  private final Environment around;
+  private final CheckpointPolicy policy;
+  private final SwappableStore store = new SwappableStore();
+  private final Proposer proposer;
+  private final long seed;
+  private volatile @Nullable Participant participant;
+  private Supplier<CompletableFuture<?>> gathering = () -> CompletableFuture.completedFuture(true);
+
+  /**
+   * Builds a node that is not yet started.
+   *
+   * @param seeds the members in the config, through whom an empty node finds its island
+   */
+  public ClusterNode(Member self, List<Member> seeds, Environment around, CheckpointPolicy policy) {
+    this.self = self;
+    this.seeds = List.copyOf(seeds);
+    this.around = around;
+    this.policy = policy;
+    seed = around.random().nextLong();
+    proposer =
+        new Proposer(
+            self,
+            around,
+            this::toLeader,
+            new Proposer.Progress() {
+              @Override
+              public long committed() {
+                return started().applier().committed();
+              }
+
+              @Override
+              public long applied() {
+                return started().applier().applied();
+              }
+            });
+  }
+
+  /** The replicated store. It refuses as UNAVAILABLE until the machine's first restore. */
+  public Store store() {
+    return store;
+  }
+
+  /** Returns at once. The machine is restored as soon as there is a checkpoint to trust. */
+  public void start(ReplicatedMachine machine) {
+    start(machine, () -> CompletableFuture.completedFuture(status().voters()));
+  }
+
+  /**
+   * Starts a node whose readers count quorums of their own. As leader it changes the voters only
+   * after {@code shownVoters} has given the present ones, so readers are never two changes behind.
+   */
+  public void start(
+      ReplicatedMachine machine, Supplier<CompletableFuture<List<Member>>> shownVoters) {
+    DataFolder data = new DataFolder(around.disk());
+    ReplicatedState state = new ReplicatedState(data, store, machine);
+    FailedEntries failures =
+        new FailedEntries(
+            self,
+            around,
+            this::giveVerdict,
+            () -> around.raft().execute(() -> started().overruled()));
+    Participant created =
+        new Participant(
+            self,
+            seeds,
+            around,
+            policy,
+            data,
+            proposer,
+            listener -> new Applier(data, around, policy, state, proposer, failures, listener),
+            shownVoters,
+            gathering,
+            machine::format,
+            seed);
+    participant = created;
+    around.raft().execute(created::start);
+  }
+
+  /**
+   * Ends once this node, as a voter, has applied an entry that was committed after it started. The
+   * value is that entry's position, which is past all that any node had applied at the start.
+   */
+  public CompletableFuture<Long> joined() {
+    return proposer.joined().copy();
+  }
+
+  /**
+   * Says how to bring into the log all that nodes have promised outside it. A backup, and the
+   * checkpoint for a node that has lost its disk, wait for that. Call it before the start.
+   */
+  public void gatherBeforeFreshCheckpoints(Supplier<CompletableFuture<?>> gather) {
+    gathering = gather;
+  }
+
+  @Override
+  public CompletableFuture<Object> propose(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      return proposer.refuse(
+          new Refusal(
+              Refusal.Reason.TOO_LARGE,
+              "a change may take at most " + (MAX_COMMAND_BYTES >> 20) + " MiB"));
+    }
+    return submit(new Item(Item.Kind.COMMAND, command));
+  }
+
+  /** Costs a log entry, shared with whatever else is proposed at the time. */
+  @Override
+  public CompletableFuture<Long> barrier() {
+    return submit(new Item(Item.Kind.BARRIER, new byte[0])).thenApply(Long.class::cast);
+  }
+
+  @Override
+  public Role role() {
+    Participant part = participant;
+    if (part == null
+        || part.condition() != Condition.RUNNING
+        || !proposer.isCurrent()
+        || !part.status().voters().contains(self)) {
+      return Role.CATCHING_UP;
+    }
+    return part.leads() ? Role.LEADER : Role.FOLLOWER;
+  }
+
+  @Override
+  public boolean majorityKeepsUp() {
+    return started().majorityKeepsUp();
+  }
+
+  @Override
+  public List<Member> votersIfAllRead(int format) {
+    ClusterStatus now = status();
+    return now.peers().stream()
+            .filter(peer -> now.voters().contains(peer.member()))
+            .allMatch(peer -> peer.reachable() && peer.reads() >= format)
+        ? now.voters()
+        : List.of();
+  }
+
+  @Override
+  public boolean diskNearlyFull() {
+    Participant part = participant;
+    return part != null && part.diskNearlyFull();
+  }
+
+  public ClusterStatus status() {
+    return started().status();
+  }
+
+  /** Makes a running node a voter, once it has caught up. Gives the voters after the change. */
+  public CompletableFuture<List<Member>> add(Member member) {
+    return changeMembers(null, member);
+  }
+
+  /** Removes a voter, running or not, unless that would leave no running majority. */
+  public CompletableFuture<List<Member>> remove(String name) {
+    return changeMembers(name, null);
+  }
+
+  /** Waits until a new node has caught up, and gives it a voter's place. */
+  public CompletableFuture<List<Member>> replace(String name, Member member) {
+    return changeMembers(name, member);
+  }
+
+  /** A checkpoint that holds all that was committed before this call. */
+  public CompletableFuture<PinnedCheckpoint> pinCheckpoint() {
+    return onStateLoop(
+        CompletableFuture.completedFuture(true).thenComposeAsync(started()::pin, around.raft()));
+  }
+
+  /** Leaves the log and closes the stores. A node may as well be killed. */
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.runAsync(() -> started().close(), around.raft())
+        .thenRunAsync(store::close, around.state());
+  }
+
+  private void toLeader(byte[] operation) {
+    started().forward(operation);
+  }
+
+  /** The format cannot rise past an entry that fails, so this asks only who is running. */
+  private void giveVerdict(Operation.Verdict verdict) {
+    if (status().peers().stream().noneMatch(peer -> peer.reachable() && peer.reads() == 1)) {
+      toLeader(verdict.encode());
+    }
+  }
+
+  private CompletableFuture<Object> submit(Item item) {
+    Participant part = participant;
+    if (part == null || part.condition() == Condition.RECOVERING) {
+      return proposer.refuse(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up"));
+    }
+    if (part.condition() == Condition.STOPPED && part.diskNearlyFull()) {
+      return proposer.refuse(new Refusal(Refusal.Reason.DISK_FULL, "this node's disk is full"));
+    }
+    List<Member> voters = part.status().voters();
+    if (!voters.isEmpty() && !voters.contains(self)) {
+      return proposer.refuse(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is not a member"));
+    }
+    return proposer.submit(item);
+  }
+
+  private CompletableFuture<List<Member>> changeMembers(
+      @Nullable String leaving, @Nullable Member joining) {
+    CompletableFuture<List<Member>> done = new CompletableFuture<>();
+    around.raft().execute(() -> started().changeMembers(leaving, joining, done));
+    return onStateLoop(done);
+  }
+
+  private <T> CompletableFuture<T> onStateLoop(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, around.state());
+  }
+
+  private Participant started() {
+    return requireNonNull(participant, "the node has not been started");
+  }
+}

@@ -1,0 +1,188 @@
+package interisland.cluster.raft;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The layout of a gateway's data folder, and each step that changes it, safe against a crash. */
+final class DataFolder {
+  /** A log and the checkpoint that it follows. */
+  record Contents(LogStore log, Checkpoint checkpoint) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
+  private final Disk disk;
+  private final Path log;
+  private final Path checkpoints;
+  private final Path scratch;
+  private final Path unchecked;
+  private final AtomicLong scratchNames = new AtomicLong();
+
+  DataFolder(Disk disk) {
+    this.disk = disk;
+    log = disk.root().resolve("log");
+    checkpoints = disk.root().resolve("checkpoints");
+    scratch = disk.root().resolve("scratch");
+    unchecked = disk.root().resolve("unchecked");
+  }
+
+  Path effects() {
+    return disk.root().resolve("effects");
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  boolean isEmpty() {
+    return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
+  }
+
+  void checkWritable() {
+    List.of(log, checkpoints, Stamp.folder(disk)).forEach(this::checkPermitted);
+    Path probe = Folders.create(scratch).resolve("probe");
+    try {
+      disk.sync(Files.write(probe, new byte[64 << 10]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(disk.root() + ": " + e.getMessage(), e);
+    } finally {
+      Folders.delete(probe);
+    }
+  }
+
+  private void checkPermitted(Path path) {
+    boolean folder = Files.isDirectory(path);
+    boolean permitted =
+        Files.isReadable(path) && (Files.isWritable(path) || !(folder || path.startsWith(log)));
+    if (!permitted && Files.exists(path)) {
+      throw new UncheckedIOException(
+          path + ": permission denied; give it to the node's user",
+          new AccessDeniedException(path.toString()));
+    }
+    if (folder) {
+      Folders.list(path).forEach(this::checkPermitted);
+    }
+  }
+
+  /** Removes what an earlier process left unfinished. */
+  void clearScratch() {
+    Folders.delete(scratch);
+  }
+
+  void clearScratchBut(Path kept) {
+    Folders.list(scratch).stream().filter(path -> !path.equals(kept)).forEach(Folders::delete);
+  }
+
+  /** A new folder, which lasts until the next start at most. Any thread may call. */
+  Path newScratch(String purpose) {
+    return Folders.create(scratch.resolve(purpose + "-" + scratchNames.incrementAndGet()));
+  }
+
+  /** Deletes a scratch folder in the background, or else leaves it to the next start. */
+  void discard(Path folder, Executor background) {
+    background.execute(
+        () -> {
+          try {
+            Folders.delete(folder);
+          } catch (UncheckedIOException e) {
+            LOG.warn("could not delete {}: {}", folder, e.getMessage());
+          }
+        });
+  }
+
+  /** Oldest first. */
+  List<Path> checkpoints() {
+    return Folders.list(checkpoints).stream()
+        .filter(path -> String.valueOf(path.getFileName()).matches("\\d{19}"))
+        .toList();
+  }
+
+  Checkpoint newestCheckpoint() {
+    List<Path> all = checkpoints();
+    if (all.isEmpty()) {
+      throw new MalformedException("there is no checkpoint in " + checkpoints);
+    }
+    return Checkpoint.read(all.getLast());
+  }
+
+  /** Checks the contents for damage, but not whether they are the latest. */
+  Contents open() {
+    Checkpoint checkpoint = newestCheckpoint().verified();
+    checked();
+    return open(checkpoint);
+  }
+
+  /**
+   * Leaves the large files to be checked as they are read, and by a later {@link
+   * Checkpoint#verified}, unless the last run ended before that had been {@link #checked}.
+   */
+  Contents openQuickly() {
+    if (Files.exists(unchecked)) {
+      return open();
+    }
+    Folders.create(unchecked);
+    return open(newestCheckpoint().glanced());
+  }
+
+  void checked() {
+    Folders.delete(unchecked);
+  }
+
+  private Contents open(Checkpoint checkpoint) {
+    LogStore opened = new LogStore(disk.open(log));
+    try {
+      opened.load(checkpoint.manifest().mark());
+      return new Contents(opened, checkpoint);
+    } catch (RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** Moves a sealed checkpoint from scratch into its place. */
+  Checkpoint publish(Checkpoint sealed) {
+    Path target =
+        Folders.create(checkpoints).resolve(String.format(Locale.ROOT, "%019d", sealed.position()));
+    Folders.move(sealed.folder(), target);
+    disk.sync(checkpoints);
+    return new Checkpoint(target, sealed.manifest());
+  }
+
+  /** Sets aside what the folder holds, and starts it anew from a sealed checkpoint. */
+  Checkpoint begin(Checkpoint sealed, long nonce) {
+    distrust();
+    Folders.delete(effects());
+    checked();
+    if (!isEmpty()) {
+      Path aside = disk.root().resolve("set-aside");
+      Folders.delete(aside);
+      Folders.move(Folders.create(log), Folders.create(aside).resolve("log"));
+      Folders.move(Folders.create(checkpoints), aside.resolve("checkpoints"));
+    }
+    Checkpoint first = publish(sealed);
+    try (LogStore fresh = new LogStore(disk.open(log))) {
+      fresh.begin(first.manifest().mark(), nonce);
+      Stamp stamp = Stamp.create(disk, nonce);
+      disk.sync(disk.root());
+      stamp.apply(disk, fresh);
+    }
+    return first;
+  }
+
+  /** Makes the next start, too, refuse to count on the contents. */
+  void distrust() {
+    Folders.delete(Stamp.folder(disk));
+    disk.sync(disk.root());
+  }
+}

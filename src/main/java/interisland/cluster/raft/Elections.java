@@ -1,0 +1,155 @@
+package interisland.cluster.raft;
+
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mends MicroRaft's elections, so that they begin as soon as the leader is known to be gone, and
+ * end at the first try on a slow machine too. Times are {@link RaftClock}'s.
+ */
+final class Elections {
+  /** Runs a task as a step of the driver, after a real delay. */
+  interface Timer {
+    void schedule(long delayMs, Runnable task);
+  }
+
+  private static final long BEAT_MILLIS = 1000;
+
+  /** Each heartbeat wakes every node, which is most of an idle island's work. */
+  private static final long IDLE_BEAT_MILLIS = 1700;
+
+  /** Within {@link RaftClock}'s longest step. */
+  private static final long LOOK_MILLIS = 1300;
+
+  private static final long FIRST_TURN_MS = 3;
+  private static final long TURN_MS = 20;
+
+  /** A candidate that gives up before a slow voter has replied only makes that vote worthless. */
+  private static final int CANDIDATES_PATIENCE = 3;
+
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final RaftClock clock;
+  private final Timer timer;
+  private final Member self;
+  private @Nullable Member formerLeader;
+  private int yieldedInTerm = -1;
+  private long yieldsUntil;
+  private long leaderHeardAt;
+  private long lastAtBeat;
+
+  Elections(RaftNodeImpl node, RaftClock clock, Timer timer) {
+    this.node = node;
+    this.state = node.state();
+    this.clock = clock;
+    this.timer = timer;
+    self = RaftModels.member(state.localEndpoint());
+  }
+
+  /**
+   * If the peer is the leader, takes its heartbeats for overdue now. The voters stand in turn, so
+   * that they do not split the vote. Those who still hear the leader refuse, as in any pre-vote.
+   */
+  void suspect(Member peer) {
+    if (!leads(peer)) {
+      return;
+    }
+    formerLeader = peer;
+    clock.skip(TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs()));
+    int turn =
+        RaftModels.members(state.committedGroupMembers().getVotingMembers()).stream()
+            .filter(voter -> !voter.equals(peer))
+            .toList()
+            .indexOf(self);
+    if (turn >= 0) {
+      timer.schedule(
+          FIRST_TURN_MS + turn * TURN_MS,
+          () -> {
+            if (leads(peer) && node.isLeaderHeartbeatTimeoutElapsed()) {
+              node.leader(null);
+              node.runPreVote();
+            }
+          });
+    }
+  }
+
+  /** Hears of each message that arrives, and says whether MicroRaft is to have it. */
+  boolean admits(Member sender, RaftMessage message) {
+    if (message instanceof AppendEntriesRequest && message.getTerm() >= state.term()) {
+      leaderHeardAt = clock.millis();
+    }
+    if (message instanceof PreVoteRequest && message.getTerm() > state.term()) {
+      suspect(sender); // a leader that stands again has stepped down
+    }
+    if (message instanceof PreVoteResponse && message.getTerm() > state.term() + 1) {
+      // MicroRaft ignores this term. The node with the longer log would then never get a vote from
+      // the node with the later term, nor give it one.
+      node.getExecutor().execute(() -> node.toFollower(message.getTerm()));
+      return false;
+    }
+    return switch (message) {
+      case PreVoteResponse _ -> mayLead() && clock.millis() >= yieldsUntil;
+      case VoteResponse _ -> mayLead();
+      default -> true;
+    };
+  }
+
+  /**
+   * Hears of each message that leaves. Two voters that grant each other's pre-votes would split the
+   * vote, so the later in name yields. It does so once a term, as the other may be deaf.
+   */
+  void sent(Member target, RaftMessage message) {
+    if (message instanceof PreVoteResponse response
+        && response.isGranted()
+        && target.name().compareTo(self.name()) < 0
+        && !target.equals(formerLeader)
+        && yieldedInTerm != state.term()) {
+      yieldedInTerm = state.term();
+      yieldAWhile();
+    } else if (message instanceof VoteResponse vote && vote.isGranted()) {
+      yieldAWhile(); // as Raft asks, and MicroRaft does not
+    }
+  }
+
+  private void yieldAWhile() {
+    yieldsUntil = clock.millis() + 2 * node.getConfig().getLeaderElectionTimeoutMillis();
+  }
+
+  /** How long until a leader sends heartbeats, or a follower looks whether they are overdue. */
+  long untilBeat() {
+    if (state.leaderState() != null) {
+      boolean idle = lastAtBeat == state.log().lastLogOrSnapshotIndex();
+      lastAtBeat = state.log().lastLogOrSnapshotIndex();
+      return idle ? IDLE_BEAT_MILLIS : BEAT_MILLIS;
+    }
+    long overdueAt =
+        leaderHeardAt + TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
+    long left = overdueAt - clock.millis();
+    return left > 0 ? Math.min(left, LOOK_MILLIS) : BEAT_MILLIS;
+  }
+
+  /** How long one of MicroRaft's timers is to wait, given how long it asked to. */
+  static long delay(Runnable task, long millis) {
+    return task instanceof LeaderElectionTimeoutTask ? CANDIDATES_PATIENCE * millis : millis;
+  }
+
+  private boolean leads(Member peer) {
+    return RaftModels.endpoint(peer).equals(state.leader());
+  }
+
+  /**
+   * MicroRaft counts a candidate's own vote even when its log holds its removal, as does that of a
+   * node which is catching up to be added again. It could then lead with a log that is too short.
+   */
+  private boolean mayLead() {
+    return state.effectiveGroupMembers().isVotingMember(state.localEndpoint());
+  }
+}

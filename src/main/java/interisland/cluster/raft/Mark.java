@@ -1,0 +1,16 @@
+package interisland.cluster.raft;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import java.util.List;
+
+/** A committed place in the log, and who votes there. */
+record Mark(long position, int term, List<Member> voters) {
+  ByteWriter write(ByteWriter out) {
+    return Members.writeAll(out.u64(position).u32(term), voters);
+  }
+
+  static Mark read(ByteReader in) {
+    return new Mark(in.u64(), in.u32(), Members.readAll(in));
+  }
+}

@@ -1,0 +1,516 @@
+package interisland.cluster.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.ClusterStatus.Condition;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in the log, on the raft loop. It runs Raft only over a folder that it trusts.
+ *
+ * <pre>
+ * STOPPED    -> RUNNING     the folder is sound, and is the one that it last ran on
+ * STOPPED    -> RECOVERING  it is empty, damaged or a copy
+ * RUNNING    -> RECOVERING  a peer remembers more of this node than the folder does
+ * RUNNING    -> STOPPED     the disk failed; tried again once it has room
+ * RECOVERING -> RUNNING     a fresh checkpoint has replaced the folder
+ * </pre>
+ *
+ * A fresh checkpoint follows an entry that was proposed after this node fell silent. A majority
+ * committed that entry without it, so the checkpoint holds all that it may have acknowledged, and
+ * no vote that it has forgotten can still elect a leader who lacks any of that.
+ */
+final class Participant implements RaftDriver.Owner, Applier.Listener {
+  private static final int TICK_MS = 500;
+
+  private static final int RETRY_TICKS = 4;
+
+  /** The files are read through this long after a start, which has other work to do first. */
+  private static final int CHECK_TICKS = 20;
+
+  private static final long MAX_EFFECT_BYTES = 1L << 30;
+
+  /** How many entries a majority may have yet to apply while long work goes on. */
+  private static final int LEAD_ENTRIES = 24;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+
+  private final Member self;
+  private final Environment around;
+  private final CheckpointPolicy policy;
+  private final DataFolder data;
+  private final Proposer proposer;
+  private final Supplier<CompletableFuture<?>> gather;
+  private final Applier applier;
+  private final RandomGenerator random;
+  private final RaftClock clock;
+  private final Peers peers;
+  private final CheckpointStore shelf;
+  private final CheckpointSender sender;
+  private final MemberChanges changes;
+  private final CatchUp catchUp;
+  private final StatusReporter standing;
+  private final Alarms alarms;
+  private final IntSupplier format;
+
+  private volatile Condition condition = Condition.STOPPED;
+  private volatile long leadsFrom = Long.MAX_VALUE;
+  private volatile long appliedByMajority;
+  private volatile @Nullable Member leader;
+
+  private @Nullable LogStore log;
+  private @Nullable RaftDriver raft;
+  private @Nullable Restamper restamper;
+  private int term;
+
+  private long ticks;
+  private long retryTick;
+  private long checkTick;
+  private boolean closed;
+
+  Participant(
+      Member self,
+      List<Member> seeds,
+      Environment around,
+      CheckpointPolicy policy,
+      DataFolder data,
+      Proposer proposer,
+      Function<Applier.Listener, Applier> applier,
+      Supplier<CompletableFuture<List<Member>>> shownVoters,
+      Supplier<CompletableFuture<?>> gather,
+      IntSupplier format,
+      long seed) {
+    this.self = self;
+    this.around = around;
+    this.policy = policy;
+    this.data = data;
+    this.format = format;
+    this.proposer = proposer;
+    this.gather = gather;
+    random = new SplittableRandom(seed);
+    clock = new RaftClock(around.raft());
+    peers = new Peers(self, seeds, around);
+    shelf = new CheckpointStore(data, around);
+    sender = new CheckpointSender(around, peers, this::pin, this::failed);
+    changes =
+        new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters, format);
+    catchUp =
+        new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+    standing = new StatusReporter(self, around, peers, shelf);
+    alarms = around.alarms();
+    this.applier = applier.apply(this);
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  /** Any thread may call this and the next five. */
+  Condition condition() {
+    return condition;
+  }
+
+  boolean diskNearlyFull() {
+    return standing.diskNearlyFull();
+  }
+
+  /** Whether this node leads, and has applied all that earlier leaders committed. */
+  boolean leads() {
+    return applier.applied() >= leadsFrom;
+  }
+
+  boolean majorityKeepsUp() {
+    return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
+  }
+
+  /** Sends an operation on its way to the log. A follower's caller does so itself. */
+  void forward(byte[] operation) {
+    Member to = leader;
+    if (to == null || to.equals(self)) {
+      around.raft().execute(() -> toLeader(new PeerMessage.Forward(operation)));
+    } else {
+      peers.send(to, new PeerMessage.Forward(operation));
+    }
+  }
+
+  ClusterStatus status() {
+    return standing.status();
+  }
+
+  void start() {
+    guarded(data::clearScratch);
+    new PeerInbox(self, around, peers, this::guarded, this::handle).listen(this::hungUp);
+    guarded(this::tick);
+    around.raft().repeat(TICK_MS, () -> guarded(this::tick));
+  }
+
+  void close() {
+    closed = true;
+    stop(Condition.STOPPED);
+  }
+
+  void toLeader(PeerMessage message) {
+    Member to = leader != null ? leader : peers.claimedLeader();
+    if (self.equals(to)) {
+      guarded(() -> handle(self, message));
+    } else if (to != null) {
+      peers.send(to, message);
+    }
+  }
+
+  void changeMembers(
+      @Nullable String leaving, @Nullable Member joining, CompletableFuture<List<Member>> done) {
+    changes.begin(random.nextLong(), standing.voters(raft), leaving, joining, done);
+  }
+
+  /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
+  CompletableFuture<PinnedCheckpoint> pin(boolean fresh) {
+    if (!fresh) {
+      return shelf.pinAtLeast(0);
+    }
+    return gather
+        .get()
+        .thenCompose(
+            _ -> proposer.submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0])))
+        .whenCompleteAsync((_, _) -> {}, around.raft())
+        .thenCompose(
+            position -> {
+              if (condition != Condition.RUNNING) {
+                throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log");
+              }
+              applier.requestCheckpoint((Long) position);
+              return shelf.pinAtLeast((Long) position);
+            });
+  }
+
+  @Override
+  public void send(Member to, PeerMessage message) {
+    peers.send(to, message);
+  }
+
+  @Override
+  public long applied() {
+    return applier.applied();
+  }
+
+  @Override
+  public void stepped() {
+    RaftDriver driver = requireNonNull(raft);
+    appliedByMajority = driver.appliedByMajority();
+    applier.commit(driver.committed());
+    if (driver.term() != term || !Objects.equals(driver.leader(), leader)) {
+      term = driver.term();
+      leader = driver.leader();
+      leadsFrom = driver.isLeader() ? driver.last() : Long.MAX_VALUE;
+      if (leader != null) {
+        LOG.info("{} leads in term {}", leader.name(), term);
+        around.state().execute(proposer::resend);
+        applier.onReturn(Return::askAgain);
+      }
+      report();
+    }
+  }
+
+  @Override
+  public void forgot() {
+    distrust("lacks entries that this node acknowledged to the leader");
+  }
+
+  void overruled() {
+    guarded(() -> distrust("holds the effects of a log entry that its island gave up"));
+  }
+
+  @Override
+  public void removed() {
+    guarded(this::startRaft);
+  }
+
+  @Override
+  public void failed(RuntimeException cause) {
+    LOG.debug("leaving the log", cause);
+    NodeAlarm.DISK_FAILED.raise(alarms, self, cause.getMessage());
+    retryTick = ticks + RETRY_TICKS;
+    stop(Condition.STOPPED);
+  }
+
+  @Override
+  public void failed(LogStore source, RuntimeException cause) {
+    if (source.equals(log)) {
+      failed(cause);
+    }
+  }
+
+  @Override
+  public void checkpointed(Checkpoint sealed, long logBytes) {
+    if (log == null || sealed.position() <= shelf.position()) {
+      data.discard(sealed.folder(), around.background());
+      return;
+    }
+    guarded(
+        () -> {
+          Checkpoint published = data.publish(sealed);
+          applier.published(published);
+          shelf.add(published, logBytes);
+          NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
+          trimLog();
+        });
+  }
+
+  @Override
+  public void wantsEffects(long after) {
+    if (self.equals(leader) || format.getAsInt() < 2) {
+      applier.onReturn(Return::end);
+    } else if (leader != null) {
+      peers.send(leader, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
+    }
+  }
+
+  @Override
+  public void checkpointFailed(RuntimeException cause) {
+    NodeAlarm.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
+    shelf.failWaiters(
+        new Refusal(Refusal.Reason.DISK_FULL, "no checkpoint: " + cause.getMessage()));
+  }
+
+  private void guarded(Runnable work) {
+    try {
+      if (!closed) {
+        work.run();
+      }
+    } catch (UncheckedIOException e) {
+      failed(e);
+    }
+  }
+
+  private void tick() {
+    ticks++;
+    standing.measureDisk();
+    if (condition == Condition.STOPPED && ticks >= retryTick && standing.hasRoomToStart()) {
+      open();
+    }
+    catchUp.tick();
+    if (leader != null && !catchUp.isFetching()) {
+      applier.onReturn(Return::tick);
+    }
+    applier
+        .effects()
+        .keep(
+            standing.ownDiskNearlyFull()
+                ? 0
+                : Math.clamp(shelf.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
+            shelf.position());
+    if (ticks == checkTick && log != null) {
+      checkFiles(log);
+    }
+    recover();
+    if (standing.ownDiskNearlyFull()) {
+      trimLog();
+    }
+    if (restamper != null) {
+      restamper.tick(applier.applied());
+    }
+    sender.tick();
+    changes.tick(standing.voters(raft));
+    report();
+  }
+
+  private void open() {
+    // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
+    data.checkWritable();
+    DataFolder.Contents contents;
+    try {
+      if (data.isEmpty()) {
+        awaitCheckpoint("is empty");
+        return;
+      }
+      peers.setCluster(data.newestCheckpoint().manifest().cluster());
+      contents = retryTick > 0 ? data.open() : data.openQuickly();
+      checkTick = ticks + CHECK_TICKS;
+    } catch (MalformedException | UncheckedIOException e) {
+      awaitCheckpoint("is damaged (" + e.getMessage() + ")");
+      return;
+    }
+    LogStore opened = contents.log();
+    log = opened;
+    if (!opened.stamp().isIntact(around.disk())) {
+      awaitCheckpoint("is not the one that it last ran on");
+      return;
+    }
+    restamper = new Restamper(opened, around, peers, random, this::failed);
+    shelf.reset(contents.checkpoint());
+    if (retryTick > 0) {
+      // What failed may have been a read of older entries, which a start does not check.
+      opened.dropThrough(shelf.position());
+    }
+    applier.load(opened, contents.checkpoint(), shelf.pin(contents.checkpoint()));
+    condition = Condition.RUNNING;
+    NodeAlarm.DISK_FAILED.clear(alarms, self);
+    NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
+    startRaft();
+  }
+
+  private void checkFiles(LogStore source) {
+    var _ =
+        shelf
+            .pinAtLeast(0)
+            .thenAcceptAsync(
+                pin -> {
+                  try (pin) {
+                    var _ = new Checkpoint(pin.folder(), pin.manifest()).verified();
+                    data.checked();
+                  } catch (MalformedException | UncheckedIOException e) {
+                    around.raft().execute(() -> failed(source, e));
+                  }
+                },
+                around.background());
+  }
+
+  private void startRaft() {
+    raft = new RaftDriver(self, requireNonNull(log), around.raft(), clock, random.nextLong(), this);
+    raft.start();
+  }
+
+  private void stop(Condition next) {
+    condition = next;
+    leadsFrom = Long.MAX_VALUE;
+    leader = null;
+    if (raft != null) {
+      raft.stop();
+      raft = null;
+    }
+    if (restamper != null) {
+      restamper.stop();
+      restamper = null;
+    }
+    applier.unload();
+    peers.detach();
+    sender.endAll();
+    shelf.failWaiters(new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log"));
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+  }
+
+  private void distrust(String why) {
+    awaitCheckpoint(why);
+    try {
+      data.distrust();
+    } catch (UncheckedIOException e) {
+      LOG.warn("could not mark the data folder as old: {}", e.getMessage());
+    }
+  }
+
+  private void awaitCheckpoint(String why) {
+    stop(Condition.RECOVERING);
+    NodeAlarm.DISK_FAILED.clear(alarms, self);
+    NodeAlarm.UNTRUSTED_FOLDER.raise(alarms, self, why);
+  }
+
+  private void recover() {
+    Member source = condition == Condition.RECOVERING ? peers.claimedLeader() : null;
+    if (source != null) {
+      catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), true));
+    }
+  }
+
+  private void install(Checkpoint copy, boolean fresh) {
+    if (fresh && condition == Condition.RECOVERING) {
+      data.begin(copy, random.nextLong());
+    } else if (!fresh
+        && raft != null
+        && copy.position() > (proposer.isCurrent() ? raft.committed() : reached())) {
+      data.publish(copy);
+    } else {
+      return;
+    }
+    LOG.info("installed the checkpoint at {}", copy.position());
+    stop(Condition.STOPPED);
+    open();
+    report();
+  }
+
+  private void hungUp(Member peer) {
+    if (raft != null) {
+      raft.suspect(peer);
+    }
+  }
+
+  private void handle(Member from, PeerMessage message) {
+    RaftDriver driver = raft;
+    switch (message) {
+      case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
+          distrust("is older than " + from.name() + " remembers");
+      case PeerMessage.Hello _ -> recover();
+      case PeerMessage.Offer offer -> catchUp.offered(offer);
+      case PeerMessage.Chunk chunk -> catchUp.received(chunk);
+      case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
+      default -> {
+        if (driver != null) {
+          handleRunning(from, message, driver);
+        }
+      }
+    }
+  }
+
+  private void handleRunning(Member from, PeerMessage message, RaftDriver driver) {
+    switch (message) {
+      case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
+      case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
+      case PeerMessage.Behind(long base) when driver.committed() < base ->
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.WantEffects want -> peers.send(from, answer(want));
+      case PeerMessage.EffectFrames(long after, byte[] frames) ->
+          applier.onReturn(way -> way.received(after, frames));
+      case PeerMessage.Shortcut(long checkpoint)
+          when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.Fetch request -> sender.fetch(from, request);
+      case PeerMessage.Read read -> sender.read(from, read);
+      case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
+      case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
+      case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
+      case PeerMessage.Change change when driver.isLeader() ->
+          changes.asked(from, change, driver, requireNonNull(log).base());
+      default -> {}
+    }
+  }
+
+  private PeerMessage answer(PeerMessage.WantEffects want) {
+    EffectLog effects = applier.effects();
+    return want.mayFetch() && want.after() < shelf.position() && effects.isTooFarBack(want.after())
+        ? new PeerMessage.Shortcut(shelf.position())
+        : new PeerMessage.EffectFrames(want.after(), effects.read(want.after()));
+  }
+
+  private void trimLog() {
+    if (log != null) {
+      long needed = peers.lowestCommitted(standing.voters(raft), log.base());
+      log.dropThrough(
+          shelf.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
+    }
+  }
+
+  /** How far the state is, or will be once the checkpoint has been restored. */
+  private long reached() {
+    return Math.max(applier.applied(), shelf.position());
+  }
+
+  private void report() {
+    standing.report(condition, raft, term, leader, applier.applied(), format.getAsInt());
+  }
+}

@@ -1,0 +1,49 @@
+package interisland.cluster.raft;
+
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+
+/**
+ * Ties a log to the very files that it was written in. The log records the identity of an empty
+ * file, which is replaced as the log grows. A copy has a file of another identity, and a log that
+ * lost its tail names a file that is gone.
+ */
+record Stamp(long name, String identity) {
+  /** Creates a durable stamp file. */
+  static Stamp create(Disk disk, long name) {
+    Path file = Folders.create(folder(disk)).resolve(HexFormat.of().toHexDigits(name));
+    try {
+      disk.sync(Files.write(file, new byte[0]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    disk.sync(folder(disk));
+    return new Stamp(name, disk.identity(file));
+  }
+
+  static Path folder(Disk disk) {
+    return disk.root().resolve("stamps");
+  }
+
+  boolean isIntact(Disk disk) {
+    return Files.exists(file(disk)) && disk.identity(file(disk)).equals(identity);
+  }
+
+  /** Makes this the log's stamp, and the only one. */
+  void apply(Disk disk, LogStore log) {
+    log.setStamp(this);
+    log.sync();
+    Folders.list(folder(disk)).stream()
+        .filter(file -> !file.equals(file(disk)))
+        .forEach(Folders::delete);
+  }
+
+  private Path file(Disk disk) {
+    return folder(disk).resolve(HexFormat.of().toHexDigits(name));
+  }
+}

@@ -1,0 +1,119 @@
+package interisland.cluster.raft;
+
+import interisland.base.health.Alarms.Alarm;
+import interisland.cluster.raft.ClusterStatus.Condition;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Tells peers, the operator and the other loops how this node stands. The raft loop owns it. */
+final class StatusReporter {
+  /** Clients are refused below this, plus room for two checkpoints. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  /** A stopped node starts again above this. */
+  private static final long RESUME_BYTES = 64 << 20;
+
+  private final Member self;
+  private final Environment around;
+  private final Peers peers;
+  private final CheckpointStore shelf;
+  private long freeBytes;
+  private boolean ownDiskNearlyFull;
+  private volatile boolean diskNearlyFull;
+  private volatile ClusterStatus status =
+      new ClusterStatus(
+          "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
+
+  StatusReporter(Member self, Environment around, Peers peers, CheckpointStore shelf) {
+    this.self = self;
+    this.around = around;
+    this.peers = peers;
+    this.shelf = shelf;
+  }
+
+  /** Any thread may call. */
+  ClusterStatus status() {
+    return status;
+  }
+
+  /** Whether this node's disk or its leader's is nearly full. Any thread may call. */
+  boolean diskNearlyFull() {
+    return diskNearlyFull;
+  }
+
+  boolean ownDiskNearlyFull() {
+    return ownDiskNearlyFull;
+  }
+
+  boolean hasRoomToStart() {
+    return freeBytes >= RESUME_BYTES;
+  }
+
+  void measureDisk() {
+    freeBytes = around.disk().freeBytes();
+    ownDiskNearlyFull = freeBytes < RESERVE_BYTES + 2 * shelf.bytesToWrite();
+    NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, around.alarms(), self, freeBytes >> 20);
+  }
+
+  /** The newest voters that this node, which may be out of the log, or a peer knows of. */
+  List<Member> voters(@Nullable RaftDriver raft) {
+    return raft == null
+        ? peers.newestVoters(0, status.voters())
+        : peers.newestVoters(raft.committed(), raft.voters());
+  }
+
+  void report(
+      Condition condition,
+      @Nullable RaftDriver raft,
+      int term,
+      @Nullable Member leader,
+      long applied,
+      int format) {
+    List<Member> voters = voters(raft);
+    long committed = raft == null ? 0 : raft.committed();
+    boolean leading = raft != null && raft.isLeader();
+    List<Member> ownVoters = raft == null ? List.of() : raft.voters();
+    List<Alarm> alarms = around.alarms().digest();
+    peers.greet(
+        voters,
+        yours ->
+            new PeerMessage.Hello(
+                condition,
+                leading,
+                ownDiskNearlyFull,
+                committed,
+                ownVoters,
+                yours,
+                ReplicatedMachine.NEWEST_FORMAT,
+                alarms));
+    PeerMessage.Hello leaders = leader == null ? null : peers.current(leader);
+    diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
+    NodeAlarm.NOT_A_MEMBER.set(
+        !voters.isEmpty() && !voters.contains(self), around.alarms(), self, self.address());
+    List<ClusterStatus.Peer> others = peers.status(voters);
+    Map<String, List<Alarm>> peerAlarms = new HashMap<>();
+    for (ClusterStatus.Peer peer : others) {
+      PeerMessage.Hello hello = peers.current(peer.member());
+      if (hello != null) {
+        peerAlarms.put(peer.member().name(), hello.alarms());
+      }
+    }
+    status =
+        new ClusterStatus(
+            peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),
+            format,
+            condition,
+            term,
+            leader == null ? null : leader.name(),
+            committed,
+            applied,
+            shelf.position(),
+            ownDiskNearlyFull,
+            voters,
+            others,
+            peerAlarms);
+  }
+}

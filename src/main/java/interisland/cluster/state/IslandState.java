@@ -1,0 +1,389 @@
+package interisland.cluster.state;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.raft.ReplicatedMachine;
+import interisland.zone.ZoneEditor;
+import interisland.zone.Zones;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An island's replicated state on one node: it hands each committed command to its subject, and
+ * publishes a view after each log entry that changed the zones or the voters. The state loop owns
+ * it.
+ */
+public final class IslandState implements ReplicatedMachine, Replica {
+  /** What the state borrows from its node. */
+  public record Surroundings(Loop loop, Executor background, MissionClock clock, Alarms alarms) {}
+
+  private static final String ZONES_FILE = "zones";
+  private static final byte[] MARKS = Keyspace.GATEWAY.key(0).toBytes();
+  private static final long LEAD_PAUSE_MS = 100;
+
+  private record Marks(int format, String island, long epoch, long viewPosition) {}
+
+  /** Raises the format, if the voters are still those who said that they read it. */
+  private record Upgrade(int format, List<Member> voters) implements Command<Boolean> {}
+
+  private final String island;
+  private final Store store;
+  private final ZoneEditor zones;
+  private final ReplicatedLog log;
+  private final Surroundings node;
+  private final Consumer<View> publisher;
+  private final List<StateModule<?>> subjects = new ArrayList<>();
+  private final List<Runnable> flushes = new ArrayList<>();
+  private final List<Runnable> reloads = new ArrayList<>();
+  private final List<Runnable> upgrades = new ArrayList<>();
+  private final LeaderTask upgrading = new LeaderTask(this, this::dueUpgrade);
+  private final Quarantine quarantine;
+  private volatile int format = NEWEST_FORMAT;
+  private final Timekeeper timekeeper = new Timekeeper(this);
+  private volatile long epoch;
+  private long position;
+  private long time;
+  private View view;
+  private boolean viewWanted;
+
+  public IslandState(
+      String island,
+      Store store,
+      ZoneEditor zones,
+      ReplicatedLog log,
+      Surroundings node,
+      Consumer<View> publisher) {
+    this.island = island;
+    this.store = store;
+    this.zones = zones;
+    this.log = log;
+    this.node = node;
+    this.publisher = publisher;
+    quarantine = new Quarantine(node.loop()::nanos);
+    this.view = new View(0, List.of(), zones.snapshot());
+    add(timekeeper);
+  }
+
+  public Timekeeper timekeeper() {
+    return timekeeper;
+  }
+
+  /**
+   * Adds a subject before the log starts. Subjects reload and finish entries in the order added.
+   */
+  public <S extends StateModule<?>> S add(S subject) {
+    subjects.add(subject);
+    keep(subject::flush, subject::reload);
+    onUpgrade(subject::upgrade);
+    return subject;
+  }
+
+  /** For state that is no subject. See {@link StateModule#upgrade}. */
+  public void onUpgrade(Runnable upgrade) {
+    upgrades.add(upgrade);
+  }
+
+  /**
+   * Adds state that has no commands of its own. See {@link StateModule#flush} and {@link
+   * StateModule#reload}.
+   */
+  public void keep(Runnable flush, Runnable reload) {
+    flushes.add(flush);
+    reloads.add(reload);
+  }
+
+  /** Lets the subjects lead whenever this node does, and the zones be tidied. */
+  public void start() {
+    timekeeper.start();
+    node.loop()
+        .repeat(
+            LEAD_PAUSE_MS,
+            () -> {
+              zones.tidy();
+              if (log.role() == ReplicatedLog.Role.LEADER) {
+                upgrading.lead();
+                subjects.forEach(StateModule::lead);
+              }
+            });
+  }
+
+  /** Begins an epoch, before any log runs: the subjects may then be changed as if by a command. */
+  public void found(long newEpoch, long missionTime) {
+    epoch = newEpoch;
+    time = missionTime;
+    position = 0;
+    view = new View(0, List.of(), zones.snapshot());
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
+  public <R> CompletableFuture<R> propose(Command<R> command) {
+    timekeeper.reportIfDue();
+    if (quarantine.holds(command.getClass())) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            throw new Refusal(
+                Refusal.Reason.UNAVAILABLE, "such a command has just failed; try again later");
+          },
+          loop());
+    }
+    return (CompletableFuture<R>) log.propose(encode(command));
+  }
+
+  /** Applies a command before any log runs. */
+  public void applyAtFounding(Command<?> command) {
+    apply(position, time, encode(command));
+  }
+
+  private @Nullable Upgrade dueUpgrade() {
+    return format < NEWEST_FORMAT && log.votersIfAllRead(NEWEST_FORMAT).equals(view.voters())
+        ? new Upgrade(NEWEST_FORMAT, view.voters())
+        : null;
+  }
+
+  private boolean upgrade(Upgrade command) {
+    if (command.format() > NEWEST_FORMAT) {
+      throw unreadable(command.format());
+    }
+    boolean due = command.format() > format && command.voters().equals(view.voters());
+    if (due) {
+      raiseFormat();
+    }
+    return due;
+  }
+
+  void raiseFormat() {
+    format = NEWEST_FORMAT;
+    upgrades.forEach(Runnable::run);
+  }
+
+  /** For tests of the upgrade. */
+  void lowerFormat() {
+    format = 1;
+  }
+
+  private static MalformedException unreadable(int format) {
+    return new MalformedException(
+        "the data is in format " + format + ", and this version reads up to " + NEWEST_FORMAT);
+  }
+
+  private byte[] encode(Command<?> command) {
+    if (command instanceof Upgrade) {
+      return new ByteWriter().u8(Keyspace.GATEWAY.code()).raw(Cbor.encode(command)).toBytes();
+    }
+    for (StateModule<?> subject : subjects) {
+      if (subject.commands().isInstance(command)) {
+        return new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
+      }
+    }
+    throw new IllegalArgumentException("no subject takes " + command.getClass());
+  }
+
+  @Override
+  public Object apply(long entry, long missionTime, byte[] command) {
+    begin(entry, missionTime);
+    if (command[0] == Keyspace.GATEWAY.code()) {
+      return upgrade(Cbor.decode(command, 1, Upgrade.class));
+    }
+    for (StateModule<?> subject : subjects) {
+      if (subject.keyspace().code() == command[0]) {
+        return apply(subject, command);
+      }
+    }
+    throw new MalformedException(
+        "log entry " + entry + " has a command of unknown kind " + command[0]);
+  }
+
+  void begin(long entry, long missionTime) {
+    position = entry;
+    time = missionTime;
+  }
+
+  private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes) {
+    C command = Cbor.decode(bytes, 1, subject.commands());
+    quarantine.applying(position, command.getClass());
+    return subject.apply(command);
+  }
+
+  @Override
+  public void applied(long entry, List<Member> voters) {
+    // An entry without commands has no time of its own, so it leaves the subjects alone.
+    if (position == entry) {
+      finishEntry();
+    }
+    quarantine.passed(entry);
+    position = entry;
+    Zones now = zones.snapshot();
+    @SuppressWarnings("ReferenceEquality") // a snapshot is the same object until something changes
+    boolean changed = now != view.zones();
+    if (changed || viewWanted || !voters.equals(view.voters())) {
+      publish(new View(entry, voters, now));
+    }
+  }
+
+  /** Lets each subject complete what the last commands, or a founding, began. */
+  public void finishEntry() {
+    subjects.forEach(StateModule::finishEntry);
+  }
+
+  @Override
+  public Runnable checkpoint(Path folder, @Nullable Path previous) {
+    flush();
+    return zones.save(folder.resolve(ZONES_FILE), previous, format > 1);
+  }
+
+  private void flush() {
+    flushes.forEach(Runnable::run);
+    store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
+  }
+
+  @Override
+  public long changedBytes() {
+    return zones.changedBytes();
+  }
+
+  @Override
+  public byte @Nullable [] takeChanges() {
+    flush();
+    return zones.takeChanges();
+  }
+
+  @Override
+  public void redo(byte[] changes) {
+    zones.redo(changes);
+  }
+
+  @Override
+  public void restore(Path folder, long entry, List<Member> voters) {
+    quarantine.restoring();
+    var _ = readMarks();
+    zones.load(folder.resolve(ZONES_FILE));
+    redone(entry, voters);
+  }
+
+  private Marks readMarks() {
+    Marks marks =
+        Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
+    if (marks.format() > NEWEST_FORMAT) {
+      throw unreadable(marks.format());
+    }
+    if (!marks.island().equals(island)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the data belongs to island " + marks.island() + ", not to " + island);
+    }
+    return marks;
+  }
+
+  @Override
+  public void redone(long entry, List<Member> voters) {
+    Marks marks = readMarks();
+    format = marks.format();
+    epoch = marks.epoch();
+    position = entry;
+    reloads.forEach(Runnable::run);
+    publish(new View(marks.viewPosition(), voters, zones.snapshot()));
+  }
+
+  @Override
+  public void makeView() {
+    viewWanted = true;
+  }
+
+  private void publish(View next) {
+    viewWanted = false;
+    view = next;
+    publisher.accept(next);
+  }
+
+  /** The newest view. */
+  public View view() {
+    return view;
+  }
+
+  @Override
+  public String island() {
+    return island;
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public int format() {
+    return format;
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public ZoneEditor zones() {
+    return zones;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public long time() {
+    return time;
+  }
+
+  @Override
+  public long elapsed() {
+    return timekeeper.elapsed();
+  }
+
+  @Override
+  public boolean mayExpire(long spanMs) {
+    return format > 1 && timekeeper.hasCounted(spanMs);
+  }
+
+  @Override
+  public ReplicatedLog log() {
+    return log;
+  }
+
+  @Override
+  public Loop loop() {
+    return node.loop();
+  }
+
+  @Override
+  public Executor background() {
+    return node.background();
+  }
+
+  @Override
+  public MissionClock clock() {
+    return node.clock();
+  }
+
+  @Override
+  public Alarms alarms() {
+    return node.alarms();
+  }
+}

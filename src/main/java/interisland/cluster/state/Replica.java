@@ -1,0 +1,65 @@
+package interisland.cluster.state;
+
+import interisland.base.health.Alarms;
+import interisland.base.store.Store;
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.zone.ZoneEditor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** What a subject has of its node. The state is the state loop's; the rest suits any thread. */
+public interface Replica {
+  String island();
+
+  /** Rises each time that the island is founded or restored. */
+  long epoch();
+
+  /**
+   * 1 until every member runs a version that reads format 2, and then 2 for good. It changes at one
+   * log entry, with {@link StateModule#upgrade}. Any thread may call.
+   */
+  int format();
+
+  /** The replicated store. It needs no sync, as the log and checkpoints make it durable. */
+  Store store();
+
+  ZoneEditor zones();
+
+  /** The log entry being applied, or last applied. */
+  long position();
+
+  /** The mission time of the command being applied: the only time that a command may use. */
+  long time();
+
+  /** The {@linkplain MissionClock#elapsed elapsed time} of the command being applied. */
+  long elapsed();
+
+  /**
+   * Whether a leader may order the expiry of what is this old. Stamps from before format 2 are by
+   * the clock, which may have been wrong when elapsed time began, so they get the whole span anew.
+   */
+  boolean mayExpire(long spanMs);
+
+  /**
+   * Has the entry being applied make a view even if it changes no zone, so that the read fence can
+   * tell which nodes have applied it.
+   */
+  void makeView();
+
+  /** See {@link ReplicatedLog#propose}. The future ends after the entry's view is built. */
+  <R> CompletableFuture<R> propose(Command<R> command);
+
+  ReplicatedLog log();
+
+  /** The state loop. */
+  Loop loop();
+
+  /** For slow work that touches no replicated state, such as compression. */
+  Executor background();
+
+  MissionClock clock();
+
+  Alarms alarms();
+}

@@ -1,0 +1,41 @@
+package interisland.cluster.state;
+
+import interisland.base.store.Keyspace;
+
+/**
+ * One subject of an island's replicated state. It lives on the state loop, keeps its data in its
+ * keyspace of the store, and changes it only while a command is applied. What it does then depends
+ * only on that data and the command: never on the node's clock, config, role or randomness.
+ *
+ * @param <C> the sealed interface of its commands
+ */
+public interface StateModule<C extends Command<?>> {
+  Keyspace keyspace();
+
+  Class<C> commands();
+
+  /** Returns the command's result, or throws a refusal before changing anything. */
+  Object apply(C command);
+
+  /** Rebuilds what it keeps in memory, after the store and the zones were replaced. */
+  default void reload() {}
+
+  /**
+   * Part of the command that raises {@link Replica#format} to 2, which it already returns. It must
+   * be quick: leave long work to a {@link LeaderTask}. An island founded in format 2 never calls
+   * it.
+   */
+  default void upgrade() {}
+
+  /** Ends a log entry, before its view is published. It may still change the state. */
+  default void finishEntry() {}
+
+  /** Writes what it has buffered to the store, before a checkpoint. */
+  default void flush() {}
+
+  /**
+   * Lets the leader propose what is due; called several times a second. A deposed leader's
+   * proposals may still commit, so a command must check that it still fits the state.
+   */
+  default void lead() {}
+}

@@ -1,0 +1,209 @@
+package interisland.cluster.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.base.time.AgreedTime;
+import interisland.base.time.IslandClock;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedLog;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the island's {@link AgreedTime}. Each gateway reports its clock through the log when it
+ * moves, and the leader reports the time that has passed. The state loop owns it.
+ */
+public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
+  /** The commands. Each gives the offset that is then agreed. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface ClockCommand extends Command<Long> {}
+
+  record Report(AgreedTime.Reading reading) implements ClockCommand {}
+
+  /** An operator's word that the clocks of the majority are right. */
+  public record Accept() implements ClockCommand {}
+
+  private static final String ALARM = "wrong-clock";
+  private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
+  private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
+  private static final long LOOK_MS = 500;
+
+  /** Time for a majority that starts together to report. */
+  private static final long STARTING_MS = 5000;
+
+  private record Own(String node, IslandClock clock) {}
+
+  private final IslandState state;
+  private final AtomicReference<AgreedTime.@Nullable Reading> inFlight = new AtomicReference<>();
+  private volatile @Nullable AgreedTime agreed;
+  private long upgradedAt = Long.MIN_VALUE;
+  private @Nullable Own own;
+  private volatile @Nullable Own reporting;
+
+  Timekeeper(IslandState state) {
+    this.state = state;
+  }
+
+  /** Keeps this node's clock to the island's. Call it before the log starts. */
+  public void drive(String node, IslandClock clock) {
+    own = new Own(node, clock);
+  }
+
+  void start() {
+    Own node = own;
+    if (node != null) {
+      node.clock.joined();
+      reporting = node;
+      reportIfDue();
+      state.loop().repeat(LOOK_MS, this::reportIfDue);
+      state
+          .loop()
+          .schedule(
+              STARTING_MS,
+              () -> {
+                node.clock.started();
+                state.loop().repeat(LOOK_MS, () -> judge(node));
+              });
+    }
+  }
+
+  long elapsed() {
+    AgreedTime known = agreed;
+    return known == null ? state.time() : known.elapsed();
+  }
+
+  /** Whether so long has passed since the upgrade to format 2, if there was one. */
+  boolean hasCounted(long spanMs) {
+    return elapsed() - spanMs >= upgradedAt;
+  }
+
+  /** Any thread may call. It goes before each command, so that none is stamped with an old time. */
+  @SuppressWarnings("FutureReturnValueIgnored") // a report that failed is still due
+  void reportIfDue() {
+    Own node = reporting;
+    if (node == null || state.format() < 2) {
+      return;
+    }
+    AgreedTime.Reading reading = node.clock.read(node.node);
+    AgreedTime.Reading sent = inFlight.get();
+    boolean due =
+        sent == null ? isNews(reading) : reading.elapsed() - sent.elapsed() > reading.tolerance();
+    if (due && inFlight.compareAndSet(sent, reading)) {
+      state
+          .propose(new Report(reading))
+          .whenComplete((_, _) -> inFlight.compareAndSet(reading, null));
+    }
+  }
+
+  private boolean isNews(AgreedTime.Reading reading) {
+    AgreedTime known = agreed;
+    if (known == null) {
+      return true;
+    }
+    long third = reading.tolerance() / 3;
+    boolean leads = state.log().role() == ReplicatedLog.Role.LEADER;
+    Long reported = known.clocks().get(reading.node());
+    return reading.elapsed() - known.elapsed() > (leads ? third : 2 * third)
+        || (reported == null
+            ? voters().contains(reading.node())
+            : Math.abs(reading.offset() - reported) > third);
+  }
+
+  private void judge(Own node) {
+    AgreedTime known = agreed;
+    if (known == null) {
+      return;
+    }
+    AgreedTime.Reading reading = node.clock.read(node.node);
+    long error = reading.offset() - known.offset();
+    long stepped = node.clock.stepped();
+    if (Math.abs(error) > reading.tolerance()) {
+      raise(
+          node, "is " + span(error) + (error > 0 ? " ahead of" : " behind") + " the island's time");
+    } else if (Math.min(stepped, known.offset() - known.floor()) > reading.tolerance()) {
+      raise(node, "was set forward by " + span(stepped) + ", and the island has followed it");
+    } else {
+      state.alarms().clear(ALARM, node.node);
+    }
+  }
+
+  private void raise(Own node, String what) {
+    state
+        .alarms()
+        .raise(
+            ALARM,
+            node.node,
+            "the clock of "
+                + node.node
+                + " "
+                + what
+                + ". Nothing expires early for that. Set the clock right; or if most gateways'"
+                + " clocks are right now, run `interisland accept-clocks`");
+  }
+
+  private static String span(long ms) {
+    Duration span = Duration.ofMillis(Math.abs(ms) + 500).truncatedTo(ChronoUnit.SECONDS);
+    return span.toDays() > 1
+        ? span.plusHours(12).toDays() + " days"
+        : span.toString().substring(2).toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.CLOCK;
+  }
+
+  @Override
+  public Class<ClockCommand> commands() {
+    return ClockCommand.class;
+  }
+
+  @Override
+  public Object apply(ClockCommand command) {
+    AgreedTime known = agreed;
+    AgreedTime next =
+        switch (command) {
+          case Report(AgreedTime.Reading reading) ->
+              (known == null ? AgreedTime.from(reading.elapsed()) : known).after(reading, voters());
+          case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
+        };
+    save(next);
+    return next.offset();
+  }
+
+  @Override
+  public void upgrade() {
+    upgradedAt = state.time();
+    state.store().put(UPGRADED_AT, Cbor.encode(upgradedAt));
+    save(AgreedTime.from(upgradedAt));
+  }
+
+  private void save(AgreedTime next) {
+    state.store().put(KEY, Cbor.encode(next));
+    use(next);
+  }
+
+  @Override
+  public void reload() {
+    byte[] upgraded = state.store().get(UPGRADED_AT);
+    upgradedAt = upgraded == null ? Long.MIN_VALUE : Cbor.decode(upgraded, Long.class);
+    byte[] saved = state.store().get(KEY);
+    use(saved == null ? null : Cbor.decode(saved, AgreedTime.class));
+  }
+
+  private void use(@Nullable AgreedTime next) {
+    if (own != null && next != null) {
+      own.clock.follow(next);
+    }
+    agreed = next;
+  }
+
+  private List<String> voters() {
+    return state.view().voters().stream().map(Member::name).toList();
+  }
+}

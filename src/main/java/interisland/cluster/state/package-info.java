@@ -1,0 +1,2 @@
+/** An island's replicated state, and the frame that its subjects plug into. */
+package interisland.cluster.state;

@@ -1,2 +1,0 @@
-/** Values as bytes, for disks and links. */
-package interisland.codec;

@@ -1,2 +1,0 @@
-/** The TOML files: a node's config, a party's secrets, the federation, and a lab's scenario. */
-package interisland.config;

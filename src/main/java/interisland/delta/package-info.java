@@ -1,2 +1,0 @@
-/** Zones and their changes, encoded for a slow link. */
-package interisland.delta;

@@ -1,2 +1,0 @@
-/** The story that the demo tells. */
-package interisland.demo;

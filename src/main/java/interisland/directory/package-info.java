@@ -1,2 +1,0 @@
-/** An island's replicated knowledge of its federation: parties, keys and the contact plan. */
-package interisland.directory;

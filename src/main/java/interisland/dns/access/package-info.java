@@ -1,0 +1,2 @@
+/** Who may look up, update, transfer and administer. */
+package interisland.dns.access;

@@ -1,0 +1,146 @@
+package interisland.dtn.directory;
+
+import static interisland.base.health.Refusal.invalid;
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.PublicPartyKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a statement makes of a federation. A refusal says why it cannot stand. */
+final class Amendments {
+  static final int MAX_PARTIES = 10_000;
+  static final int MAX_CONTACTS = 100_000;
+  static final int MAX_KEYS = 4;
+
+  private Amendments() {}
+
+  /** A version never falls, so that an older statement cannot undo a change. */
+  static Federation apply(Federation before, Statement.Body body, long version) {
+    if (version < 0 || version > Federation.MAX_VERSION) {
+      throw invalid("the version of '" + body.subject() + "' is out of range");
+    }
+    List<Party> parties = new ArrayList<>(before.parties());
+    List<Contact> contacts = before.contacts();
+    switch (body) {
+      case Statement.Terms terms -> setTerms(parties, terms, before.party(terms.name()));
+      case Statement.Keys keys -> setKeys(parties, keys, before.party(keys.name()));
+      case Statement.Contacts plan -> contacts = checked(plan.contacts());
+    }
+    Map<String, Long> versions = new TreeMap<>(before.versions());
+    if (version > before.version(body.subject())) {
+      versions.put(body.subject(), version);
+    }
+    return new Federation(parties, contacts, versions);
+  }
+
+  /** All that a federation says, with the parties' terms before their keys. */
+  static List<Statement.Body> bodies(Federation federation) {
+    List<Statement.Body> bodies = new ArrayList<>();
+    for (Party party : federation.parties()) {
+      bodies.add(Statement.Terms.of(party));
+      bodies.add(new Statement.Keys(party.name(), party.keys()));
+    }
+    bodies.add(new Statement.Contacts(federation.contacts()));
+    return bodies;
+  }
+
+  private static void setTerms(List<Party> parties, Statement.Terms terms, @Nullable Party old) {
+    Party party = terms.party();
+    if (party == null) {
+      parties.removeIf(each -> each.name().equals(terms.name()));
+    } else {
+      checkTerms(parties, terms.name(), party);
+      if (old == null) {
+        parties.add(party.withKeys(List.of()));
+      } else if (old.number() != party.number() || old.kind() != party.kind()) {
+        throw conflict(old.name() + " is known with another number or kind; remove it first");
+      } else {
+        parties.set(parties.indexOf(old), party.withKeys(old.keys()));
+      }
+    }
+    if (old != null && old.authority() && parties.stream().noneMatch(Party::authority)) {
+      throw conflict(old.name() + " is the only authority; make another island one first");
+    }
+    if (parties.size() > MAX_PARTIES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY, "a federation has at most " + MAX_PARTIES + " parties");
+    }
+  }
+
+  private static void checkTerms(List<Party> parties, String name, Party party) {
+    boolean island = requireNonNull(party.kind()) == Party.Kind.ISLAND;
+    List<Name> suffixes = List.copyOf(party.suffixes());
+    if (!name.equals(party.name())
+        || party.number() < 1
+        || party.number() > Party.MAX_NUMBER
+        || (!island && (party.authority() || !suffixes.isEmpty()))) {
+      throw invalid("the entry of " + name + " is not valid");
+    }
+    for (Party other : parties) {
+      if (!other.name().equals(name)) {
+        if (other.number() == party.number()) {
+          throw conflict(party.number() + " is already the number of " + other.name());
+        }
+        for (Name suffix : suffixes) {
+          if (other.suffixes().contains(suffix)) {
+            throw conflict(suffix + " is already a suffix of " + other.name());
+          }
+        }
+      }
+    }
+  }
+
+  private static void setKeys(List<Party> parties, Statement.Keys keys, @Nullable Party party) {
+    if (party == null) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, keys.name() + " is not in the federation");
+    }
+    if (keys.keys().size() > MAX_KEYS
+        || (keys.keys().isEmpty() && party.kind() != Party.Kind.AGENT)) {
+      throw invalid("a party lists from 1 to " + MAX_KEYS + " keys");
+    }
+    try {
+      parties.set(
+          parties.indexOf(party),
+          party.withKeys(
+              keys.keys().stream().map(key -> PublicPartyKey.parse(key).text()).toList()));
+    } catch (IllegalArgumentException e) {
+      throw invalid("a key of " + keys.name() + " is not valid: " + e.getMessage());
+    }
+  }
+
+  private static List<Contact> checked(List<Contact> contacts) {
+    if (contacts.size() > MAX_CONTACTS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "a plan has at most " + MAX_CONTACTS + " contacts; let them repeat");
+    }
+    for (Contact contact : contacts) {
+      requireNonNull(contact.to());
+      Optional<String> fault = contact.fault();
+      if (fault.isPresent()) {
+        throw invalid(
+            "a contact from "
+                + contact.from()
+                + " to "
+                + contact.to()
+                + " is not valid: "
+                + fault.get());
+      }
+    }
+    return List.copyOf(contacts);
+  }
+
+  private static Refusal conflict(String cause) {
+    return new Refusal(Refusal.Reason.CONFLICT, cause);
+  }
+}

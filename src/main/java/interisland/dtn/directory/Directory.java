@@ -1,0 +1,210 @@
+package interisland.dtn.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Notices;
+import interisland.dtn.link.Packet;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.plan.Routes;
+import interisland.federation.trust.Curves;
+import interisland.federation.trust.Keyring;
+import interisland.federation.trust.PartyKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The federation as this island knows it, and the island's own keys. It is replicated, so that all
+ * nodes route and sign alike. The state loop owns it, and any thread may read the federation, the
+ * routes and the keyring.
+ */
+public final class Directory implements StateModule<DirectoryCommand> {
+  /** For an island with no transport, as in a test of another subject. */
+  private static final class Unconnected implements Notices {
+    @Override
+    public void listen(Consumer<Packet> reader) {}
+
+    @Override
+    public void send(CustodyQueue lane, Packet packet) {}
+
+    @Override
+    public boolean canReach(String party) {
+      return false;
+    }
+  }
+
+  private final Replica replica;
+  private final Curves curves;
+  private final LeaderTask chore;
+  private Notices notices = new Unconnected();
+  private volatile @Nullable Rotation loaded;
+
+  public Directory(Replica replica, Curves curves) {
+    this.replica = replica;
+    this.curves = curves;
+    chore = new LeaderTask(replica, this::due);
+  }
+
+  /** Gives it the means to reach other parties, before it is founded or loaded. */
+  public void connect(Notices means) {
+    notices = means;
+    means.listen(packet -> gossip().receive(packet));
+  }
+
+  /** Sets the first contents, at a founding. */
+  public void found(Federation federation, List<PartyKey> own) {
+    reload();
+    book().found(federation, own);
+  }
+
+  public Federation federation() {
+    return book().federation();
+  }
+
+  public Routes routes() {
+    return book().topology().routes();
+  }
+
+  public Keyring keyring() {
+    return book().topology().keyring();
+  }
+
+  public DirectoryStatus status() {
+    return rotation().status(replica.clock().now() - replica.clock().elapsed());
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.DIRECTORY;
+  }
+
+  @Override
+  public Class<DirectoryCommand> commands() {
+    return DirectoryCommand.class;
+  }
+
+  @Override
+  public Object apply(DirectoryCommand command) {
+    Federation before = federation();
+    switch (command) {
+      case DirectoryCommand.Replace(Federation federation) -> book().replace(federation);
+      case DirectoryCommand.Introduce order ->
+          state(introductions(order), order.local(), order.file());
+      case DirectoryCommand.Remove(String party, boolean local) -> {
+        requireParty(party);
+        state(List.of(new Statement.Terms(party, null)), local, before);
+      }
+      case DirectoryCommand.SetPlan(List<Contact> contacts, boolean local) -> {
+        contacts.stream()
+            .flatMap(contact -> Stream.of(contact.from(), contact.to()))
+            .distinct()
+            .forEach(this::requireParty);
+        state(List.of(new Statement.Contacts(contacts)), local, before);
+      }
+      case DirectoryCommand.Rotate(String privateKey) -> rotation().begin(privateKey);
+      case DirectoryCommand.Retire(boolean force) -> rotation().retire(force);
+      case DirectoryCommand.Tend(List<String> parties) -> {
+        rotation().advance(replica.elapsed());
+        parties.forEach(party -> gossip().send(party, replica.time()));
+        return true;
+      }
+    }
+    return !before.equals(federation());
+  }
+
+  @Override
+  public void reload() {
+    FederationState book =
+        new FederationState(replica.island(), replica.store(), curves, replica.alarms(), () -> {});
+    loaded = new Rotation(book, new Gossip(book, notices));
+  }
+
+  @Override
+  public void upgrade() {
+    rotation().restartOverlap(replica.elapsed());
+  }
+
+  /** A founding or a restore begins a new life. */
+  @Override
+  public void finishEntry() {
+    if (gossip().life() < replica.epoch()) {
+      gossip().renew(replica.epoch());
+    }
+  }
+
+  @Override
+  public void lead() {
+    chore.lead();
+  }
+
+  private @Nullable DirectoryCommand due() {
+    List<String> parties = gossip().due(replica.clock());
+    return parties.isEmpty()
+            && !rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)
+        ? null
+        : new DirectoryCommand.Tend(parties);
+  }
+
+  private List<Statement.Body> introductions(DirectoryCommand.Introduce order) {
+    List<Statement.Body> bodies = new ArrayList<>();
+    for (Party party : order.file().parties()) {
+      Party old = federation().party(party.name());
+      if (old == null
+          || (!order.replaceKeys() && !Statement.Terms.of(old).equals(Statement.Terms.of(party)))) {
+        bodies.add(Statement.Terms.of(party));
+      }
+      if (old == null || order.replaceKeys()) {
+        bodies.add(new Statement.Keys(party.name(), party.keys()));
+      } else if (!old.keys().equals(party.keys())) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            party.name()
+                + " is known with other keys. If it was rebuilt or restored, and you trust"
+                + " this file, use --replace-keys; otherwise start from `interisland party export "
+                + party.name()
+                + "`");
+      }
+    }
+    return bodies;
+  }
+
+  private void state(List<Statement.Body> bodies, boolean local, Federation source) {
+    if (local) {
+      book().overrule(bodies, source);
+      // Statements that could not stand before may do so now.
+      gossip().renew(replica.time());
+    } else {
+      book().publish(bodies, replica.time());
+    }
+  }
+
+  private void requireParty(String name) {
+    if (federation().party(name) == null) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          name + " is not in the federation; `interisland party add` adds a party");
+    }
+  }
+
+  private FederationState book() {
+    return rotation().book();
+  }
+
+  private Gossip gossip() {
+    return rotation().gossip();
+  }
+
+  private Rotation rotation() {
+    return requireNonNull(loaded, "the directory is not loaded yet");
+  }
+}

@@ -1,0 +1,310 @@
+package interisland.dtn.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.Cbor;
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.dtn.link.Topology;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.plan.Routes;
+import interisland.federation.trust.Curves;
+import interisland.federation.trust.Keyring;
+import interisland.federation.trust.PartyKey;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one party, island or relay, knows of its federation, and who may change it. Authorities
+ * state parties, keys and plans. Any other party can only replace its own keys, one version at a
+ * time. The store's owner changes it, and any thread may read its {@link #topology}.
+ */
+final class FederationState {
+  private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
+  private static final String REJECTED = "directory-rejected";
+
+  /**
+   * All that is stored but the log.
+   *
+   * @param federation its plan may name parties that are not here, or no longer
+   * @param switchedAt when we began to speak with the newest of our listed keys, or 0
+   */
+  private record Contents(Federation federation, List<String> privateKeys, long switchedAt) {}
+
+  private record Known(Contents contents, Topology topology) {}
+
+  final String self;
+  final Store store;
+  final Alarms alarms;
+  final StatementLog log;
+  private final Curves curves;
+  private final Runnable changed;
+  private final Map<String, PartyKey> parsed = new HashMap<>();
+  private volatile @Nullable Known known;
+
+  /** Loads what the store has, if anything. */
+  FederationState(String self, Store store, Curves curves, Alarms alarms, Runnable changed) {
+    this.self = self;
+    this.store = store;
+    this.curves = curves;
+    this.alarms = alarms;
+    this.changed = changed;
+    log = new StatementLog(store);
+    byte[] saved = store.get(KEY);
+    known = saved == null ? null : index(Cbor.decode(saved, Contents.class));
+  }
+
+  void found(Federation federation, List<PartyKey> own) {
+    save(
+        requireSelf(
+            new Contents(
+                federation.withAuthority(), own.stream().map(PartyKey::privateText).toList(), 0)));
+  }
+
+  void replace(Federation federation) {
+    save(requireSelf(new Contents(federation.withAuthority(), contents().privateKeys(), 0)));
+  }
+
+  /** Keeps these private keys too, for when an operator lists them. */
+  void hold(List<PartyKey> keys) {
+    save(
+        new Contents(
+            contents().federation(),
+            heldWith(keys.stream().map(PartyKey::privateText)),
+            switchedAt()));
+  }
+
+  private List<String> heldWith(Stream<String> more) {
+    return Stream.concat(contents().privateKeys().stream(), more).distinct().toList();
+  }
+
+  boolean isFounded() {
+    return known != null;
+  }
+
+  Topology topology() {
+    return requireNonNull(known, "the directory is not loaded yet").topology();
+  }
+
+  Federation federation() {
+    return topology().federation();
+  }
+
+  List<String> ownKeys() {
+    return topology().party(self).keys();
+  }
+
+  long keysVersion(String party) {
+    return federation().version(Statement.Keys.subjectOf(party));
+  }
+
+  long switchedAt() {
+    return contents().switchedAt();
+  }
+
+  boolean holds(String publicKey) {
+    return contents().privateKeys().stream().anyMatch(key -> publicText(key).equals(publicKey));
+  }
+
+  /** Makes all these statements as an authority, or none. */
+  void publish(List<Statement.Body> bodies, long now) {
+    if (!requireNonNull(federation().party(self)).authority()) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          self
+              + " is no authority. Give this order at "
+              + federation().parties().stream()
+                  .filter(Party::authority)
+                  .map(Party::name)
+                  .collect(Collectors.joining(" or "))
+              + ", or use --local to change only what this island knows");
+    }
+    List<Statement> statements =
+        bodies.stream()
+            .map(
+                body ->
+                    new Statement(
+                        self, Math.max(now, federation().version(body.subject()) + 1), body))
+            .toList();
+    issue(statements, contents());
+  }
+
+  /** An operator's change that goes no further. A later statement replaces it. */
+  void overrule(List<Statement.Body> bodies, Federation source) {
+    Contents next = contents();
+    for (Statement.Body body : bodies) {
+      next = amended(next, body, source.version(body.subject()));
+    }
+    save(requireSelf(next));
+  }
+
+  /** Lists a new key after our others. */
+  void announceKey(String privateKey) {
+    List<String> held = heldWith(Stream.of(privateKey));
+    stateKeys(Stream.concat(ownKeys().stream(), Stream.of(publicText(privateKey))).toList(), held);
+  }
+
+  void switchKey(long now) {
+    save(new Contents(contents().federation(), contents().privateKeys(), Math.max(1, now)));
+  }
+
+  /** Lists only our newest key, and forgets the others. */
+  void retireKeys() {
+    String newest = ownKeys().getLast();
+    stateKeys(
+        List.of(newest),
+        contents().privateKeys().stream().filter(key -> publicText(key).equals(newest)).toList());
+  }
+
+  /**
+   * Takes what a neighbour passes on, which may hold anything. Returns it if it changed anything.
+   */
+  Optional<Statement.Body> accept(String neighbour, Statement.Signed signed) {
+    Statement statement;
+    Contents next;
+    try {
+      statement = signed.read();
+      String subject = statement.body().subject();
+      if (log.covers(subject, statement.version())) {
+        return Optional.empty();
+      }
+      String fault = fault(statement, signed);
+      if (statement.version() <= federation().version(subject)) {
+        // We had it from a file, but those behind us may not have.
+        if (fault == null) {
+          log.append(statement, signed);
+        }
+        return Optional.empty();
+      }
+      if (fault != null) {
+        throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + subject + "' " + fault);
+      }
+      next = amended(contents(), statement.body(), statement.version());
+      next = requireSelf(next);
+    } catch (UncheckedIOException e) {
+      throw e; // our own disk, and not the statement
+    } catch (RuntimeException e) {
+      alarms.raise(
+          REJECTED, neighbour, "it passed on a statement that cannot stand: " + e.getMessage());
+      return Optional.empty();
+    }
+    alarms.clear(REJECTED, neighbour);
+    save(next);
+    log.append(statement, signed);
+    return Optional.of(statement.body());
+  }
+
+  private @Nullable String fault(Statement statement, Statement.Signed signed) {
+    Party issuer = federation().party(statement.issuer());
+    String subject = statement.body().subject();
+    if (issuer == null || !signed.isBy(issuer.name(), topology().keyring())) {
+      return "is not signed with a key that is listed here for " + statement.issuer();
+    }
+    if (issuer.authority()) {
+      return null;
+    }
+    if (!subject.equals(Statement.Keys.subjectOf(issuer.name()))) {
+      return "is stated by " + issuer.name() + ", which is no authority";
+    }
+    // So that an authority, whose versions are times, can always outbid a stolen key.
+    return statement.version() > federation().version(subject) + 1 || log.isFull(subject)
+        ? "skips a version, or is one too many"
+        : null;
+  }
+
+  private void stateKeys(List<String> listed, List<String> held) {
+    if (log.isFull(Statement.Keys.subjectOf(self))) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "a party's keys may change " + StatementLog.MAX_PER_SUBJECT + " times");
+    }
+    issue(
+        List.of(new Statement(self, keysVersion(self) + 1, new Statement.Keys(self, listed))),
+        new Contents(contents().federation(), held, 0));
+  }
+
+  /** Signs with the keys as they were, which is how others know us. */
+  private void issue(List<Statement> statements, Contents before) {
+    Contents next = before;
+    for (Statement statement : statements) {
+      next = amended(next, statement.body(), statement.version());
+    }
+    next = requireSelf(next);
+    statements.forEach(statement -> log.append(statement, statement.sign(topology().keyring())));
+    save(next);
+  }
+
+  private Contents amended(Contents before, Statement.Body body, long version) {
+    boolean ownKeys = body.subject().equals(Statement.Keys.subjectOf(self));
+    return new Contents(
+        Amendments.apply(before.federation(), body, version),
+        before.privateKeys(),
+        ownKeys ? 0 : before.switchedAt());
+  }
+
+  private Contents requireSelf(Contents contents) {
+    Party party = contents.federation().party(self);
+    if (party == null
+        || contents.privateKeys().stream()
+            .noneMatch(key -> party.keys().contains(publicText(key)))) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          "the federation must list " + self + ", with a key that it holds");
+    }
+    return contents;
+  }
+
+  private void save(Contents contents) {
+    if (isFounded()) {
+      RetiredKeys.record(store, contents().federation(), contents.federation());
+    }
+    store.put(KEY, Cbor.encode(contents));
+    known = index(contents);
+    changed.run();
+  }
+
+  private Known index(Contents contents) {
+    Federation stated = contents.federation();
+    Map<String, List<String>> keys =
+        stated.parties().stream().collect(Collectors.toMap(Party::name, Party::keys));
+    List<Contact> contacts =
+        stated.contacts().stream()
+            .filter(each -> keys.containsKey(each.from()) && keys.containsKey(each.to()))
+            .toList();
+    Known before = known;
+    Routes routes =
+        before != null && before.topology().federation().contacts().equals(contacts)
+            ? before.topology().routes()
+            : new Routes(contacts);
+    List<PartyKey> own = contents.privateKeys().stream().map(this::key).toList();
+    return new Known(
+        contents,
+        new Topology(
+            new Federation(stated.parties(), contacts, stated.versions()),
+            routes,
+            new Keyring(
+                self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids())));
+  }
+
+  private Contents contents() {
+    return requireNonNull(known).contents();
+  }
+
+  private PartyKey key(String privateText) {
+    return parsed.computeIfAbsent(privateText, text -> PartyKey.parse(curves, text));
+  }
+
+  private String publicText(String privateText) {
+    return key(privateText).publicKey().text();
+  }
+}

@@ -1,0 +1,286 @@
+package interisland.dtn.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Keyspace;
+import interisland.base.time.MissionClock;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Notices;
+import interisland.dtn.link.Packet;
+import interisland.dtn.link.Topology;
+import interisland.federation.Party;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a book's statements from neighbour to neighbour, so that each crosses a link at most once
+ * each way, and learns who knows our keys. It repeats only what is unanswered a round trip later.
+ * The store's owner owns it. Only {@link #due} reads the clock; the rest is deterministic.
+ */
+final class Gossip {
+  private static final byte[] LIFE = Keyspace.DIRECTORY.key(2).toBytes();
+  private static final int PEERS = 3;
+  private static final long MARGIN_MS = 30_000;
+  private static final long MARGIN_REAL_MS = 3000;
+  private static final int MAX_DOUBLINGS = 10;
+
+  /** Two hours at least, as a notice may be waiting for its way round a dead relay. */
+  private static final int REPEATS_BEFORE_ALARM = 8;
+
+  private static final String UNANSWERED = "directory-unanswered";
+
+  /** Bounds the work of one command. */
+  private static final int MAX_DUE = 16;
+
+  private final FederationState book;
+  private final Notices notices;
+  private final Batches batches;
+  private final Map<String, GossipState> peers = new TreeMap<>();
+  private long life;
+  private @Nullable Topology indexed;
+  private SortedSet<String> neighbours = new TreeSet<>();
+
+  Gossip(FederationState book, Notices notices) {
+    this.book = book;
+    this.notices = notices;
+    batches = new Batches(book.store);
+    byte[] saved = book.store.get(LIFE);
+    life = saved == null ? 0 : new ByteReader(saved).varint();
+    book.store.scanPrefix(
+        Keyspace.DIRECTORY.key(PEERS).toBytes(),
+        (_, row) -> {
+          GossipState peer = Cbor.decode(row, GossipState.class);
+          peers.put(peer.name, peer);
+          return true;
+        });
+  }
+
+  long life() {
+    return life;
+  }
+
+  /** Has every neighbour send its whole log again, and offers ours again. */
+  void renew(long atLeast) {
+    life = Math.max(life + 1, atLeast);
+    book.store.put(LIFE, new ByteWriter().varint(life).toBytes());
+    for (GossipState peer : peers.values()) {
+      peer.restart();
+      save(peer);
+    }
+  }
+
+  /** The parties that have not said that they know our present keys. */
+  List<String> unawareOfKeys() {
+    long version = book.keysVersion(book.self);
+    return book.federation().parties().stream()
+        .filter(party -> party.kind() != Party.Kind.AGENT && !party.name().equals(book.self))
+        .map(Party::name)
+        .filter(name -> peer(name).keysKnown < version)
+        .toList();
+  }
+
+  /** The neighbours that have not said that they have all our statements. */
+  List<String> neighboursBehind() {
+    return neighbours().stream().filter(name -> peer(name).confirmed < book.log.end()).toList();
+  }
+
+  /** The parties that {@link #send} should be called for now. */
+  List<String> due(MissionClock clock) {
+    Stream<String> unaware = isAnnouncing() ? unawareOfKeys().stream() : Stream.empty();
+    return Stream.concat(neighboursBehind().stream(), unaware)
+        .distinct()
+        .filter(
+            name ->
+                book.topology().knows(name) && isDue(peer(name), clock) && notices.canReach(name))
+        .limit(MAX_DUE)
+        .toList();
+  }
+
+  void send(String party, long now) {
+    GossipState peer = peer(party);
+    boolean repeat = !hasNews(peer);
+    if (neighbours().contains(party) && peer.confirmed < book.log.end()) {
+      Batches.cut(
+              book.log, Math.max(0, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed)))
+          .forEach(fragment -> post(party, fragment));
+      peer.sent = book.log.end();
+    }
+    if (awaitsKeys(peer)) {
+      post(party, new Notice.KeysQuestion());
+      peer.keysAsked = book.keysVersion(book.self);
+    }
+    peer.repeats = repeat ? peer.repeats + 1 : 0;
+    peer.sentAt = now;
+    if (peer.repeats >= REPEATS_BEFORE_ALARM) {
+      book.alarms.raise(
+          UNANSWERED,
+          party,
+          "it does not acknowledge the parties, keys and plans that it is sent again and again."
+              + " Check that it runs, and has our keys");
+    }
+    save(peer);
+  }
+
+  /** Takes a notice, which may hold anything. */
+  void receive(Packet packet) {
+    Topology topology = book.topology();
+    String from = topology.name(packet.source()).orElse("");
+    byte[] plain = topology.keyring().open(from, Notice.context(), packet.sealed()).orElse(null);
+    if (plain == null) {
+      return; // from a party or key whose statement is still on its way; it will be repeated
+    }
+    GossipState peer = peer(from);
+    try {
+      receive(peer, Notice.read(plain));
+    } catch (MalformedException e) {
+      book.alarms.report("bad-letter", from, "a notice was discarded: " + e.getMessage());
+    }
+    if (!awaitsKeys(peer) && (peer.confirmed >= book.log.end() || !neighbours().contains(from))) {
+      book.alarms.clear(UNANSWERED, from);
+    }
+    save(peer);
+  }
+
+  private void receive(GossipState peer, Notice notice) {
+    if (notice.life() < peer.life) {
+      // Unless this is a late copy, it has lost its disk and its clock is behind its last life.
+      if (!(notice.body() instanceof Notice.Ack)) {
+        post(peer.name, new Notice.Ack(peer.life, peer.read));
+      }
+      return;
+    }
+    if (notice.life() > peer.life && peer.life != 0) {
+      peer.restart();
+      batches.forget(peer.name);
+    }
+    peer.life = notice.life();
+    switch (notice.body()) {
+      case Notice.Piece fragment -> read(peer, fragment);
+      case Notice.Ack ack -> {
+        if (ack.theirLife() == life) {
+          peer.confirmed = Math.max(peer.confirmed, Math.min(ack.position(), book.log.end()));
+        } else if (ack.theirLife() > life) {
+          renew(ack.theirLife() + 1);
+        }
+      }
+      case Notice.KeysQuestion _ -> answerKeys(peer.name);
+      case Notice.KeysAnswer answer ->
+          peer.keysKnown =
+              Math.max(peer.keysKnown, Math.min(answer.version(), book.keysVersion(book.self)));
+    }
+  }
+
+  private void read(GossipState peer, Notice.Piece fragment) {
+    batches.keep(peer.name, fragment);
+    boolean took = false;
+    for (var batch = batches.take(peer.name, peer.read);
+        batch.isPresent();
+        batch = batches.take(peer.name, peer.read)) {
+      for (Statement.Signed signed : batch.get().statements()) {
+        if (book.accept(peer.name, signed).orElse(null) instanceof Statement.Keys keys
+            && keys.keys().size() > 1
+            && !keys.name().equals(book.self)) {
+          answerKeys(keys.name());
+        }
+      }
+      peer.read = Math.max(peer.read, batch.get().to());
+      took = true;
+    }
+    if (took) {
+      post(peer.name, new Notice.Ack(peer.life, peer.read));
+    }
+  }
+
+  private void answerKeys(String party) {
+    post(party, new Notice.KeysAnswer(book.keysVersion(party)));
+  }
+
+  private boolean isAnnouncing() {
+    return book.ownKeys().size() > 1 && book.switchedAt() == 0;
+  }
+
+  private boolean awaitsKeys(GossipState peer) {
+    return isAnnouncing() && peer.keysKnown < book.keysVersion(book.self);
+  }
+
+  private boolean hasNews(GossipState peer) {
+    return (neighbours().contains(peer.name)
+            && Math.max(peer.sent, peer.confirmed) < book.log.end())
+        || (awaitsKeys(peer) && peer.keysAsked < book.keysVersion(book.self));
+  }
+
+  private boolean isDue(GossipState peer, MissionClock clock) {
+    long now = clock.now();
+    if (hasNews(peer) || now < peer.sentAt) {
+      return true;
+    }
+    long margin = MARGIN_MS + clock.during(MARGIN_REAL_MS);
+    long wait = MARGIN_MS * ((1L << Math.min(peer.repeats, MAX_DOUBLINGS)) - 1);
+    return now > peer.sentAt + margin + wait
+        && now
+            > book.topology()
+                    .routes()
+                    .roundTrip(book.self, peer.name, peer.sentAt + margin)
+                    .orElse(0)
+                + wait;
+  }
+
+  /** The custodians that we have contacts with, straight or through agents. */
+  private SortedSet<String> neighbours() {
+    Topology topology = book.topology();
+    if (!topology.equals(indexed)) {
+      indexed = topology;
+      neighbours = new TreeSet<>();
+      Set<String> seen = new HashSet<>(List.of(book.self));
+      for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
+        for (String next : topology.routes().plan().neighbours(open.remove())) {
+          if (seen.add(next)) {
+            (requireNonNull(topology.federation().party(next)).kind() == Party.Kind.AGENT
+                    ? open
+                    : neighbours)
+                .add(next);
+          }
+        }
+      }
+    }
+    return neighbours;
+  }
+
+  private void post(String party, Notice.Body body) {
+    Topology topology = book.topology();
+    if (topology.knows(party)) {
+      byte[] sealed =
+          topology.keyring().seal(party, Notice.context(), new Notice(life, body).toBytes());
+      Packet packet = Packet.notice(topology.number(book.self), topology.number(party), sealed);
+      notices.send(new CustodyQueue(packet.priority(), party, book.self), packet);
+    }
+  }
+
+  /** A party with no row yet gets a blank one, which only {@link #save} keeps. */
+  private GossipState peer(String name) {
+    GossipState peer = peers.get(name);
+    if (peer == null) {
+      peer = new GossipState();
+      peer.name = name;
+    }
+    return peer;
+  }
+
+  private void save(GossipState peer) {
+    peers.put(peer.name, peer);
+    book.store.put(Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));
+  }
+}

@@ -1,0 +1,39 @@
+package interisland.dtn.directory;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+
+/** Where the directory's exchange with one other party stands. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class GossipState {
+  static final long NOTHING = -1;
+
+  String name = "";
+
+  /** Its latest life, and how far we have read its log in that life. */
+  long life;
+
+  long read;
+
+  /** How far we have sent it our log, and how far it says that it has read. */
+  long sent = NOTHING;
+
+  long confirmed = NOTHING;
+
+  /** The version of our keys that it knows, and the one that we last asked about. */
+  long keysKnown = NOTHING;
+
+  long keysAsked = NOTHING;
+
+  /** When we last sent what needs an answer, and how often we have done so unanswered. */
+  long sentAt;
+
+  int repeats;
+
+  /** One of us has begun a new life, and each reads the other's log from its start. */
+  void restart() {
+    read = 0;
+    sent = NOTHING;
+    confirmed = NOTHING;
+    repeats = 0;
+  }
+}

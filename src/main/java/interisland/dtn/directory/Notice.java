@@ -1,0 +1,77 @@
+package interisland.dtn.directory;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.dtn.link.Packet;
+import interisland.federation.trust.Keyring;
+
+/**
+ * What one party's directory says to another's, in one packet.
+ *
+ * @param life the sender's. It rises whenever the sender may have forgotten something
+ */
+record Notice(long life, Body body) {
+  static final int PIECE_BYTES = Packet.MAX_BYTES - Keyring.SEAL_OVERHEAD_BYTES - 64;
+
+  /** The statements of one batch, compressed, come to about 20 MB at most. */
+  static final int MAX_FRAGMENTS = 16_384;
+
+  private static final int FORMAT = 1;
+
+  /** The kinds of notice. */
+  sealed interface Body {}
+
+  /** Part of the batch that holds the sender's log after one position, up to another. */
+  record Piece(long from, long to, int index, int count, byte[] bytes) implements Body {}
+
+  /** The sender has read the receiver's log, as of that life, up to this position. */
+  record Ack(long theirLife, long position) implements Body {}
+
+  /** Asks which version of the sender's keys the receiver knows. */
+  record KeysQuestion() implements Body {}
+
+  record KeysAnswer(long version) implements Body {}
+
+  /** The context in which notices are sealed. */
+  static byte[] context() {
+    return new byte[] {'d', FORMAT};
+  }
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().varint(life);
+    switch (body) {
+      case Piece fragment ->
+          out.u8(0)
+              .varint(fragment.from())
+              .varint(fragment.to())
+              .varint(fragment.index())
+              .varint(fragment.count())
+              .sized(fragment.bytes());
+      case Ack ack -> out.u8(1).varint(ack.theirLife()).varint(ack.position());
+      case KeysQuestion _ -> out.u8(2);
+      case KeysAnswer answer -> out.u8(3).varint(answer.version());
+    }
+    return out.toBytes();
+  }
+
+  static Notice read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long life = in.varint();
+    return new Notice(
+        life,
+        switch (in.u8()) {
+          case 0 ->
+              new Piece(
+                  in.varint(),
+                  in.varint(),
+                  in.count(MAX_FRAGMENTS - 1),
+                  in.count(MAX_FRAGMENTS),
+                  in.sized());
+          case 1 -> new Ack(in.varint(), in.varint());
+          case 2 -> new KeysQuestion();
+          case 3 -> new KeysAnswer(in.varint());
+          default -> throw new MalformedException("a notice is of an unknown kind");
+        });
+  }
+}

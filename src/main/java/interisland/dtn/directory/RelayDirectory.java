@@ -1,0 +1,153 @@
+package interisland.dtn.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.base.time.MissionClock;
+import interisland.dtn.link.Link;
+import interisland.dtn.link.Notices;
+import interisland.dtn.link.Topology;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.trust.Curves;
+import interisland.federation.trust.PartyKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relay's knowledge of its federation. It starts from the relay's files, learns from its
+ * neighbours as an island does, and takes what an operator changes in the files. The relay's loop
+ * owns it.
+ */
+public final class RelayDirectory {
+  private static final byte[] LAST_FILES = Keyspace.DIRECTORY.key(6).toBytes();
+  private static final byte[] ELAPSED = Keyspace.CLOCK.key(1).toBytes();
+  private static final long SAVE_ELAPSED_MS = 60_000;
+
+  /** What the files said when they were last taken. */
+  private record Taken(Federation federation, String newestKey) {}
+
+  private final FederationState book;
+  private final MissionClock clock;
+
+  /** The elapsed time of all this relay's runs, less that of this one. */
+  private final long lead;
+
+  private long savedElapsed;
+  private Consumer<Topology> listener = _ -> {};
+  private @Nullable Rotation rotation;
+
+  /** Uses the files only if the store has nothing yet; {@link #take} does otherwise. */
+  public RelayDirectory(
+      String name,
+      Federation file,
+      List<PartyKey> keys,
+      Store store,
+      Curves curves,
+      Link.Surroundings node) {
+    clock = node.clock();
+    byte[] saved = store.get(ELAPSED);
+    lead = saved == null ? 0 : Cbor.decode(saved, Long.class) - clock.elapsed();
+    book = new FederationState(name, store, curves, node.alarms(), this::changed);
+    if (!book.isFounded()) {
+      remember(file, keys.getFirst());
+      book.found(file, keys);
+    }
+  }
+
+  /** Each start is a new life, as the disk may be older than what we have confirmed. */
+  public void start(Notices notices, Consumer<Topology> changes) {
+    Gossip gossip = new Gossip(book, notices);
+    rotation = new Rotation(book, gossip);
+    if (book.store.get(ELAPSED) == null) {
+      rotation.restartOverlap(elapsed());
+    }
+    listener = changes;
+    gossip.renew(clock.now());
+    notices.listen(gossip::receive);
+  }
+
+  public Topology topology() {
+    return book.topology();
+  }
+
+  public DirectoryStatus status() {
+    return rotation().status(clock.now() - elapsed());
+  }
+
+  /** Does what is due. Call it a few times a second. */
+  public void tend() {
+    long elapsed = elapsed();
+    if (elapsed - savedElapsed > SAVE_ELAPSED_MS) {
+      savedElapsed = elapsed;
+      book.store.put(ELAPSED, Cbor.encode(elapsed));
+    }
+    rotation().advance(elapsed);
+    rotation().gossip().due(clock).forEach(party -> rotation().gossip().send(party, clock.now()));
+  }
+
+  /**
+   * Takes what has changed in the files since they were last taken, so that an outdated line that
+   * nobody touched undoes nothing. A new last private key begins a rotation.
+   */
+  public void take(Federation file, List<PartyKey> keys) {
+    Taken last = Cbor.decode(requireNonNull(book.store.get(LAST_FILES)), Taken.class);
+    List<Statement.Body> edits = new ArrayList<>();
+    for (Party party : last.federation().parties()) {
+      if (file.party(party.name()) == null) {
+        edits.add(new Statement.Terms(party.name(), null));
+      }
+    }
+    Set<Statement.Body> before = new HashSet<>(Amendments.bodies(last.federation()));
+    Amendments.bodies(file.withAuthority()).stream()
+        .filter(body -> !before.contains(body) && !isOutdated(file, body.subject()))
+        .forEach(edits::add);
+    PartyKey newest = keys.getLast();
+    String text = newest.publicKey().text();
+    if (!edits.isEmpty()) {
+      book.hold(
+          keys.stream()
+              .filter(
+                  key ->
+                      requireNonNull(file.party(book.self)).keys().contains(key.publicKey().text()))
+              .toList());
+      book.overrule(edits, file);
+      rotation().gossip().renew(clock.now());
+    }
+    if (!text.equals(last.newestKey()) && !book.ownKeys().contains(text)) {
+      if (book.switchedAt() != 0) {
+        book.retireKeys();
+      }
+      rotation().begin(newest.privateText());
+    }
+    remember(file, newest);
+  }
+
+  /** An export that is older than what we have learnt. */
+  private boolean isOutdated(Federation file, String subject) {
+    return !file.versions().isEmpty() && file.version(subject) < book.federation().version(subject);
+  }
+
+  private void remember(Federation file, PartyKey newest) {
+    book.store.put(
+        LAST_FILES, Cbor.encode(new Taken(file.withAuthority(), newest.publicKey().text())));
+  }
+
+  private long elapsed() {
+    return clock.elapsed() + lead;
+  }
+
+  private void changed() {
+    listener.accept(book.topology());
+  }
+
+  private Rotation rotation() {
+    return requireNonNull(rotation, "the directory has not started");
+  }
+}

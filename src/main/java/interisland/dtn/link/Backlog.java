@@ -1,0 +1,342 @@
+package interisland.dtn.link;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.time.MissionClock;
+import interisland.federation.plan.Leg;
+import interisland.federation.plan.Route;
+import interisland.federation.plan.Routes;
+import interisland.federation.plan.Window;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The packets that wait to leave, and the custodian that each lane goes to. A lane is routed while
+ * it waits, so a new plan or a silent neighbour moves it at once. A shared lane has a fixed
+ * custodian, so its multicast packets are handed back to be sorted again instead. Any thread may
+ * use it.
+ */
+final class Backlog {
+  /**
+   * Messages are written this far ahead of the link: in mission time, and at least in real time.
+   */
+  private static final long AHEAD_MS = 4000;
+
+  private static final long AHEAD_REAL_MS = 1000;
+  private static final long MAX_ROOM_BYTES = 8 << 20;
+  private static final long ROUTE_MS = 10_000;
+  private static final long ROUTE_REAL_MS = 100;
+
+  /** Packets that come so soon after a contact has ended were still meant for it. */
+  private static final long STRANDED_MS = 2000;
+
+  private static final long STRANDED_REAL_MS = 500;
+
+  private record Way(String custodian, Window window) {}
+
+  private record Choice(Optional<Way> way, long madeAt, long until) {}
+
+  private final MissionClock clock;
+  private final NavigableMap<CustodyQueue, Waiting> waiting = new TreeMap<>();
+  private final NavigableMap<CustodyQueue, Ranges> astray = new TreeMap<>();
+
+  /** The contact that each shared lane was last sorted for. */
+  private final Map<CustodyQueue, Window> booked = new HashMap<>();
+
+  private final Map<List<String>, Choice> choices = new HashMap<>();
+  private final Set<String> silent = new TreeSet<>();
+  private final Outages outages;
+  private Set<Leg> failed = Set.of();
+  private Topology topology;
+
+  Backlog(Topology topology, MissionClock clock, Outages outages) {
+    this.outages = outages;
+    this.topology = topology;
+    this.clock = clock;
+  }
+
+  synchronized void use(Topology next) {
+    topology = next;
+    choices.clear();
+  }
+
+  synchronized void clear() {
+    waiting.clear();
+    astray.clear();
+    booked.clear();
+    silent.clear();
+    outages.setSilent(List.of());
+    choices.clear();
+  }
+
+  synchronized void offer(CustodyQueue lane, long from, long to) {
+    offer(lane, from, to, 0);
+  }
+
+  synchronized void offer(CustodyQueue lane, long from, long to, long ageMs) {
+    if (from < to) {
+      Waiting packets = waiting.computeIfAbsent(lane, _ -> new Waiting());
+      packets.indexes.add(from, to);
+      packets.ageMs = Math.min(packets.ageMs, ageMs);
+    }
+  }
+
+  /** The least time that what waits in a lane is known to have been on its way. */
+  synchronized long ageMs(CustodyQueue lane) {
+    Waiting packets = waiting.get(lane);
+    return packets == null ? 0 : packets.ageMs;
+  }
+
+  /** Takes the lane's oldest packet, if it has any. */
+  synchronized OptionalLong take(CustodyQueue lane) {
+    Waiting packets = waiting.get(lane);
+    if (packets == null) {
+      return OptionalLong.empty();
+    }
+    Ranges indexes = packets.indexes;
+    long first = indexes.first();
+    indexes.remove(first, first + 1);
+    if (indexes.isEmpty()) {
+      waiting.remove(lane);
+    }
+    return OptionalLong.of(first);
+  }
+
+  synchronized void setSilent(String neighbour, boolean isSilent) {
+    if (isSilent ? silent.add(neighbour) : silent.remove(neighbour)) {
+      outages.setSilent(silent.stream().map(this::firstLegTo).toList());
+      choices.clear();
+    }
+  }
+
+  /** It ends at an agent, if the neighbour is behind one. */
+  private Leg firstLegTo(String neighbour) {
+    return topology
+        .between(topology.self(), neighbour, clock.now())
+        .map(route -> route.legs().getFirst())
+        .orElseGet(() -> new Leg(topology.self(), neighbour));
+  }
+
+  synchronized List<String> silent() {
+    return List.copyOf(silent);
+  }
+
+  /** The lanes that wait for each custodian, by priority. */
+  synchronized Map<String, List<CustodyQueue>> assign(long now) {
+    if (!failed.equals(outages.failed())) {
+      failed = outages.failed();
+      choices.clear();
+    }
+    Map<String, List<CustodyQueue>> lanes = new TreeMap<>();
+    for (CustodyQueue lane : List.copyOf(waiting.keySet())) {
+      (lane.shared()
+              ? sharedWay(lane, now)
+              : wayBack(lane, now).or(() -> way(lane.destination(), lane.previous(), now)))
+          .ifPresent(way -> lanes.computeIfAbsent(way.custodian, _ -> new ArrayList<>()).add(lane));
+    }
+    return lanes;
+  }
+
+  synchronized boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /** Takes up to so many of the multicast packets that are to be sorted again. */
+  synchronized List<Progress.Release> takeAstray(int most) {
+    List<Progress.Release> taken = new ArrayList<>();
+    for (long left = most; left > 0 && !astray.isEmpty(); ) {
+      var first = requireNonNull(astray.firstEntry());
+      long from = first.getValue().first();
+      for (Ranges.Run run : first.getValue().remove(from, from + left)) {
+        taken.add(new Progress.Release(first.getKey(), run.from(), run.to()));
+        left -= run.to() - run.from();
+      }
+      astray.values().removeIf(Ranges::isEmpty);
+    }
+    return taken;
+  }
+
+  /**
+   * The neighbour that sent packets for a contact that they have missed may have a sooner way than
+   * any onward. They go back to it if that is a short hop.
+   */
+  private Optional<Way> wayBack(CustodyQueue lane, long now) {
+    Waiting packets = requireNonNull(waiting.get(lane));
+    long lately = now - Math.max(STRANDED_MS, clock.during(STRANDED_REAL_MS));
+    Routes routes = topology.routes();
+    if (routes
+        .plan()
+        .current(topology.self(), lane.destination(), lately)
+        .filter(window -> window.endMs() <= now)
+        .isPresent()) {
+      packets.strandedBelow = packets.indexes.end();
+    }
+    if (packets.indexes.first() >= packets.strandedBelow) {
+      return Optional.empty();
+    }
+    Optional<Way> back =
+        routes
+            .route(topology.self(), lane.destination(), now, 0, silent)
+            .filter(route -> route.next().equals(lane.previous()))
+            .filter(route -> 2 * (route.hops().getFirst().arrivalMs() - now) < Timing.SHORT_HOP_MS)
+            .filter(route -> Collections.disjoint(route.legs(), failed))
+            .flatMap(this::start);
+    if (back.isEmpty()) {
+      packets.strandedBelow = 0;
+    }
+    return back;
+  }
+
+  /**
+   * Multicast packets wait for a contact only if they were sorted for that one, and never for the
+   * silent.
+   */
+  private Optional<Way> sharedWay(CustodyQueue lane, long now) {
+    String custodian = lane.destination();
+    Way way =
+        way(custodian, custodian, now)
+            .filter(each -> each.custodian.equals(custodian) && !silent.contains(custodian))
+            .orElse(null);
+    if (way != null
+        && (way.window.equals(booked.put(lane, way.window)) || way.window.isOpen(now))) {
+      return Optional.of(way);
+    }
+    Ranges lost = astray.computeIfAbsent(lane, _ -> new Ranges());
+    requireNonNull(waiting.remove(lane))
+        .indexes
+        .runs()
+        .forEach(run -> lost.add(run.from(), run.to()));
+    return Optional.empty();
+  }
+
+  synchronized long count(CustodyQueue lane) {
+    Waiting packets = waiting.get(lane);
+    return packets == null ? 0 : packets.indexes.size();
+  }
+
+  /**
+   * Only our own packets for that destination, and our multicast packets on its way, count against
+   * it.
+   */
+  synchronized long room(String destination, int priority) {
+    long now = clock.now();
+    Way way = way(destination, topology.self(), now).orElse(null);
+    if (way == null) {
+      return 0;
+    }
+    long multicastPackets = 0;
+    for (int before = 0; before <= priority; before++) {
+      CustodyQueue lane = CustodyQueue.shared(before, way.custodian, topology.self());
+      multicastPackets += count(lane) + astray.getOrDefault(lane, new Ranges()).size();
+    }
+    return Math.max(
+        0, ownRoom(destination, priority, way.window, now) - multicastPackets * Packet.MAX_BYTES);
+  }
+
+  /**
+   * The next custodian towards a destination that would have room but for our multicast packets.
+   */
+  synchronized Optional<String> openWay(String destination, int priority) {
+    long now = clock.now();
+    return way(destination, topology.self(), now)
+        .filter(way -> ownRoom(destination, priority, way.window, now) > 0)
+        .map(Way::custodian);
+  }
+
+  private long ownRoom(String destination, int priority, Window window, long now) {
+    long ahead = Math.max(AHEAD_MS, clock.during(AHEAD_REAL_MS));
+    if (window.startMs() > now + ahead) {
+      return 0;
+    }
+    long soon = window.bytesLeft(now) - window.bytesLeft(Math.max(now, window.startMs()) + ahead);
+    long room = Math.min(MAX_ROOM_BYTES, soon);
+    for (int before = 0; before <= priority; before++) {
+      room -= count(new CustodyQueue(before, destination, topology.self())) * Packet.MAX_BYTES;
+    }
+    return room;
+  }
+
+  private Optional<Way> way(String destination, String previous, long now) {
+    List<String> key = List.of(destination, previous);
+    Choice choice = choices.get(key);
+    if (choice == null || now >= choice.until || now < choice.madeAt) {
+      choice = choose(destination, previous, now);
+      choices.put(key, choice);
+    }
+    return choice.way;
+  }
+
+  private Choice choose(String destination, String previous, long now) {
+    Optional<Route> usual = route(destination, previous, now);
+    Optional<Detour> detour =
+        usual
+            .filter(_ -> !previous.isEmpty() && !previous.equals(destination))
+            .map(route -> Detour.find(topology, outages, route, now))
+            .filter(found -> !found.obstacles().isEmpty());
+    detour.ifPresent(found -> spread(found, previous));
+    Optional<Way> way = detour.flatMap(Detour::route).or(() -> usual).flatMap(this::start);
+    long soon = now + Math.max(ROUTE_MS, clock.during(ROUTE_REAL_MS));
+    // A detour becomes worth taking as an outage goes on, also between contacts.
+    long until =
+        way.map(Way::window)
+            .map(
+                window ->
+                    Math.min(
+                        window.endMs(),
+                        detour.isPresent() ? soon : Math.max(window.startMs(), soon)))
+            .orElse(soon);
+    return new Choice(way, now, until);
+  }
+
+  /** Otherwise the custodians before and after us would send the packets into the same outage. */
+  private void spread(Detour detour, String previous) {
+    if (!previous.equals(topology.self())) {
+      outages.concern(previous, detour.obstacles());
+    }
+    detour
+        .route()
+        .flatMap(topology::nextCustodian)
+        .ifPresent(next -> outages.concern(next, detour.obstacles()));
+  }
+
+  /**
+   * Packets go back where they came from only when every way onward is silent. That custodian then
+   * avoids us in turn, and so takes the other route.
+   */
+  private Optional<Route> route(String destination, String previous, long now) {
+    if (previous.isEmpty()) {
+      return topology.routes().route(topology.self(), destination, now);
+    }
+    if (previous.equals(destination)) {
+      return topology
+          .between(topology.self(), destination, now)
+          .filter(_ -> !silent.contains(destination))
+          .or(() -> route(destination, topology.self(), now));
+    }
+    Set<String> back = previous.equals(topology.self()) ? Set.of() : Set.of(previous);
+    Set<String> both = new HashSet<>(silent);
+    both.addAll(back);
+    return Stream.of(both, silent, back, Set.<String>of())
+        .distinct()
+        .flatMap(
+            avoid -> topology.routes().route(topology.self(), destination, now, 0, avoid).stream())
+        .findFirst();
+  }
+
+  private Optional<Way> start(Route route) {
+    return topology
+        .nextCustodian(route)
+        .flatMap(custodian -> topology.firstWindow(route).map(first -> new Way(custodian, first)));
+  }
+}

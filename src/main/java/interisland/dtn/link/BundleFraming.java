@@ -1,0 +1,106 @@
+package interisland.dtn.link;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms;
+import interisland.base.health.FadingAlarms;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.bundle.Endpoint;
+import interisland.dtn.bundle.Reassembler;
+import interisland.federation.trust.Keyring;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** Puts frames into bundles, authenticated between neighbours, and takes them out. */
+final class BundleFraming {
+  record Opened(String neighbour, Frame frame) {}
+
+  /** The size of the largest datagram, with its IPv4 and UDP headers. */
+  static final int MAX_PACKET_BYTES = 1500;
+
+  static final int IP_AND_UDP_BYTES = 28;
+  private static final int SERVICE = 1;
+
+  /** Nodes that cannot read spare repair ignore this service, so nobody need ask them first. */
+  static final int SPARE_SERVICE = 2;
+
+  /** Outlasts a conjunction in an agent's store, and still takes only four bytes. */
+  private static final long LIFETIME_MS = Duration.ofDays(45).toMillis();
+
+  private static final String ALARM = "bad-bundles";
+  private static final long ALARM_MS = 600_000;
+
+  private final FadingAlarms alarms;
+  private final Reassembler fragments = new Reassembler();
+  private int sequence;
+
+  BundleFraming(Alarms alarms, RandomGenerator random) {
+    this.alarms = new FadingAlarms(alarms, ALARM, ALARM_MS);
+    // An island's gateways share a node number, so each counts from a place of its own.
+    this.sequence = random.nextInt();
+  }
+
+  byte[] wrap(Topology topology, String neighbour, Frame frame, long now) {
+    byte[] body = frame.toBytes();
+    byte[] tag = topology.keyring().mac(neighbour, body, 0, body.length);
+    return Bundle.of(
+            Endpoint.ipn(topology.number(topology.self()), SERVICE),
+            Endpoint.ipn(
+                topology.number(neighbour), frame instanceof Frame.Spare ? SPARE_SERVICE : SERVICE),
+            now,
+            sequence++ & 0xffff,
+            LIFETIME_MS,
+            new ByteWriter().raw(body).raw(tag).toBytes())
+        .encode();
+  }
+
+  /** Empty for a fragment, and for all that a known party did not send to us. */
+  Optional<Opened> open(Topology topology, byte[] datagram, long now) {
+    Optional<Bundle> whole;
+    try {
+      whole = fragments.accept(Bundle.decode(datagram));
+    } catch (MalformedException _) {
+      return Optional.empty(); // keepalives, and damage on the way, which repair makes up for
+    }
+    long service = whole.map(bundle -> bundle.destination().service()).orElse(0L);
+    if (whole.isEmpty() || (service != SERVICE && service != SPARE_SERVICE)) {
+      return Optional.empty();
+    }
+    Bundle bundle = whole.get();
+    String from = topology.name(bundle.source().node()).orElse(null);
+    if (from == null) {
+      complain(
+          "unknown-party", bundle.source() + " sends bundles but is not in the federation", now);
+      return Optional.empty();
+    }
+    byte[] payload = bundle.payload();
+    int length = Math.max(0, payload.length - Keyring.MAC_BYTES);
+    byte[] tag = Arrays.copyOfRange(payload, length, payload.length);
+    if (!topology.keyring().checkMac(from, payload, 0, length, tag)) {
+      complain(
+          from,
+          "its bundles for "
+              + bundle.destination()
+              + " do not match our keys; compare the federation and its addresses for us",
+          now);
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new Opened(from, Frame.read(Arrays.copyOf(payload, length))));
+    } catch (MalformedException e) {
+      complain(from, String.valueOf(e.getMessage()), now);
+      return Optional.empty();
+    }
+  }
+
+  /** Raises an alarm, which clears once the cause has not come up for a while. */
+  void complain(String subject, String cause, long now) {
+    alarms.raise(subject, cause, now);
+  }
+
+  void clearOldAlarms(long now) {
+    alarms.clearOld(now);
+  }
+}

@@ -1,0 +1,33 @@
+package interisland.dtn.link;
+
+import interisland.base.codec.MalformedException;
+import interisland.dtn.bundle.Bundle;
+
+/** Carries datagrams to neighbouring parties, or loses them. The link loop calls it. */
+@FunctionalInterface
+public interface ConvergenceLayer {
+  /** Never blocks. */
+  void send(String party, byte[] datagram);
+
+  /** Sends what answers that party, which must reach the very node that was last heard. */
+  default void answer(String party, byte[] datagram) {
+    send(party, datagram);
+  }
+
+  /** That party does not answer, so try another of its addresses if it has any. */
+  default void silent(String party) {}
+
+  /** The most of a contact's rate that spare repair may take, from 0 to 1. */
+  default double spareShare() {
+    return 1;
+  }
+
+  /** Whether a datagram is spare repair, for those who count a link's bytes. */
+  static boolean isSpare(byte[] datagram) {
+    try {
+      return Bundle.decode(datagram).destination().service() == BundleFraming.SPARE_SERVICE;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package interisland.dtn.link;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The packets that a party answers for, and which of them are in flight, in a store. A gateway's is
+ * replicated state. One loop owns it, but any thread may {@link #read}.
+ */
+public final class Custody {
+  /** About 4 GB. Packets passing through are turned away past it, or past half of it in a lane. */
+  public static final long MAX_PACKETS = 3_000_000;
+
+  /** What a link starts from. */
+  public record Snapshot(
+      SortedMap<CustodyQueue, Ranges> held, List<Flight> flights, List<String> silent) {}
+
+  /** Makes packets from references, on any thread. */
+  public interface Maker {
+    /** The same bytes each time, or null once the packet need not go. */
+    @Nullable Packet make(byte[] reference);
+  }
+
+  private record Shelf(CustodyQueue lane, long next, Ranges held) {}
+
+  /** Post has the other tables of the keyspace. */
+  private static final int PACKETS = 0;
+
+  private static final int SHELVES = 1;
+  private static final int FLIGHTS = 2;
+  private static final byte[] SILENT = Keyspace.POST.key(7).toBytes();
+  private static final int SHARED = 0x80;
+
+  /**
+   * The first byte of a reference. A packet starts with its source, and no party has this number.
+   */
+  private static final byte REFERENCE = 0;
+
+  private static final int MAX_SINGLE_DELETES = 256;
+
+  private final Store store;
+  private final long limit;
+  private final Maker maker;
+  // An empty shelf stays, so that an index is never used twice and a late release is harmless.
+  private final Map<CustodyQueue, Shelf> shelves = new TreeMap<>();
+  private final Set<CustodyQueue> changed = new TreeSet<>();
+  private final Map<CustodyQueue, Duplicates> duplicates = new TreeMap<>();
+  private List<String> silent = List.of();
+  private long packets;
+
+  public Custody(Store store, long limit) {
+    this(store, limit, _ -> null);
+  }
+
+  public Custody(Store store, long limit, Maker maker) {
+    this.maker = maker;
+    this.store = store;
+    this.limit = limit;
+  }
+
+  public void reload() {
+    shelves.clear();
+    changed.clear();
+    duplicates.clear();
+    packets = 0;
+    byte[] names = store.get(SILENT);
+    silent = names == null ? List.of() : List.of(Cbor.decode(names, String[].class));
+    for (Shelf shelf : all(SHELVES, Shelf.class)) {
+      shelves.put(shelf.lane(), shelf);
+      packets += shelf.held().size();
+    }
+  }
+
+  /** Writes the lanes' tables of contents. Packets added since the last flush go in a crash. */
+  public void flush() {
+    changed.forEach(lane -> store.put(key(SHELVES, lane).toBytes(), Cbor.encode(shelf(lane))));
+    changed.clear();
+  }
+
+  public boolean hasRoom(CustodyQueue lane) {
+    return packets < limit && shelf(lane).held().size() < limit / 2;
+  }
+
+  /** Returns the packet's index in its lane. */
+  public long add(CustodyQueue lane, Packet packet) {
+    return add(lane, packet.toBytes());
+  }
+
+  /** Holds a packet of our own as a reference, from which it is made each time that it is read. */
+  public long addReference(CustodyQueue lane, byte[] reference) {
+    return add(lane, new ByteWriter().u8(REFERENCE).raw(reference).toBytes());
+  }
+
+  private long add(CustodyQueue lane, byte[] row) {
+    Shelf shelf = shelf(lane);
+    store.put(key(PACKETS, lane).u64(shelf.next()).toBytes(), row);
+    shelf.held().add(shelf.next());
+    shelves.put(lane, new Shelf(lane, shelf.next() + 1, shelf.held()));
+    changed.add(lane);
+    packets++;
+    return shelf.next();
+  }
+
+  /** Whether the very same packet is among the lane's latest, and still held. */
+  boolean holds(CustodyQueue lane, Packet packet) {
+    Shelf shelf = shelf(lane);
+    return !shelf.held().isEmpty()
+        && duplicates
+            .computeIfAbsent(lane, _ -> new Duplicates(index -> readHeld(lane, index)))
+            .holds(packet.toBytes(), shelf.held().first(), shelf.next());
+  }
+
+  byte @Nullable [] readHeld(CustodyQueue lane, long index) {
+    return shelf(lane).held().contains(index) ? read(lane, index) : null;
+  }
+
+  byte @Nullable [] read(CustodyQueue lane, long index) {
+    byte[] row = store.get(key(PACKETS, lane).u64(index).toBytes());
+    if (row == null || row[0] != REFERENCE) {
+      return row;
+    }
+    Packet packet = maker.make(Arrays.copyOfRange(row, 1, row.length));
+    return packet == null ? null : packet.toBytes();
+  }
+
+  /** The neighbours that the sender last reported silent. */
+  public Set<String> silent() {
+    return Set.copyOf(silent);
+  }
+
+  /** Sorts multicast packets by the plan at this time, round the silent. */
+  public MulticastSplitter sorter(Topology topology, long time) {
+    return new MulticastSplitter(topology, silent(), time);
+  }
+
+  void apply(Progress progress) {
+    flush(); // a crash must not keep a flight, and then give its indexes to other packets
+    progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
+    release(progress.released());
+    progress.ended().forEach(flight -> store.delete(key(flight)));
+    if (progress.silent() != null) {
+      silent = progress.silent();
+      store.put(SILENT, Cbor.encode(silent));
+    }
+  }
+
+  void release(List<Progress.Release> releases) {
+    Map<CustodyQueue, Ranges> released = new TreeMap<>();
+    for (Progress.Release release : releases) {
+      released.computeIfAbsent(release.lane(), _ -> new Ranges()).add(release.from(), release.to());
+    }
+    released.forEach((lane, indexes) -> indexes.runs().forEach(run -> release(lane, run)));
+  }
+
+  private void release(CustodyQueue lane, Ranges.Run indexes) {
+    for (Ranges.Run run : shelf(lane).held().remove(indexes.from(), indexes.to())) {
+      deleteRun(store, index -> key(PACKETS, lane).u64(index).toBytes(), run);
+      packets -= run.to() - run.from();
+      changed.add(lane);
+    }
+    if (shelf(lane).held().isEmpty()) {
+      duplicates.remove(lane);
+    }
+  }
+
+  /** Deletes numbered keys. A range costs the store more than a few keys, and less than many. */
+  public static void deleteRun(Store store, LongFunction<byte[]> key, Ranges.Run run) {
+    if (run.to() - run.from() > MAX_SINGLE_DELETES) {
+      store.deleteRange(key.apply(run.from()), key.apply(run.to()));
+    } else {
+      for (long number = run.from(); number < run.to(); number++) {
+        store.delete(key.apply(number));
+      }
+    }
+  }
+
+  public Snapshot snapshot() {
+    SortedMap<CustodyQueue, Ranges> held = new TreeMap<>();
+    shelves.forEach((lane, shelf) -> held.put(lane, Ranges.read(shelf.held().toBytes())));
+    return new Snapshot(held, all(FLIGHTS, Flight.class), silent);
+  }
+
+  /** The index that the lane's next packet will get. */
+  public long next(CustodyQueue lane) {
+    return shelf(lane).next();
+  }
+
+  public boolean holdsBelow(CustodyQueue lane, long index) {
+    return shelf(lane).held().first() < index;
+  }
+
+  public long packets() {
+    return packets;
+  }
+
+  private Shelf shelf(CustodyQueue lane) {
+    Shelf shelf = shelves.get(lane);
+    return shelf != null ? shelf : new Shelf(lane, 0, new Ranges());
+  }
+
+  private <T> List<T> all(int table, Class<T> type) {
+    List<T> values = new ArrayList<>();
+    store.scanPrefix(
+        Keyspace.POST.key(table).toBytes(), (key, value) -> values.add(Cbor.decode(value, type)));
+    return values;
+  }
+
+  private static ByteWriter key(int table, CustodyQueue lane) {
+    return Keyspace.POST
+        .key(table)
+        .text(lane.destination())
+        .u8(lane.priority() | (lane.shared() ? SHARED : 0))
+        .text(lane.previous());
+  }
+
+  private static byte[] key(Flight flight) {
+    return Keyspace.POST
+        .key(FLIGHTS)
+        .text(flight.neighbour())
+        .u32(flight.session())
+        .u64(flight.sequence())
+        .toBytes();
+  }
+}

@@ -1,0 +1,51 @@
+package interisland.dtn.link;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Comparator;
+
+/**
+ * One queue of packets in custody. Its packets are numbered in order of arrival.
+ *
+ * @param previous the custodian that they came from, this party for its own, the destination for
+ *     those that must go straight there, or nothing for those that must keep to the plan
+ * @param shared whether it holds {@link MulticastPacket}s for several islands. Its destination is
+ *     then their next custodian.
+ */
+public record CustodyQueue(
+    int priority,
+    String destination,
+    String previous,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean shared)
+    implements Comparable<CustodyQueue> {
+  private static final Comparator<CustodyQueue> ORDER =
+      Comparator.comparingInt(CustodyQueue::priority)
+          .thenComparing(CustodyQueue::destination)
+          .thenComparing(CustodyQueue::previous)
+          .thenComparing(CustodyQueue::shared);
+
+  public CustodyQueue(int priority, String destination, String previous) {
+    this(priority, destination, previous, false);
+  }
+
+  /** A queue that takes the plan's way, though that is silent. */
+  static CustodyQueue planned(int priority, String destination) {
+    return new CustodyQueue(priority, destination, "");
+  }
+
+  static CustodyQueue shared(int priority, String custodian, String previous) {
+    return new CustodyQueue(priority, custodian, previous, true);
+  }
+
+  /** A queue that waits for the contact with its destination, though a detour may look sooner. */
+  static CustodyQueue straight(int priority, String destination) {
+    return new CustodyQueue(priority, destination, destination);
+  }
+
+  @Override
+  public int compareTo(CustodyQueue other) {
+    return ORDER.compare(this, other);
+  }
+}

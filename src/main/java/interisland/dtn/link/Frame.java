@@ -1,0 +1,201 @@
+package interisland.dtn.link;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.federation.plan.Leg;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What one bundle carries between neighbouring custodians. A sender numbers its packets within a
+ * session, whose number it draws at random; a packet sent again is a new symbol.
+ */
+sealed interface Frame {
+  int VERSION = 1;
+
+  /**
+   * A packet as it is.
+   *
+   * @param floor the sender no longer asks about symbols below this
+   */
+  record Source(int session, long sequence, long floor, byte[] packet) implements Frame {}
+
+  /**
+   * The exclusive or of about half of a run of symbols, each padded with zeros.
+   *
+   * @param lengths the exclusive or of their lengths
+   */
+  record Repair(int session, long start, int count, int seed, int lengths, byte[] sum)
+      implements Frame {
+    /** Which symbols are in the sum, by their distance from the start. The last always is. */
+    static BitSet terms(long start, int count, int seed) {
+      long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+      long state = start << 29 ^ (long) count << 16 ^ seed;
+      for (int i = 0; i < words.length; i++) {
+        // SplitMix64, spelled out because it is part of the format and the JDK's may change.
+        state += 0x9e3779b97f4a7c15L;
+        long word = (state ^ state >>> 30) * 0xbf58476d1ce4e5b9L;
+        word = (word ^ word >>> 27) * 0x94d049bb133111ebL;
+        words[i] = word ^ word >>> 31;
+      }
+      BitSet terms = BitSet.valueOf(words).get(0, count);
+      terms.set(count - 1);
+      return terms;
+    }
+  }
+
+  /**
+   * A {@link Repair} of one stripe: the symbols from the start on that are 2 ^ shift apart. With a
+   * count of 1 it is that symbol again.
+   */
+  record Spare(int session, long start, int shift, int count, int seed, int lengths, byte[] sum)
+      implements Frame {
+    static final int MAX_SEED = 0xfff;
+    private static final int SEED_BITS = 12;
+
+    long last() {
+      return start + ((count - 1L) << shift);
+    }
+
+    /** With the symbols numbered by their places in the stripe. */
+    Repair inStripe() {
+      return new Repair(session, start >> shift, count, seed, lengths, sum);
+    }
+  }
+
+  /**
+   * The receiver's account of a session.
+   *
+   * @param arrived how many symbols came by themselves
+   * @param missed how many did not, outages aside
+   * @param unsaved the lowest symbol that has come and is not yet durable, or {@link Ranges#LIMIT}
+   * @param kept durable symbols, as {@link Ranges}
+   */
+  record Report(int session, long arrived, long missed, long unsaved, byte[] kept)
+      implements Frame {}
+
+  /** Asks a silent neighbour for a sign of life, or gives one. */
+  record Probe(boolean answer) implements Frame {}
+
+  /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
+  record News(List<Outage> outages) implements Frame {}
+
+  /** Asks for the {@link News} again. */
+  record Query() implements Frame {}
+
+  default byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    switch (this) {
+      case Source source ->
+          out.u8(VERSION << 4)
+              .u32(source.session())
+              .varint(source.sequence())
+              .varint(source.sequence() - source.floor())
+              .raw(source.packet());
+      case Repair repair ->
+          out.u8(VERSION << 4 | 1)
+              .u32(repair.session())
+              .varint(repair.start())
+              .varint(repair.count())
+              .u16(repair.seed())
+              .u16(repair.lengths())
+              .raw(repair.sum());
+      case Spare spare ->
+          out.u8(VERSION << 4 | 7)
+              .u32(spare.session())
+              .varint(spare.start())
+              .varint(spare.count())
+              .u16(spare.shift() << Spare.SEED_BITS | spare.seed())
+              .u16(spare.lengths())
+              .raw(spare.sum());
+      case Report report ->
+          out.u8(VERSION << 4 | 2)
+              .u32(report.session())
+              .varint(report.arrived())
+              .varint(report.missed())
+              .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
+              .raw(report.kept());
+      case Probe probe -> out.u8(VERSION << 4 | (probe.answer() ? 4 : 3));
+      case News news -> write(news.outages(), out.u8(VERSION << 4 | 5));
+      case Query _ -> out.u8(VERSION << 4 | 6);
+    }
+    return out.toBytes();
+  }
+
+  private static void write(List<Outage> outages, ByteWriter out) {
+    for (Outage each : outages) {
+      ByteWriter entry = new ByteWriter().text(each.leg().from()).text(each.leg().to());
+      entry.varint(each.forMs()).u8(each.distance());
+      if (out.size() + entry.size() <= Packet.MAX_BYTES) {
+        out.raw(entry.toBytes());
+      }
+    }
+  }
+
+  private static List<Outage> outages(ByteReader in) {
+    List<Outage> outages = new ArrayList<>();
+    while (in.remaining() > 0) {
+      outages.add(new Outage(new Leg(in.text(), in.text()), Ranges.number(in), in.u8()));
+    }
+    return outages;
+  }
+
+  static Frame read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int first = in.u8();
+    if (first >> 4 != VERSION) {
+      throw new MalformedException(
+          "its frames are in format " + (first >> 4) + ", and this version reads " + VERSION);
+    }
+    return switch (first & 0xf) {
+      case 0 -> {
+        int session = in.u32();
+        long sequence = Ranges.number(in);
+        yield new Source(session, sequence, sequence - Ranges.number(in), rest(in));
+      }
+      case 1 ->
+          new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
+      case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
+      case 3 -> new Probe(false);
+      case 4 -> new Probe(true);
+      case 5 -> new News(outages(new ByteReader(rest(in))));
+      case 6 -> new Query();
+      case 7 -> spare(in);
+      default -> throw new MalformedException("a frame is of an unknown kind");
+    };
+  }
+
+  private static Spare spare(ByteReader in) {
+    int session = in.u32();
+    long start = Ranges.number(in);
+    int count = windowSize(in);
+    int both = in.u16();
+    int shift = both >> Spare.SEED_BITS;
+    if (count > StripeEncoder.MAX_STRIPE || StripeEncoder.MAX_STRIPE << shift > Span.MAX_SYMBOLS) {
+      throw new MalformedException("a spare repair covers too much");
+    }
+    return new Spare(session, start, shift, count, both & Spare.MAX_SEED, in.u16(), rest(in));
+  }
+
+  private static int windowSize(ByteReader in) {
+    int count = in.count(Encoder.MAX_WINDOW);
+    if (count == 0) {
+      throw new MalformedException("a repair covers nothing");
+    }
+    return count;
+  }
+
+  private static long unsaved(ByteReader in) {
+    long value = Ranges.number(in);
+    return value == 0 ? Ranges.LIMIT : value - 1;
+  }
+
+  private static byte[] rest(ByteReader in) {
+    if (in.remaining() > Packet.MAX_BYTES) {
+      throw new MalformedException("a frame is too long");
+    }
+    return in.raw(in.remaining());
+  }
+}

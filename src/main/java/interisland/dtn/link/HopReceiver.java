@@ -1,0 +1,114 @@
+package interisland.dtn.link;
+
+import interisland.federation.plan.Window;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All that comes from one neighbour. Every gateway of an island runs it; the leader reports. */
+final class HopReceiver {
+  /** A neighbour starts a session each time that it starts or changes leader. */
+  private static final int MAX_SESSIONS = 4;
+
+  private static final long REPORT_REAL_MS = 25;
+  private static final long MAX_REPORT_PAUSE_MS = 200;
+
+  /** Reports take at most one part in so many of a thin return link. */
+  private static final int REPORT_SHARE = 3;
+
+  /** Spare repair goes on in later contacts, but only from the neighbour's present session. */
+  private static final long REMEMBER_MS = Duration.ofDays(3).toMillis();
+
+  private final String neighbour;
+  private final Predicate<Arrival> intake;
+  private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
+  private boolean probed;
+  private int reportBytes;
+  private long interval;
+
+  HopReceiver(String neighbour, Predicate<Arrival> intake) {
+    this.neighbour = neighbour;
+    this.intake = intake;
+  }
+
+  InboundSession session(int number) {
+    if (!sessions.containsKey(number) && sessions.size() == MAX_SESSIONS) {
+      sessions
+          .values()
+          .remove(
+              Collections.min(
+                  sessions.values(), Comparator.comparingLong(InboundSession::activeAt)));
+    }
+    return sessions.computeIfAbsent(
+        number,
+        _ ->
+            new InboundSession(
+                number,
+                (sequence, packet) ->
+                    intake.test(new Arrival(neighbour, number, sequence, packet))));
+  }
+
+  void probed() {
+    probed = true;
+  }
+
+  boolean hasWork() {
+    return probed || sessions.values().stream().anyMatch(InboundSession::owesReport);
+  }
+
+  /** Mission time until work may fall due, unless a packet is saved first. */
+  double waitMs(long now) {
+    double wait = probed ? 0 : Double.POSITIVE_INFINITY;
+    for (InboundSession session : sessions.values()) {
+      if (session.owesReport() && !session.awaitsSaving()) {
+        wait = Math.min(wait, (double) (interval - Math.abs(now - session.reportedAt())));
+      }
+    }
+    return wait;
+  }
+
+  @Nullable Frame next(Window window, Timing timing, long now) {
+    interval =
+        Math.max(
+            Math.max(
+                timing.clock().during(REPORT_REAL_MS),
+                REPORT_SHARE * window.sendingMs(reportBytes)),
+            Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
+    for (InboundSession session : sessions.values()) {
+      if (session.reportDue(now, interval, timing.isShort())) {
+        Frame.Report report = session.report(now, timing.isShort());
+        reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
+        return report;
+      }
+    }
+    if (probed) {
+      probed = false;
+      return new Frame.Probe(true);
+    }
+    return null;
+  }
+
+  void restBefore(long time) {
+    long latest = Long.MIN_VALUE;
+    for (InboundSession session : sessions.values()) {
+      latest = Math.max(latest, session.activeAt());
+    }
+    for (InboundSession session : sessions.values()) {
+      if (session.activeAt() < time) {
+        session.rest();
+        if (session.activeAt() < Math.max(latest, time - REMEMBER_MS)) {
+          session.forget();
+        }
+      }
+    }
+  }
+
+  Stream<Span> spans() {
+    return sessions.values().stream().map(InboundSession::span);
+  }
+}

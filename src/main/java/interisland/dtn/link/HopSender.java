@@ -1,0 +1,363 @@
+package interisland.dtn.link;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.federation.plan.Window;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that goes to one neighbour: it chooses each next frame, and notices when none is answered.
+ */
+final class HopSender implements OutboundSession.Outcomes {
+  /** On a short hop, so few packets get little repair until their report is late. */
+  private static final int FEW = 32;
+
+  /** Allows a receiver to make a packet durable. */
+  private static final long REPORT_REAL_MS = 100;
+
+  /**
+   * What is older than so many waits for a report loses little by one, and needs no early spare.
+   */
+  private static final int REPORTS_AN_AGE = 100;
+
+  /** Spares that ask for a lost report are kept back while a contact has time for so many. */
+  private static final int REPORTS_TO_ASK = 4;
+
+  /** How far a receiver may fall behind, about 22 MB, before only urgent packets leave. */
+  private static final int MAX_BEHIND = 16_384;
+
+  private static final int INHERITED_WINDOW = 2048;
+  private static final int INHERITED_TAIL = 320;
+
+  /** Lanes of equal priority take turns of this many packets. */
+  private static final int TURN = 16;
+
+  private static final double GOLDEN = 0.618_033_988_749_895;
+
+  private static final long PROBE_REAL_MS = 250;
+  private static final int PROBE_BYTES = 100;
+
+  /** Probes take at most one part in so many of the link. */
+  private static final int PROBE_SHARE = 500;
+
+  private final String neighbour;
+  private final Custody custody;
+  private final Backlog backlog;
+  private final Supplier<Progress> progress;
+  private final Redundancy redundancy = new Redundancy();
+  private final SpareSchedule schedule = new SpareSchedule();
+  private final OutboundSession current;
+  private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
+  private @Nullable OutboundSession inherited;
+  private int inheritedRepairs;
+  private List<CustodyQueue> lanes = new ArrayList<>();
+  private long contactStart = Long.MIN_VALUE;
+  private long taken;
+  private long spares;
+  private long answeredAt;
+  private long probedAt;
+  private long resent;
+  private boolean silent;
+  private boolean behind;
+
+  HopSender(
+      String neighbour,
+      int session,
+      Custody custody,
+      Backlog backlog,
+      Supplier<Progress> progress) {
+    this.neighbour = neighbour;
+    this.custody = custody;
+    this.backlog = backlog;
+    this.progress = progress;
+    this.current = new OutboundSession(neighbour, session, this);
+    sessions.put(session, current);
+  }
+
+  /** Takes on the flights of earlier senders, and finishes the repair of the latest. */
+  void inherit(List<Flight> flights, Map<CustodyQueue, Ranges> held) {
+    for (Flight flight : flights) {
+      sessions
+          .computeIfAbsent(
+              flight.session(), session -> new OutboundSession(neighbour, session, this))
+          .inherit(flight, held.getOrDefault(flight.lane(), new Ranges()));
+    }
+    schedule.sent(unconfirmed());
+    Flight latest = Collections.max(flights, Comparator.comparingLong(Flight::sentAt));
+    inherited = requireNonNull(sessions.get(latest.session()));
+    inherited.resume(custody, INHERITED_WINDOW);
+    int symbols = inherited.encoder.size(latest.sentAt());
+    inheritedRepairs = Math.min(INHERITED_TAIL, 8 * symbols);
+  }
+
+  /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
+  boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
+    lanes = waiting;
+    answeredAt = Math.min(answeredAt, now); // the clock may have been set back
+    boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
+    boolean unanswered = false;
+    for (OutboundSession session : sessions.values()) {
+      unanswered |= session.expire(timing, now, answeredAt, busy);
+    }
+    sessions.values().removeIf(old -> old.session != current.session && old.unconfirmed() == 0);
+    if (unanswered) {
+      setSilent(true);
+    }
+    schedule.forgetBefore(unconfirmed());
+    behind = !lanes.isEmpty() && current.isBehindBy(MAX_BEHIND, timing, now);
+    return unanswered;
+  }
+
+  /**
+   * @param relied whether the neighbour is known to read spare repair, and there may be enough
+   */
+  @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
+    redundancy.relyOnSpare(relied && takesSpare(window, timing));
+    if (window.startMs() != contactStart) {
+      contactStart = window.startMs();
+      redundancy.contactOpened();
+    }
+    redundancy.passTime(now, window.bitsPerSecond());
+    schedule.passTime(window, now, timing.clock().speed());
+    boolean shortHop = timing.isShort();
+    if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
+      probedAt = now;
+      return new Frame.Probe(false);
+    }
+    if (silent && shortHop) {
+      // It may be silent only because its plan has run out, and a notice brings it the next.
+      return lanes.stream()
+          .filter(
+              lane ->
+                  lane.priority() == Packet.NOTICE_PRIORITY
+                      && lane.destination().equals(neighbour)
+                      && backlog.count(lane) > 0)
+          .findFirst()
+          .map(lane -> take(lane, timing, now))
+          .orElse(null);
+    }
+    int covered = current.encoder.size(now);
+    if (covered == 0) {
+      redundancy.nothingToCover();
+    }
+    boolean canAsk = window.endMs() - now > REPORTS_TO_ASK * reportMs(timing);
+    boolean quiet = shortHop && covered <= FEW && (canAsk || !isEnding(window, now));
+    if (redundancy.takeRepair() && covered > 0 && !quiet) {
+      return current.encoder.repair();
+    }
+    boolean ending = !shortHop && isEnding(window, now);
+    boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
+    Frame source = ending || inheritedFirst ? null : source(timing, now);
+    if (source != null) {
+      return source;
+    }
+    if (inherited != null && inheritedRepairs > 0) {
+      inheritedRepairs--;
+      if (inherited.encoder.size(now) > 0) {
+        return inherited.encoder.repair();
+      }
+      inheritedRepairs = 0;
+      return next(window, timing, now, relied);
+    }
+    inherited = null;
+    if (!ending) {
+      redundancy.idled();
+    }
+    boolean patient =
+        quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
+    return covered > 0 && !patient ? tail(ending, quiet, now) : null;
+  }
+
+  /**
+   * What a link that has nothing {@link #next} may carry. A short hop asks instead, and an agent
+   * would queue it ahead of later packets.
+   */
+  Frame.@Nullable Spare spare(Window window, Timing timing, double share) {
+    if (!takesSpare(window, timing)
+        || !schedule.isDue(window, share, timing.clock().speed())
+        || unconfirmed() == 0) {
+      return null;
+    }
+    // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
+    long turn = (long) (spares++ * GOLDEN % 1 * unconfirmed());
+    Frame.Spare spare = spare(turn, window);
+    schedule.spareSent(spare == null ? 0 : spare.sum().length);
+    return spare;
+  }
+
+  private Frame.@Nullable Spare spare(long turn, Window window) {
+    long before = 0;
+    for (OutboundSession session : sessions.values()) {
+      if (turn < before + session.unconfirmed()) {
+        session.recall(custody);
+        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
+      }
+      before += session.unconfirmed();
+    }
+    return null;
+  }
+
+  /** Mission time until {@link #spare} may have more. */
+  double spareWaitMs(Window window, Timing timing) {
+    return takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean takesSpare(Window window, Timing timing) {
+    return !timing.isShort() && window.to().equals(neighbour);
+  }
+
+  Stream<Span> spans() {
+    return sessions.values().stream().map(session -> session.span);
+  }
+
+  void report(Frame.Report report, long now) {
+    answered(now);
+    OutboundSession session = sessions.get(report.session());
+    if (session != null) {
+      session.report(report, redundancy, now);
+    }
+  }
+
+  void answered(long now) {
+    answeredAt = now;
+    setSilent(false);
+  }
+
+  void closeFlight() {
+    current.closeFlight();
+  }
+
+  void clockStepped(long forwardMs) {
+    sessions.values().forEach(session -> session.clockStepped(forwardMs));
+  }
+
+  void planChanged() {
+    sessions.values().forEach(OutboundSession::planChanged);
+  }
+
+  boolean hasWork() {
+    return silent || !lanes.isEmpty() || unconfirmed() > 0;
+  }
+
+  long unconfirmed() {
+    return sessions.values().stream().mapToLong(OutboundSession::unconfirmed).sum();
+  }
+
+  long queued() {
+    return lanes.stream().mapToLong(backlog::count).sum();
+  }
+
+  long resent() {
+    return resent;
+  }
+
+  double loss() {
+    return redundancy.loss();
+  }
+
+  boolean isSilent() {
+    return silent;
+  }
+
+  private boolean isAwaited() {
+    return !lanes.isEmpty() && lanes.getFirst().priority() < Packet.BULK_PRIORITY;
+  }
+
+  private @Nullable Frame source(Timing timing, long now) {
+    while (!lanes.isEmpty() && (!behind || isAwaited())) {
+      int priority = lanes.getFirst().priority();
+      long equals = lanes.stream().takeWhile(lane -> lane.priority() == priority).count();
+      CustodyQueue lane = lanes.get((int) (taken / TURN % equals));
+      Frame source = take(lane, timing, now);
+      if (source != null) {
+        return source;
+      }
+      lanes.remove(lane);
+    }
+    return null;
+  }
+
+  /** Null if the lane is empty. */
+  private @Nullable Frame take(CustodyQueue lane, Timing timing, long now) {
+    boolean fresh = backlog.ageMs(lane) < REPORTS_AN_AGE * reportMs(timing);
+    for (OptionalLong index = backlog.take(lane); index.isPresent(); index = backlog.take(lane)) {
+      byte[] packet = custody.read(lane, index.getAsLong());
+      if (packet != null) {
+        taken++;
+        schedule.sent(1);
+        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
+        return current.send(lane, index.getAsLong(), packet, now);
+      }
+      released(lane, index.getAsLong(), index.getAsLong() + 1);
+    }
+    return null;
+  }
+
+  private @Nullable Frame tail(boolean ending, boolean quiet, long now) {
+    if (redundancy.tailDone()) {
+      current.encoder.retireBelow(Ranges.LIMIT);
+      return null;
+    }
+    if (!redundancy.spareDue(now, ending)) {
+      return null;
+    }
+    Frame.Repair repair =
+        quiet ? current.aimedRepair(redundancy.spares()) : current.encoder.repair();
+    redundancy.spareSent(repair.sum().length);
+    return repair;
+  }
+
+  /** A long hop's contact ends with repair, or its last losses would wait for the next but one. */
+  private boolean isEnding(Window window, long now) {
+    long tail = (long) Redundancy.MAX_TAIL * BundleFraming.MAX_PACKET_BYTES;
+    return window.bytesLeft(now) < Math.min(tail, window.bytesLeft(window.startMs()) / 20);
+  }
+
+  private static long reportMs(Timing timing) {
+    return 1 + timing.roundTrip() + timing.clock().during(REPORT_REAL_MS);
+  }
+
+  private static long probePause(Window window, Timing timing) {
+    return Math.max(
+        Math.max(timing.clock().during(PROBE_REAL_MS), timing.roundTrip() / 16),
+        window.sendingMs(PROBE_SHARE * PROBE_BYTES));
+  }
+
+  private void setSilent(boolean now) {
+    silent = now;
+    schedule.setSilent(now);
+    backlog.setSilent(neighbour, now);
+  }
+
+  @Override
+  public void begun(Flight flight) {
+    progress.get().begun().add(flight);
+  }
+
+  @Override
+  public void ended(Flight flight) {
+    if (!progress.get().begun().remove(flight)) {
+      progress.get().ended().add(flight);
+    }
+  }
+
+  @Override
+  public void released(CustodyQueue lane, long from, long to) {
+    progress.get().released().add(new Progress.Release(lane, from, to));
+  }
+
+  @Override
+  public void overdue(CustodyQueue lane, long from, long to) {
+    resent += to - from;
+    backlog.offer(lane, from, to);
+  }
+}

@@ -1,0 +1,406 @@
+package interisland.dtn.link;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms;
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.federation.plan.Leg;
+import interisland.federation.plan.Window;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Moves packets between one party's custody and its neighbours'. Every node of the party receives;
+ * the one that leads also sends. Its loop owns it, except where a method says otherwise.
+ */
+public final class Link {
+  /** What a link borrows from its node. */
+  public record Surroundings(
+      Loop loop,
+      MissionClock clock,
+      RandomGenerator random,
+      Alarms alarms,
+      ConvergenceLayer wire) {}
+
+  /** Whoever keeps the party's custody. It is called on the link's loop. */
+  public interface Keeper {
+    /** Returns false to turn the packet away; otherwise calls {@link #settled} later. */
+    boolean arrived(Arrival arrival);
+
+    /** To be {@link Transit#record recorded}. Losing it only makes packets go twice. */
+    void progressed(Progress progress);
+  }
+
+  /** Bounds what a new leader sends again. */
+  private static final long PROGRESS_MS = 500;
+
+  private static final long BUSY_POLL_MS = 10;
+  private static final long POLL_MS = 100;
+  private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
+
+  /** Datagrams in one millisecond: about 700 Mbit/s. */
+  private static final int MAX_BURST = 64;
+
+  /**
+   * Multicast packets sorted again in one step: about 700 kB, which may become 64 times as much.
+   */
+  private static final int MAX_ASTRAY = 512;
+
+  /** Symbols that all large spans hold together: about 180 MB. */
+  private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
+
+  private final Surroundings node;
+  private final Custody custody;
+  private final Keeper keeper;
+  private final ClockSteps steps;
+  private final Outages outages;
+  private final Backlog backlog;
+  private final BundleFraming envelopes;
+  private final Map<String, Neighbour> neighbours = new TreeMap<>();
+  private final Map<String, Neighbour> active = new TreeMap<>();
+  private final Map<String, Pacer> pacers = new HashMap<>();
+  private final AtomicBoolean woken = new AtomicBoolean();
+  private final AtomicInteger leadsQueued = new AtomicInteger();
+  private Topology topology;
+  private Progress progress = Progress.none();
+  private List<String> reportedSilent = List.of();
+  private boolean leading;
+  private long tickAt = Long.MAX_VALUE;
+  private long tickedAt;
+
+  public Link(Topology topology, Custody custody, Keeper keeper, Surroundings node) {
+    this.topology = topology;
+    this.custody = custody;
+    this.keeper = keeper;
+    this.node = node;
+    this.steps = new ClockSteps(node.loop(), node.clock());
+    this.outages = new Outages(topology.self(), node.clock());
+    this.backlog = new Backlog(topology, node.clock(), outages);
+    this.envelopes = new BundleFraming(node.alarms(), node.random());
+    node.loop().repeat(PROGRESS_MS, this::tidy);
+  }
+
+  /** Any thread may call. */
+  public void use(Topology next) {
+    backlog.use(next);
+    node.loop()
+        .execute(
+            () -> {
+              topology = next;
+              for (Neighbour neighbour : neighbours.values()) {
+                neighbour.timing = new Timing(next, neighbour.name, node.clock());
+                neighbour.sender.planChanged();
+              }
+              tickIn(0);
+            });
+  }
+
+  /** Starts sending, from where the custody says that the last sender was. Any thread may call. */
+  public void lead(Custody.Snapshot snapshot) {
+    leadsQueued.incrementAndGet();
+    node.loop()
+        .execute(
+            () -> {
+              leading = true;
+              progress = Progress.none();
+              reportedSilent = snapshot.silent();
+              Map<String, List<Flight>> flights =
+                  snapshot.flights().stream()
+                      .collect(
+                          Collectors.groupingBy(
+                              Flight::neighbour, TreeMap::new, Collectors.toList()));
+              flights.forEach((name, its) -> neighbour(name).sender.inherit(its, snapshot.held()));
+              snapshot
+                  .held()
+                  .forEach(
+                      (lane, held) ->
+                          held.runs().forEach(run -> backlog.offer(lane, run.from(), run.to())));
+              active.putAll(neighbours);
+              leadsQueued.decrementAndGet();
+              tickIn(0);
+            });
+  }
+
+  /** Stops sending. Any thread may call. */
+  public void follow() {
+    backlog.clear();
+    node.loop()
+        .execute(
+            () -> {
+              leading = false;
+              neighbours
+                  .values()
+                  .forEach(neighbour -> neighbour.sender = newSender(neighbour.name));
+            });
+  }
+
+  /**
+   * Queues a packet that was added to the custody since {@link #lead}. Any thread may call.
+   *
+   * @param ageMs the least time that its contents have been on their way, or 0 if not known
+   */
+  public void offer(CustodyQueue lane, long index, long ageMs) {
+    if (leadsQueued.get() == 0) {
+      backlog.offer(lane, index, index + 1, ageMs);
+    } else {
+      // The loop may still be sending for an earlier lead, and would forget the packet with it.
+      node.loop().execute(() -> backlog.offer(lane, index, index + 1));
+    }
+    if (!woken.getAndSet(true)) {
+      node.loop()
+          .execute(
+              () -> {
+                woken.set(false);
+                tickIn(0);
+              });
+    }
+  }
+
+  /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
+  public long room(String destination, int priority) {
+    return backlog.room(destination, priority);
+  }
+
+  /**
+   * The neighbour through which they would leave, were it not for multicast packets. Any thread may
+   * call.
+   */
+  public Optional<String> openWay(String destination, int priority) {
+    return backlog.openWay(destination, priority);
+  }
+
+  /** How many of a lane's packets wait to leave. Any thread may call. */
+  public long queued(CustodyQueue lane) {
+    return backlog.count(lane);
+  }
+
+  /** The links, ours or further on, that are known to have failed. Any thread may call. */
+  public Set<Leg> failedLinks() {
+    return outages.failed();
+  }
+
+  /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
+  public Optional<String> receive(byte[] datagram) {
+    long now = node.clock().now();
+    BundleFraming.Opened opened = envelopes.open(topology, datagram, now).orElse(null);
+    if (opened == null) {
+      return Optional.empty();
+    }
+    Neighbour neighbour = neighbour(opened.neighbour());
+    try {
+      neighbour.receive(opened.frame(), datagram.length, now);
+    } catch (MalformedException e) {
+      envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
+    }
+    if (!isData(opened.frame())) {
+      activate(neighbour, BUSY_POLL_MS);
+    } else if (neighbour.receiver.hasWork()) {
+      activate(neighbour, pollMs(neighbour.receiver.waitMs(now)));
+    }
+    return Optional.of(neighbour.name);
+  }
+
+  /** Says whether a packet that arrived, at any of the party's nodes, is now durable or refused. */
+  public void settled(Arrival arrival, boolean durable) {
+    Neighbour neighbour = neighbour(arrival.neighbour());
+    neighbour
+        .receiver
+        .session(arrival.session())
+        .settled(arrival.sequence(), durable, node.clock().now());
+    activate(neighbour, BUSY_POLL_MS);
+  }
+
+  public List<NeighbourStatus> status() {
+    return neighbours.values().stream().map(Neighbour::status).toList();
+  }
+
+  private void activate(Neighbour neighbour, long withinMs) {
+    active.put(neighbour.name, neighbour);
+    tickIn(withinMs);
+  }
+
+  private static boolean isData(Frame frame) {
+    return frame instanceof Frame.Source
+        || frame instanceof Frame.Repair
+        || frame instanceof Frame.Spare;
+  }
+
+  private Neighbour neighbour(String name) {
+    return neighbours.computeIfAbsent(
+        name,
+        _ ->
+            new Neighbour(
+                name,
+                new HopReceiver(name, this::arrived),
+                newSender(name),
+                new Timing(topology, name, node.clock()),
+                outages));
+  }
+
+  private HopSender newSender(String name) {
+    return new HopSender(name, node.random().nextInt(), custody, backlog, () -> progress);
+  }
+
+  private boolean arrived(Arrival arrival) {
+    try {
+      if (MulticastPacket.of(Packet.read(arrival.packet())).label().source() == 0) {
+        throw new MalformedException("a packet has no source");
+      }
+    } catch (MalformedException _) {
+      envelopes.complain(arrival.neighbour(), "it sends malformed packets", node.clock().now());
+      return false;
+    }
+    return keeper.arrived(arrival);
+  }
+
+  /** Ticks are at least a millisecond apart, and only the earliest one asked for takes place. */
+  private void tickIn(long delayMs) {
+    long now = node.loop().nanos() / 1_000_000;
+    long at = Math.max(now + delayMs, Math.min(now, tickedAt) + 1);
+    if (leading && at < tickAt) {
+      tickAt = at;
+      node.loop()
+          .schedule(
+              at - now,
+              () -> {
+                if (tickAt == at) {
+                  tickAt = Long.MAX_VALUE;
+                  tickedAt = at;
+                  tick();
+                }
+              });
+    }
+  }
+
+  private void tick() {
+    if (!leading) {
+      return;
+    }
+    long now = node.clock().now();
+    long step = steps.forward(now);
+    if (step > 0) {
+      active.values().forEach(neighbour -> neighbour.sender.clockStepped(step));
+    }
+    Map<String, List<CustodyQueue>> lanes = backlog.assign(now);
+    lanes.keySet().forEach(name -> active.put(name, neighbour(name)));
+    outages.due().forEach(name -> active.put(name, neighbour(name)));
+    Deque<Neighbour> turns = new ArrayDeque<>();
+    for (Neighbour neighbour : active.values()) {
+      List<CustodyQueue> waiting = lanes.getOrDefault(neighbour.name, new ArrayList<>());
+      if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
+        neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
+      }
+      if (topology.knows(neighbour.name)) {
+        turns.add(neighbour);
+      } else if (!waiting.isEmpty()) {
+        envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
+      }
+    }
+    long pause = POLL_MS;
+    int sent = 0;
+    while (!turns.isEmpty() && sent < MAX_BURST) {
+      Neighbour neighbour = turns.remove();
+      long wait = sendOne(neighbour, now);
+      if (wait == 0) {
+        sent++;
+        turns.add(neighbour);
+      }
+      pause = Math.min(pause, wait == 0 ? BUSY_POLL_MS : wait);
+    }
+    active.values().removeIf(neighbour -> !neighbour.hasWork());
+    // A packet or a datagram wakes an idle link at once, and tidy() looks for anything else.
+    if (!active.isEmpty() || !backlog.isEmpty()) {
+      tickIn(turns.isEmpty() ? pause : 1);
+    }
+  }
+
+  /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
+  private long sendOne(Neighbour neighbour, long now) {
+    Window window = neighbour.timing.window(now).orElse(null);
+    if (window == null) {
+      return POLL_MS;
+    }
+    double speed = node.clock().speed();
+    Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
+    double wait = pacer.readyAt(window, now, speed) - now;
+    if (wait > 0) {
+      return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+    }
+    Frame frame = neighbour.next(window, now, node.wire().spareShare());
+    if (frame == null) {
+      double spareIn = neighbour.sender.spareWaitMs(window, neighbour.timing);
+      return pollMs(Math.min(spareIn, neighbour.receiver.waitMs(now)));
+    }
+    byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
+    pacer.sent(window, datagram.length);
+    neighbour.sent(frame, datagram.length);
+    if (isData(frame)) {
+      node.wire().send(window.to(), datagram);
+    } else {
+      node.wire().answer(window.to(), datagram);
+    }
+    return 0;
+  }
+
+  /** The real time to let pass for something that falls due after so much mission time. */
+  private long pollMs(double missionMs) {
+    return (long) Math.clamp(Math.ceil(missionMs / node.clock().speed()), BUSY_POLL_MS, POLL_MS);
+  }
+
+  private void tidy() {
+    long now = node.clock().now();
+    envelopes.clearOldAlarms(now);
+    outages.pass(PROGRESS_MS);
+    neighbours
+        .values()
+        .forEach(
+            neighbour ->
+                neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
+    active.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    shareMemory();
+    if (leading) {
+      reportProgress();
+      if (tickAt == Long.MAX_VALUE) {
+        tickIn(0);
+      }
+    }
+  }
+
+  private void shareMemory() {
+    List<Span> large =
+        neighbours.values().stream()
+            .flatMap(each -> Stream.concat(each.sender.spans(), each.receiver.spans()))
+            .filter(span -> span.size() >= Encoder.MAX_WINDOW)
+            .toList();
+    large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
+  }
+
+  private void reportProgress() {
+    List<String> silent = backlog.silent();
+    List<Progress.Release> astray = backlog.takeAstray(MAX_ASTRAY);
+    Progress all =
+        new Progress(
+            progress.begun(),
+            progress.ended(),
+            progress.released(),
+            astray,
+            astray.isEmpty() && silent.equals(reportedSilent) ? null : silent);
+    if (!all.isEmpty()) {
+      reportedSilent = silent;
+      progress = Progress.none();
+      keeper.progressed(all);
+    }
+  }
+}

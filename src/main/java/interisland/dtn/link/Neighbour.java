@@ -1,0 +1,88 @@
+package interisland.dtn.link;
+
+import interisland.federation.plan.Window;
+import org.jspecify.annotations.Nullable;
+
+/** Both directions of the hop to one custodian. The link loop owns it. */
+final class Neighbour {
+  /** Spare repair brings at most so many reports in a round trip. */
+  private static final int REPORTS_A_ROUND_TRIP = 16;
+
+  /** With less of the link than this, spare repair takes the place of no other. */
+  private static final double RELIABLE_SHARE = 0.5;
+
+  final String name;
+  final HopReceiver receiver;
+  HopSender sender;
+  Timing timing;
+  private final Outages outages;
+  private boolean readsSpare;
+  private long sentBytes;
+  private long spareBytes;
+  private long receivedBytes;
+  private long heardAt;
+
+  Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
+    this.outages = outages;
+    this.name = name;
+    this.receiver = receiver;
+    this.sender = sender;
+    this.timing = timing;
+  }
+
+  void receive(Frame frame, int bytes, long now) {
+    receivedBytes += bytes;
+    heardAt = now;
+    readsSpare |= frame instanceof Frame.Spare;
+    switch (frame) {
+      case Frame.Source source -> receiver.session(source.session()).source(source, now);
+      case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
+      case Frame.Spare spare ->
+          receiver
+              .session(spare.session())
+              .spare(
+                  spare,
+                  now,
+                  Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
+      case Frame.Report report -> sender.report(report, now);
+      case Frame.Probe(boolean answer) when answer -> sender.answered(now);
+      case Frame.Probe _ -> receiver.probed();
+      case Frame.News news -> outages.heard(name, news.outages());
+      case Frame.Query _ -> outages.asked(name);
+    }
+  }
+
+  /** What should leave next in this open window, if anything. */
+  @Nullable Frame next(Window window, long now, double spareShare) {
+    Frame first = outages.next(name);
+    first = first != null ? first : receiver.next(window, timing, now);
+    first =
+        first != null
+            ? first
+            : sender.next(window, timing, now, readsSpare && spareShare >= RELIABLE_SHARE);
+    return first != null ? first : sender.spare(window, timing, spareShare);
+  }
+
+  void sent(Frame frame, int bytes) {
+    sentBytes += bytes;
+    spareBytes += frame instanceof Frame.Spare ? bytes : 0;
+  }
+
+  boolean hasWork() {
+    return receiver.hasWork() || sender.hasWork();
+  }
+
+  NeighbourStatus status() {
+    return new NeighbourStatus(
+        name,
+        sender.queued(),
+        sender.unconfirmed(),
+        sender.resent(),
+        sentBytes,
+        spareBytes,
+        receivedBytes,
+        sender.loss(),
+        heardAt,
+        sender.isSilent());
+  }
+}

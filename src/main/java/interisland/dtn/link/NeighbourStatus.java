@@ -1,0 +1,27 @@
+package interisland.dtn.link;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * The hop to one neighbouring custodian, as this node has seen it since it started. Only the node
+ * that runs the link sends.
+ *
+ * @param queuedPackets waiting to leave; a packet is at most {@link Packet#MAX_BYTES}
+ * @param unconfirmedPackets sent, and not yet reported as durable
+ * @param resentPackets given up as lost and queued again
+ * @param spareBytes the part of those sent that was spare repair
+ * @param loss the share of datagrams that repair is now sized for
+ * @param heardAt the mission time of its last bundle, or 0
+ * @param silent whether it is taken for dead, and routed round
+ */
+public record NeighbourStatus(
+    String neighbour,
+    @JsonProperty("queued_parcels") long queuedPackets,
+    @JsonProperty("unconfirmed_parcels") long unconfirmedPackets,
+    @JsonProperty("resent_parcels") long resentPackets,
+    long sentBytes,
+    long spareBytes,
+    long receivedBytes,
+    double loss,
+    long heardAt,
+    boolean silent) {}

@@ -1,0 +1,18 @@
+package interisland.dtn.link;
+
+import java.util.function.Consumer;
+
+/**
+ * A party's means to exchange packets with any other, relays included. Custodians carry them as
+ * they carry messages, but nothing sends a lost one again. The owner of the custody owns it.
+ */
+public interface Notices {
+  /** The reader gets each {@link Packet#isNotice notice} for this party. It may hold anything. */
+  void listen(Consumer<Packet> reader);
+
+  /** Takes a packet of ours into custody. At a gateway, only while a command is applied. */
+  void send(CustodyQueue lane, Packet packet);
+
+  /** Whether a notice for that party could leave now or within seconds. */
+  boolean canReach(String party);
+}

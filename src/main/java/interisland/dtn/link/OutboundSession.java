@@ -1,0 +1,291 @@
+package interisland.dtn.link;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.federation.plan.Window;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of one session: its flights, and which of their symbols are unconfirmed. */
+final class OutboundSession {
+  /** A flight is timed as a whole, so its symbols leave close together. */
+  private static final int MAX_FLIGHT = 256;
+
+  private static final long MAX_FLIGHT_PAUSE_MS = 250;
+
+  private static final int CHEAP_SYMBOLS = 64;
+
+  /** Hears what becomes of packets. */
+  interface Outcomes {
+    void begun(Flight flight);
+
+    void ended(Flight flight);
+
+    void released(CustodyQueue lane, long from, long to);
+
+    void overdue(CustodyQueue lane, long from, long to);
+  }
+
+  final int session;
+  private final String neighbour;
+  private final Outcomes outcomes;
+  private final NavigableMap<Long, Flight> flights = new TreeMap<>();
+  private final Ranges unconfirmed = new Ranges();
+  private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
+  private final TimerDeferral<Long> respite = new TimerDeferral<>(CHEAP_SYMBOLS);
+  final Span span = new Span();
+  private final StripeEncoder stripes;
+  Encoder encoder;
+  private boolean forgotten;
+  private long repeatAt;
+  private long unansweredBelow;
+  private @Nullable Flight growing;
+  private long arrived = -1;
+  private long missed;
+  private long unsaved = Ranges.LIMIT;
+  private long reportedAt;
+
+  OutboundSession(String neighbour, int session, Outcomes outcomes) {
+    this.neighbour = neighbour;
+    this.session = session;
+    this.outcomes = outcomes;
+    this.encoder = new Encoder(session, 0);
+    this.stripes = new StripeEncoder(session, span);
+  }
+
+  Frame.Source send(CustodyQueue lane, long index, byte[] packet, long now) {
+    long sequence = encoder.end();
+    if (growing != null
+        && growing.lane().equals(lane)
+        && growing.indexOf(sequence) == index
+        && growing.count() < MAX_FLIGHT
+        && now - growing.sentAt() < MAX_FLIGHT_PAUSE_MS) {
+      growing = growing.extended(now);
+    } else {
+      closeFlight();
+      growing = new Flight(neighbour, session, sequence, lane, index, 1, now);
+    }
+    unconfirmed.add(sequence);
+    encoder.add(packet, now);
+    span.add(sequence, packet);
+    return new Frame.Source(session, sequence, unconfirmed.first(), packet);
+  }
+
+  void closeFlight() {
+    if (growing != null) {
+      flights.put(growing.sequence(), growing);
+      outcomes.begun(growing);
+      growing = null;
+    }
+  }
+
+  /** Takes on an earlier sender's flight, and takes its packets out of those that are to leave. */
+  void inherit(Flight flight, Ranges held) {
+    forgotten = true;
+    flights.put(flight.sequence(), flight);
+    for (Ranges.Run run : held.remove(flight.index(), flight.indexOf(flight.end()))) {
+      long shift = flight.sequence() - flight.index();
+      unconfirmed.add(run.from() + shift, run.to() + shift);
+    }
+    endIfSettled(flight);
+  }
+
+  /** Rebuilds the end of an inherited window, so that repair can finish what its sender began. */
+  void resume(Custody custody, int maxSymbols) {
+    if (!flights.isEmpty()) {
+      Flight last = requireNonNull(flights.lastEntry()).getValue();
+      Deque<byte[]> symbols = upTo(last, custody, maxSymbols);
+      encoder = new Encoder(session, last.end() - symbols.size());
+      symbols.forEach(symbol -> encoder.add(symbol, last.sentAt()));
+    }
+  }
+
+  /** Rebuilds an inherited span, once. It can wait until the link has nothing else to carry. */
+  void recall(Custody custody) {
+    if (forgotten && !flights.isEmpty()) {
+      forgotten = false;
+      Flight last = requireNonNull(flights.lastEntry()).getValue();
+      Deque<byte[]> symbols = upTo(last, custody, Span.MAX_SYMBOLS);
+      span.dropBelow(last.end() - symbols.size());
+      symbols.forEach(symbol -> span.add(span.end(), symbol));
+    }
+  }
+
+  /** The latest symbols that the custody still has, with no gap. */
+  private Deque<byte[]> upTo(Flight last, Custody custody, int maxSymbols) {
+    Deque<byte[]> symbols = new ArrayDeque<>();
+    for (long sequence = last.end() - 1; symbols.size() < maxSymbols; sequence--) {
+      var entry = flights.floorEntry(sequence);
+      byte[] packet =
+          entry == null || sequence >= entry.getValue().end()
+              ? null
+              : custody.read(entry.getValue().lane(), entry.getValue().indexOf(sequence));
+      if (packet == null) {
+        break;
+      }
+      symbols.addFirst(packet);
+    }
+    return symbols;
+  }
+
+  void report(Frame.Report report, Redundancy redundancy, long now) {
+    List<Ranges.Run> kept = Ranges.read(report.kept()).runs();
+    if (arrived >= 0 && report.arrived() > arrived) {
+      redundancy.observe(report.arrived() - arrived, report.missed() - missed);
+    }
+    arrived = report.arrived();
+    missed = report.missed();
+    unsaved = report.unsaved();
+    reportedAt = now;
+    if (growing != null && !kept.isEmpty() && kept.getLast().to() > growing.sequence()) {
+      closeFlight();
+    }
+    kept.forEach(run -> settle(run.from(), run.to(), true));
+  }
+
+  /**
+   * Gives up the flights whose report is overdue, unless the receiver has just said that it is
+   * still saving them. Where no report can ever come, the packets are let go, and their source
+   * answers for them. Returns whether a flight has newly gone without any answer.
+   *
+   * @param answeredAt when the neighbour last answered anything
+   * @param busy whether other packets wait. Unanswered bulk, of which perhaps only the report was
+   *     lost, then stays in flight and does not take their place.
+   */
+  boolean expire(Timing timing, long now, long answeredAt, boolean busy) {
+    if (!flights.isEmpty() && requireNonNull(flights.firstEntry()).getValue().sentAt() > now) {
+      // A clock was ahead, ours or an earlier leader's, so these are timed from now.
+      flights.replaceAll((_, each) -> each.sentBy(now));
+      answers.clear();
+    }
+    boolean news = false;
+    for (var at = flights.firstEntry(); at != null; at = flights.higherEntry(at.getKey())) {
+      Flight flight = at.getValue();
+      Timing.Answer answer = answer(flight, timing).orElse(null);
+      if (answer == null) {
+        settle(flight.sequence(), flight.end(), true);
+        continue;
+      }
+      if (now < answer.overdue()
+          || (flight.end() > unsaved && Math.abs(now - reportedAt) < answer.margin())) {
+        break;
+      }
+      boolean unanswered = answeredAt < answer.earliest() - answer.margin();
+      news |= unanswered && flight.sequence() >= unansweredBelow;
+      unansweredBelow = unanswered ? Math.max(unansweredBelow, flight.end()) : unansweredBelow;
+      if (!unanswered || !busy || flight.lane().priority() < Packet.BULK_PRIORITY) {
+        settle(flight.sequence(), flight.end(), false);
+      }
+    }
+    return news;
+  }
+
+  /** Whether at least so many symbols could have been confirmed by now, and are not. */
+  boolean isBehindBy(int symbols, Timing timing, long now) {
+    long left = symbols;
+    for (Ranges.Run run :
+        unconfirmed.size() < symbols ? List.<Ranges.Run>of() : unconfirmed.runs()) {
+      if (left <= run.to() - run.from()) {
+        var entry = flights.floorEntry(run.from() + left - 1);
+        return entry != null
+            && answer(entry.getValue(), timing).filter(due -> due.earliest() <= now).isPresent();
+      }
+      left -= run.to() - run.from();
+    }
+    return false;
+  }
+
+  void clockStepped(long forwardMs) {
+    closeFlight();
+    for (long first :
+        respite.grant(flights.keySet(), key -> requireNonNull(flights.get(key)).count())) {
+      flights.computeIfPresent(first, (_, flight) -> flight.later(forwardMs));
+    }
+    answers.clear();
+  }
+
+  void planChanged() {
+    answers.clear();
+  }
+
+  /**
+   * A repair that ends with a run of unconfirmed symbols, whose last it is sure to hold. The runs
+   * take turns from the newest back, so each lone loss needs one repair.
+   */
+  Frame.Repair aimedRepair(int turn) {
+    List<Ranges.Run> runs = unconfirmed.within(encoder.start(), encoder.end()).reversed();
+    return runs.isEmpty()
+        ? encoder.repair()
+        : encoder.repairBelow(runs.get(turn % runs.size()).to());
+  }
+
+  /** How many unconfirmed symbols are outside the span, so that only a repeat can cover them. */
+  long uncoded() {
+    return span.size() == 0 ? unconfirmed.size() : unconfirmed.count(0, span.start());
+  }
+
+  /** The next of the {@link #uncoded} symbols in turn, or null if its packet need not go. */
+  Frame.@Nullable Spare repeat(Custody custody) {
+    closeFlight();
+    long below = span.size() == 0 ? Ranges.LIMIT : span.start();
+    long next = unconfirmed.firstFrom(repeatAt);
+    long sequence = next < below ? next : unconfirmed.first();
+    repeatAt = sequence + 1;
+    Flight flight = requireNonNull(flights.floorEntry(sequence)).getValue();
+    byte[] packet = custody.read(flight.lane(), flight.indexOf(sequence));
+    return packet == null
+        ? null
+        : new Frame.Spare(session, sequence, 0, 1, 0, packet.length, packet);
+  }
+
+  /**
+   * Some unconfirmed symbol must be in the span. Between contacts that are too short for all of it,
+   * a relay has time enough to pass it on.
+   */
+  Frame.Spare spare(Window window) {
+    return stripes.repair(
+        window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+  }
+
+  long unconfirmed() {
+    return unconfirmed.size();
+  }
+
+  private Optional<Timing.Answer> answer(Flight flight, Timing timing) {
+    return answers.computeIfAbsent(flight.sequence(), _ -> timing.answer(flight.sentAt()));
+  }
+
+  private void settle(long from, long to, boolean released) {
+    for (Ranges.Run run : unconfirmed.within(from, to)) {
+      for (long at = run.from(); at < run.to(); ) {
+        Flight flight = requireNonNull(flights.floorEntry(at)).getValue();
+        long end = Math.min(run.to(), flight.end());
+        unconfirmed.remove(at, end);
+        if (released) {
+          outcomes.released(flight.lane(), flight.indexOf(at), flight.indexOf(end));
+        } else {
+          outcomes.overdue(flight.lane(), flight.indexOf(at), flight.indexOf(end));
+        }
+        endIfSettled(flight);
+        at = end;
+      }
+    }
+    encoder.retireBelow(unconfirmed.first());
+    span.dropBelow(Math.min(unconfirmed.first(), span.end()));
+  }
+
+  private void endIfSettled(Flight flight) {
+    if (unconfirmed.within(flight.sequence(), flight.end()).isEmpty()) {
+      flights.remove(flight.sequence());
+      answers.remove(flight.sequence());
+      outcomes.ended(flight);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package interisland.dtn.link;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+
+/**
+ * What islands hand each other: bytes that only the destination can open. A packet fits in one
+ * datagram, so no hop splits or joins anything.
+ *
+ * @param source the node number of the island that sealed it
+ * @param destination a node number, or 0 if the contents are a {@link MulticastPacket}
+ * @param priority from 0, which goes first, to {@link #LOWEST_PRIORITY}
+ * @param awaited whether a host waits for it, which earns it more spare copies
+ * @param hops how many custodians have passed it on
+ */
+public record Packet(
+    long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
+  public static final int MAX_BYTES = 1360;
+  public static final int LOWEST_PRIORITY = 7;
+
+  /** Up to this priority, packets are mostly acknowledgements, for which nobody waits. */
+  static final int ROUTINE_PRIORITY = 1;
+
+  /** From this priority on, packets come in bulk and give way. */
+  public static final int BULK_PRIORITY = 5;
+
+  static final int MAX_HOPS = 32;
+  private static final int AWAITED = 0x80;
+
+  /** That of the directory, whose messages are never awaited. */
+  public static final int NOTICE_PRIORITY = 2;
+
+  /** A packet for the directory of any party, a relay included. See {@link Notices}. */
+  public static Packet notice(long source, long destination, byte[] sealed) {
+    return new Packet(source, destination, NOTICE_PRIORITY, true, 0, sealed);
+  }
+
+  public boolean isNotice() {
+    return priority == NOTICE_PRIORITY && awaited;
+  }
+
+  public static Packet read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long source = in.varint();
+    long destination = in.varint();
+    int flags = in.u8();
+    int hops = in.u8();
+    return new Packet(
+        source,
+        destination,
+        flags & LOWEST_PRIORITY,
+        (flags & AWAITED) != 0,
+        hops,
+        in.raw(in.remaining()));
+  }
+
+  public byte[] toBytes() {
+    return new ByteWriter()
+        .varint(source)
+        .varint(destination)
+        .u8(priority | (awaited ? AWAITED : 0))
+        .u8(hops)
+        .raw(sealed)
+        .toBytes();
+  }
+
+  Packet passedOn() {
+    return new Packet(source, destination, priority, awaited, hops + 1, sealed);
+  }
+}

@@ -1,0 +1,73 @@
+package interisland.dtn.link;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest symbols of a session, from the lowest that is unconfirmed. Both ends keep one for
+ * {@link Frame.Spare spare repair}.
+ */
+final class Span {
+  /** About 45 MB. */
+  static final int MAX_SYMBOLS = 32_768;
+
+  private static final int MIN_RING = 16;
+
+  private byte[] @Nullable [] ring = new byte[MIN_RING][];
+  private long start;
+  private long end;
+
+  void add(long sequence, byte[] symbol) {
+    dropBelow(sequence + 1 - MAX_SYMBOLS);
+    if (sequence >= start) {
+      if (sequence - start >= ring.length) {
+        resize((int) Long.highestOneBit(sequence - start) * 2);
+      }
+      ring[slot(sequence)] = symbol;
+      end = Math.max(end, sequence + 1);
+    }
+  }
+
+  byte @Nullable [] get(long sequence) {
+    return sequence < start || sequence >= end ? null : ring[slot(sequence)];
+  }
+
+  void dropBelow(long sequence) {
+    for (; start < Math.min(sequence, end); start++) {
+      ring[slot(start)] = null;
+    }
+    start = Math.max(start, sequence);
+    end = Math.max(end, start);
+    if (ring.length > MIN_RING && size() < ring.length / MIN_RING) {
+      resize(ring.length / 2);
+    }
+  }
+
+  void keepLast(int count) {
+    dropBelow(end - count);
+  }
+
+  long start() {
+    return start;
+  }
+
+  long end() {
+    return end;
+  }
+
+  /** Gaps count. */
+  int size() {
+    return (int) (end - start);
+  }
+
+  private void resize(int length) {
+    byte[] @Nullable [] next = new byte[length][];
+    for (long at = start; at < end; at++) {
+      next[(int) at & (length - 1)] = get(at);
+    }
+    ring = next;
+  }
+
+  private int slot(long sequence) {
+    return (int) sequence & (ring.length - 1);
+  }
+}

@@ -1,0 +1,76 @@
+package interisland.dtn.link;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The receiving half of the code of {@link StripeEncoder}. A stripe has a {@link Decoder} only
+ * while it lacks a symbol.
+ */
+final class StripeDecoder {
+  final Span span = new Span();
+  private final Map<Long, Decoder> stripes = new HashMap<>();
+  private final Decoder.Recovered recovered;
+  private int shift;
+
+  StripeDecoder(Decoder.Recovered recovered) {
+    this.recovered = recovered;
+  }
+
+  void source(long sequence, byte[] symbol) {
+    span.add(sequence, symbol);
+    Decoder stripe = stripes.isEmpty() ? null : stripes.get(stripeOf(sequence));
+    if (stripe != null) {
+      stripe.source(sequence >> shift, symbol);
+    }
+  }
+
+  /**
+   * @param done the symbols that are not wanted, whether or not they are remembered
+   */
+  void repair(Frame.Spare spare, Ranges done) {
+    if (spare.count() == 1) {
+      recovered.accept(spare.start(), spare.sum());
+      return;
+    }
+    if (spare.shift() != shift) {
+      shift = spare.shift();
+      stripes.clear();
+    }
+    long stripe = stripeOf(spare.start());
+    if (lacksAny(spare, done)) {
+      stripes.computeIfAbsent(stripe, this::begin).repair(spare.inStripe());
+    } else {
+      stripes.remove(stripe);
+    }
+  }
+
+  private boolean lacksAny(Frame.Spare spare, Ranges done) {
+    long at = done.firstAbsent(Math.max(spare.start(), span.start()));
+    while (at <= spare.last()) {
+      if (stripeOf(at - spare.start()) == 0 && span.get(at) == null) {
+        return true;
+      }
+      at = done.firstAbsent(at + 1 + stripeOf(spare.start() - at - 1));
+    }
+    return false;
+  }
+
+  private Decoder begin(long stripe) {
+    Decoder decoder =
+        new Decoder((place, symbol) -> recovered.accept(place << shift | stripe, symbol));
+    for (long at = span.start() + stripeOf(stripe - span.start());
+        at < span.end();
+        at += 1 << shift) {
+      byte[] symbol = span.get(at);
+      if (symbol != null) {
+        decoder.source(at >> shift, symbol);
+      }
+    }
+    return decoder;
+  }
+
+  private long stripeOf(long sequence) {
+    return sequence & ((1 << shift) - 1);
+  }
+}

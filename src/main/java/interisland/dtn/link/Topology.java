@@ -1,0 +1,101 @@
+package interisland.dtn.link;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Hop;
+import interisland.federation.plan.Route;
+import interisland.federation.plan.Routes;
+import interisland.federation.plan.Window;
+import interisland.federation.trust.Keyring;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The federation as one party sees it: who is who, the keys, and the plan. Immutable. */
+public final class Topology {
+  private final Federation federation;
+  private final Routes routes;
+  private final Keyring keyring;
+  private final Map<String, Party> byName = new HashMap<>();
+  private final Map<Long, Party> byNumber = new HashMap<>();
+  private final Set<String> custodians = new TreeSet<>();
+
+  public Topology(Federation federation, Routes routes, Keyring keyring) {
+    this.federation = federation;
+    this.routes = routes;
+    this.keyring = keyring;
+    for (Party party : federation.parties()) {
+      byName.put(party.name(), party);
+      byNumber.put(party.number(), party);
+      if (party.kind() != Party.Kind.AGENT) {
+        custodians.add(party.name());
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // comparing contents would cost as much as rebuilding
+  public boolean isOf(Federation federation, Routes routes, Keyring keyring) {
+    return federation == this.federation && routes == this.routes && keyring == this.keyring;
+  }
+
+  public String self() {
+    return keyring.self();
+  }
+
+  public Federation federation() {
+    return federation;
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  public Keyring keyring() {
+    return keyring;
+  }
+
+  /** Whether we have both a node number and a key for that party. */
+  public boolean knows(String party) {
+    return byName.containsKey(self()) && byName.containsKey(party) && keyring.knows(party);
+  }
+
+  /** The node number of this party, or of one that it {@link #knows}. */
+  public long number(String party) {
+    return party(party).number();
+  }
+
+  /** A party that is in the federation. */
+  public Party party(String name) {
+    return requireNonNull(byName.get(name), name);
+  }
+
+  public Optional<String> name(long number) {
+    return Optional.ofNullable(byNumber.get(number)).map(Party::name);
+  }
+
+  /** The first party on a route that is not just an agent. */
+  Optional<String> nextCustodian(Route route) {
+    return route.hops().stream().map(Hop::to).filter(custodians::contains).findFirst();
+  }
+
+  /** The way between two custodians that meets no other: a contact, or a chain through agents. */
+  Optional<Route> between(String from, String to, long time) {
+    if (custodians.size() == byName.size()) {
+      return routes.plan().carry(from, to, time, 0).map(hop -> new Route(List.of(hop)));
+    }
+    Set<String> others = new HashSet<>(custodians);
+    others.remove(to);
+    return routes.route(from, to, time, 0, others);
+  }
+
+  /** The contact on which a route from this party starts. */
+  Optional<Window> firstWindow(Route route) {
+    return routes.plan().currentOrNext(self(), route.next(), route.departureMs());
+  }
+}

@@ -1,0 +1,191 @@
+package interisland.dtn.link;
+
+import interisland.base.health.Alarms;
+import interisland.base.time.Loop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's link socket. A neighbour with several addresses is sent to at one: the one that its last
+ * bundle came from, or the next after a silence. An authentic bundle from an address that is not
+ * listed adds that one, since a neighbour may replace its gateways. It gets a copy of each answer,
+ * and data only in its turn, as it may be a replay or a socket that only sends. The link loop
+ * sends; a thread of its own receives.
+ */
+public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(UdpConvergenceLayer.class);
+  private static final int SOCKET_BUFFER_BYTES = 4 << 20;
+
+  /** An agent may have added blocks to a bundle; anything longer is not ours. */
+  private static final int MAX_DATAGRAM_BYTES = 2048;
+
+  /** Datagrams that wait for the link loop. More are lost, as in a full socket. */
+  private static final int MAX_WAITING = 8192;
+
+  private final DatagramChannel channel;
+  private Map<String, List<InetSocketAddress>> neighbours;
+  private final Alarms alarms;
+  private final Map<String, Integer> chosen = new HashMap<>();
+  private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
+  private final Set<String> failing = new HashSet<>();
+  private final Semaphore waiting = new Semaphore(MAX_WAITING);
+  private volatile double spareShare = 1;
+
+  private UdpConvergenceLayer(
+      DatagramChannel channel, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms) {
+    this.channel = channel;
+    this.neighbours = neighbours;
+    this.alarms = alarms;
+  }
+
+  public static UdpConvergenceLayer open(
+      InetSocketAddress listen, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms)
+      throws IOException {
+    DatagramChannel channel = DatagramChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      return new UdpConvergenceLayer(channel.bind(listen), neighbours, alarms);
+    } catch (IOException e) {
+      channel.close();
+      throw new IOException("cannot listen for bundles on " + listen + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Hands each datagram to {@link Link#receive}, on the link's loop. */
+  public void start(Loop loop, Function<byte[], Optional<String>> link) {
+    Thread.ofPlatform().name("link-socket").daemon().start(() -> receive(loop, link));
+  }
+
+  /** Takes on other addresses. Call it on the link's loop. */
+  public void use(Map<String, List<InetSocketAddress>> addresses) {
+    chosen.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
+    unlisted.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
+    neighbours = addresses;
+  }
+
+  /** Any thread may call. */
+  public void capSpare(double share) {
+    spareShare = share;
+  }
+
+  @Override
+  public double spareShare() {
+    return spareShare;
+  }
+
+  @Override
+  public void send(String party, byte[] datagram) {
+    List<InetSocketAddress> addresses = addresses(party);
+    if (addresses.isEmpty()) {
+      fail(party, "this node's config has no address for it under [neighbours]");
+      return;
+    }
+    int turn = chosen.getOrDefault(party, 0);
+    send(party, addresses.get(turn), datagram);
+    if (turn == 1 && listed(party).size() == 1) {
+      // A lone address may be a station that sends from another socket, and is still the only way.
+      send(party, addresses.getFirst(), datagram);
+    }
+  }
+
+  @Override
+  public void answer(String party, byte[] datagram) {
+    send(party, datagram);
+    InetSocketAddress other = unlisted.get(party);
+    if (other != null && chosen.getOrDefault(party, 0) < listed(party).size()) {
+      send(party, other, datagram);
+    } else if (other != null && listed(party).size() > 1) {
+      // Probes are answers too, and after a cut nothing else would bring the turn back.
+      listed(party).forEach(address -> send(party, address, datagram));
+    }
+  }
+
+  private void send(String party, InetSocketAddress address, byte[] datagram) {
+    try {
+      channel.send(ByteBuffer.wrap(datagram), address);
+      if (failing.remove(party)) {
+        alarms.clear("cannot-send", party);
+      }
+    } catch (IOException e) {
+      fail(party, "sending to " + address + " fails: " + e);
+    }
+  }
+
+  @Override
+  public void silent(String party) {
+    chosen.put(party, (chosen.getOrDefault(party, 0) + 1) % Math.max(1, addresses(party).size()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private List<InetSocketAddress> addresses(String party) {
+    InetSocketAddress other = unlisted.get(party);
+    return other == null
+        ? listed(party)
+        : Stream.concat(listed(party).stream(), Stream.of(other)).toList();
+  }
+
+  private List<InetSocketAddress> listed(String party) {
+    return neighbours.getOrDefault(party, List.of());
+  }
+
+  private void fail(String party, String cause) {
+    if (channel.isOpen() && failing.add(party)) {
+      alarms.raise("cannot-send", party, cause);
+    }
+  }
+
+  private void receive(Loop loop, Function<byte[], Optional<String>> link) {
+    ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
+    SpareGathering gathering = new SpareGathering();
+    while (channel.isOpen()) {
+      try {
+        long asked = System.nanoTime();
+        SocketAddress from = channel.receive(buffer.clear());
+        LockSupport.parkNanos(gathering.pauseAfter(asked, System.nanoTime()));
+        byte[] datagram = new byte[buffer.flip().remaining()];
+        buffer.get(datagram);
+        if (waiting.tryAcquire()) {
+          loop.execute(
+              () -> {
+                waiting.release();
+                link.apply(datagram).ifPresent(party -> heard(party, from));
+              });
+        }
+      } catch (IOException e) {
+        LOG.debug("receiving a bundle failed", e);
+      }
+    }
+  }
+
+  private void heard(String party, SocketAddress from) {
+    if (from instanceof InetSocketAddress address) {
+      if (listed(party).contains(address)) {
+        chosen.put(party, listed(party).indexOf(address));
+        unlisted.remove(party);
+      } else {
+        unlisted.put(party, address);
+      }
+    }
+  }
+}

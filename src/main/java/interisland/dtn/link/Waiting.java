@@ -1,0 +1,12 @@
+package interisland.dtn.link;
+
+/** The packets of one lane that wait to leave. {@link Backlog} guards it. */
+final class Waiting {
+  final Ranges indexes = new Ranges();
+
+  /** The least time that any of them is known to have been on its way. */
+  long ageMs = Long.MAX_VALUE;
+
+  /** Those below this index were here when a contact with their destination ended. */
+  long strandedBelow;
+}

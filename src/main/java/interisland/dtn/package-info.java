@@ -1,0 +1,2 @@
+/** Carries messages between islands over links that are slow and usually down. */
+package interisland.dtn;

@@ -1,0 +1,121 @@
+package interisland.dtn.stream;
+
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Replica;
+import interisland.dtn.link.MulticastPacket;
+import interisland.dtn.link.MulticastSplitter;
+import interisland.dtn.link.Topology;
+import interisland.federation.trust.Chain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Writes messages that differ only in their heads, so that the body crosses each link once. Every
+ * island's stream gets ordinary fragments, so acknowledgements and resends know nothing of this. It
+ * runs only while a command is applied.
+ */
+final class Multicast {
+  static final int PIECE_BYTES = MulticastPacket.MAX_SHARED_PAYLOAD_BYTES - Chain.HASH_BYTES;
+
+  /** A shorter body costs little more than a cover, and saves each last hop a second packet. */
+  private static final int WORTH_ENCLOSING_BYTES = 200;
+
+  private final Replica replica;
+  private final StreamState mail;
+  private final StreamTable correspondents;
+
+  Multicast(Replica replica, StreamState mail, StreamTable correspondents) {
+    this.replica = replica;
+    this.mail = mail;
+    this.correspondents = correspondents;
+  }
+
+  /**
+   * Posts the messages that share no way, and returns the others' packets for the caller to send.
+   */
+  List<MulticastSplitter.Sorted> send(
+      SortedMap<String, byte[]> heads,
+      Transport.Channel channel,
+      byte[] body,
+      MulticastSplitter sorter) {
+    Topology known = sorter.topology();
+    Map<String, List<String>> byWay = new TreeMap<>();
+    for (String to : heads.size() > 1 ? heads.keySet() : List.<String>of()) {
+      sorter
+          .next(to, known.self())
+          .filter(_ -> known.knows(to))
+          .ifPresent(way -> byWay.computeIfAbsent(way, _ -> new ArrayList<>()).add(to));
+    }
+    SortedMap<String, byte[]> together = new TreeMap<>(heads);
+    together
+        .keySet()
+        .retainAll(
+            byWay.values().stream().filter(all -> all.size() > 1).flatMap(List::stream).toList());
+    heads.forEach(
+        (to, head) -> {
+          if (!together.containsKey(to)) {
+            mail.send(to, channel, join(head, body));
+          }
+        });
+    return together.isEmpty()
+        ? List.of()
+        : write(together, channel, body, known).stream()
+            .flatMap(multicastPacket -> sorter.sort(multicastPacket, known.self(), 0).stream())
+            .toList();
+  }
+
+  /** The multicast packet of stream frames, and then one for each shared payload. */
+  private List<MulticastPacket> write(
+      SortedMap<String, byte[]> heads, Transport.Channel channel, byte[] body, Topology known) {
+    List<byte[]> fragments = StreamState.cut(body, PIECE_BYTES);
+    Chain.Encrypted text =
+        body.length < WORTH_ENCLOSING_BYTES
+            ? null
+            : known.keyring().encrypt(occasion(heads.firstKey(), channel), fragments);
+    boolean once = text != null && replica.format() > 1;
+    long shared = once ? correspondents.bodies.keep(fragments, heads.size()) : 0;
+    List<MulticastPacket.Addressee> streamFrames = new ArrayList<>();
+    heads.forEach(
+        (to, head) -> {
+          PeerStreams them = correspondents.change(to);
+          StreamFrame.Body streamFrame;
+          if (text == null) {
+            streamFrame = mail.append(them, channel, join(head, body), true);
+          } else {
+            streamFrame =
+                new StreamFrame.KeyFrame(mail.append(them, channel, head, false), text.chain());
+            if (once) {
+              correspondents.bodies.append(them, channel, shared, fragments.size());
+            }
+            for (int i = 0; !once && i < fragments.size(); i++) {
+              var _ = mail.append(them, channel, fragments.get(i), i == fragments.size() - 1);
+            }
+          }
+          streamFrames.add(
+              new MulticastPacket.Addressee(known.number(to), mail.seal(them, streamFrame)));
+        });
+    MulticastPacket first =
+        MulticastPacket.ofStreamFrames(
+            known.number(known.self()), StreamState.priority(channel), streamFrames);
+    List<MulticastPacket> multicastPackets = new ArrayList<>(List.of(first));
+    if (text != null) {
+      text.links().forEach(link -> multicastPackets.add(first.enclosing(link)));
+    }
+    return multicastPackets;
+  }
+
+  /** Differs for each message, so that one body never gives the same shared payloads twice. */
+  private byte[] occasion(String island, Transport.Channel channel) {
+    PeerStreams them = correspondents.change(island);
+    ByteWriter out = new ByteWriter().text(island).u8(channel.code());
+    out.varint(them.announcedEpoch()).varint(them.theirEpoch);
+    return out.varint(them.on(channel).next).toBytes();
+  }
+
+  private static byte[] join(byte[] head, byte[] body) {
+    return new ByteWriter().raw(head).raw(body).toBytes();
+  }
+}

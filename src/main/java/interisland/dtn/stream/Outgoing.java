@@ -1,0 +1,61 @@
+package interisland.dtn.stream;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Store;
+import interisland.dtn.link.Packet;
+import interisland.dtn.link.Topology;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fragment that is to leave, held in custody as a reference to the outbox. Only the node that
+ * sends it seals it, on its link thread, and any node gets the same bytes.
+ */
+final class Outgoing {
+  private Outgoing() {}
+
+  static byte[] reference(String to, StreamFrame streamFrame, StreamFrame.Piece fragment) {
+    StreamFrame.Piece empty =
+        new StreamFrame.Piece(
+            fragment.renewed(),
+            fragment.channel(),
+            fragment.number(),
+            fragment.last(),
+            new byte[0]);
+    byte[] head =
+        new StreamFrame(streamFrame.epoch(), streamFrame.theirEpoch(), streamFrame.format(), empty)
+            .toBytes();
+    return new ByteWriter().text(to).u32(checksum(fragment.bytes())).raw(head).toBytes();
+  }
+
+  /** Null if the fragment was acknowledged, or its stream restarted. Any thread may call. */
+  static @Nullable Packet make(byte[] reference, Store store, Topology topology) {
+    ByteReader in = new ByteReader(reference);
+    String to = in.text();
+    int checksum = in.u32();
+    byte[] head = in.raw(in.remaining());
+    StreamFrame.Piece fragment = (StreamFrame.Piece) StreamFrame.read(head).body();
+    byte[] row = store.get(StreamTable.outboxKey(to, fragment.channel(), fragment.number()));
+    byte[] bytes = row == null ? null : Arrays.copyOfRange(row, 1, row.length);
+    if (bytes == null || checksum(bytes) != checksum || !topology.knows(to)) {
+      return null;
+    }
+    byte[] plain = new ByteWriter().raw(head).raw(bytes).toBytes();
+    return new Packet(
+        topology.number(topology.self()),
+        topology.number(to),
+        StreamState.priority(fragment.channel()),
+        StreamState.isAwaited(fragment.channel()),
+        0,
+        topology.keyring().seal(to, StreamFrame.context(), plain));
+  }
+
+  /** Tells the fragment from a later one that has its number. */
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,205 @@
+package interisland.dtn.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.time.Loop;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.Replica;
+import interisland.dtn.link.Arrival;
+import interisland.dtn.link.Link;
+import interisland.dtn.link.Packet;
+import interisland.dtn.link.Progress;
+import interisland.dtn.link.Topology;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Packets that have reached this node and are not yet in the log. Every gateway hears a ground
+ * station's datagrams, so a new leader already has what the old one had not committed. A follower
+ * proposes packets itself when nobody else does, as when a neighbour sends to it alone. The link
+ * loop owns it.
+ */
+final class PacketBuffer implements Link.Keeper {
+  /** About 45 MB. More are turned away, and come again. */
+  private static final int MAX_WAITING = 32_768;
+
+  private static final int BATCH = 128;
+  private static final long FOLLOWER_PATIENCE_MS = 1000;
+  private static final long POLL_MS = 100;
+
+  /** Of our own messages, which the command also applies: about three segments of a feed. */
+  private static final int BATCH_FRAGMENTS = 56;
+
+  /**
+   * A command costs far more than a packet, so the next gathers for this long for each packet of
+   * the last, and at most twice as long as that did. A flow of over 100 a second thus fills its
+   * commands, and a trickle waits little.
+   */
+  private static final long GATHER_MS = 10;
+
+  private static final long MAX_URGENT_GATHER_MS = 50;
+  private static final long MAX_BULK_GATHER_MS = 300;
+
+  /** After a lull, only what was sent together is gathered. */
+  private static final long FIRST_GATHER_MS = 2;
+
+  private static final long LULL_MS = 250;
+
+  private record Id(String neighbour, int session, long sequence) {
+    static Id of(Arrival arrival) {
+      return new Id(arrival.neighbour(), arrival.session(), arrival.sequence());
+    }
+  }
+
+  private record Waiting(Arrival arrival, long since) {}
+
+  /** Each has at most one command under way. */
+  private static final class Line {
+    final Map<Id, Waiting> waiting = new LinkedHashMap<>();
+    final long maxGatherMs;
+    boolean proposing;
+    long dueAt = Long.MAX_VALUE;
+    long lullAt = Long.MIN_VALUE;
+    long gatherMs;
+    long proposedAt;
+
+    Line(long maxGatherMs) {
+      this.maxGatherMs = maxGatherMs;
+    }
+  }
+
+  private final Replica replica;
+  private final Loop loop;
+  private final Supplier<Topology> topology;
+  private final long proposer;
+  private final Line urgent = new Line(MAX_URGENT_GATHER_MS);
+  private final Line bulk = new Line(MAX_BULK_GATHER_MS);
+  private final Map<String, Long> takenByOthersAt = new HashMap<>();
+  private long term;
+
+  PacketBuffer(Replica replica, Loop loop, long proposer, Supplier<Topology> topology) {
+    this.topology = topology;
+    this.replica = replica;
+    this.loop = loop;
+    this.proposer = proposer;
+  }
+
+  @Override
+  public boolean arrived(Arrival arrival) {
+    Line line = Packet.read(arrival.packet()).priority() < Packet.BULK_PRIORITY ? urgent : bulk;
+    if (line.waiting.size() >= MAX_WAITING) {
+      return false;
+    }
+    line.waiting.put(Id.of(arrival), new Waiting(arrival, millis()));
+    line.gatherMs = millis() >= line.lullAt ? FIRST_GATHER_MS : line.gatherMs;
+    proposeIn(line.waiting.size() == BATCH_FRAGMENTS && leads() ? 0 : line.gatherMs, line);
+    line.lullAt = millis() + LULL_MS;
+    return true;
+  }
+
+  @Override
+  public void progressed(Progress progress) {
+    report(new TransportCommand.Sent(term, progress));
+  }
+
+  /** A sender does not look again at what it has let go, so while it leads the news must get in. */
+  private void report(TransportCommand.Sent sent) {
+    var _ =
+        replica
+            .propose(sent)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null && leads()) {
+                    loop.schedule(POLL_MS, () -> report(sent));
+                  }
+                });
+  }
+
+  void leadAs(long next) {
+    term = next;
+  }
+
+  /** A command with this packet was applied. */
+  void settled(Arrival arrival, long by) {
+    urgent.waiting.remove(Id.of(arrival));
+    bulk.waiting.remove(Id.of(arrival));
+    if (by != proposer) {
+      takenByOthersAt.put(arrival.neighbour(), millis());
+    }
+  }
+
+  private void proposeIn(long delayMs, Line line) {
+    long at = millis() + delayMs;
+    if (!line.proposing && !line.waiting.isEmpty() && at < line.dueAt) {
+      line.dueAt = at;
+      loop.schedule(
+          delayMs,
+          () -> {
+            if (line.dueAt == at) {
+              line.dueAt = Long.MAX_VALUE;
+              propose(line);
+            }
+          });
+    }
+  }
+
+  private void propose(Line line) {
+    List<Arrival> batch =
+        line.waiting.values().stream()
+            .limit(BATCH)
+            .filter(waiting -> leads() || isNeglected(waiting))
+            .map(Waiting::arrival)
+            .toList();
+    if (batch.isEmpty() || replica.log().diskNearlyFull()) {
+      line.gatherMs = POLL_MS;
+      proposeIn(POLL_MS, line);
+      return;
+    }
+    // In a fast lab, packets are waited for no longer in mission time.
+    long most = Math.max(GATHER_MS, (long) (line.maxGatherMs / replica.clock().speed()));
+    most = Math.clamp(2 * (millis() - line.proposedAt), GATHER_MS, most);
+    line.gatherMs = Math.min(most, GATHER_MS * batch.size());
+    line.proposedAt = millis();
+    line.proposing = true;
+    var _ =
+        replica
+            .propose(command(batch, line))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  line.proposing = false;
+                  boolean full = line.waiting.size() >= BATCH_FRAGMENTS;
+                  proposeIn(failure != null ? POLL_MS : full ? 0 : line.gatherMs, line);
+                },
+                loop);
+  }
+
+  private TransportCommand command(List<Arrival> batch, Line line) {
+    if (replica.format() < 2) {
+      return new TransportCommand.Receive(proposer, batch);
+    }
+    Reassembly assembly = new Reassembly(topology.get());
+    for (int i = 0; i < batch.size() && !assembly.hasMessagesOf(BATCH_FRAGMENTS); i++) {
+      assembly.add(batch.get(i));
+    }
+    long recent = millis() - line.maxGatherMs;
+    return assembly.finish(
+        proposer, first -> requireNonNull(line.waiting.get(Id.of(first))).since > recent);
+  }
+
+  private boolean isNeglected(Waiting waiting) {
+    long before = millis() - FOLLOWER_PATIENCE_MS;
+    return waiting.since < before
+        && takenByOthersAt.getOrDefault(waiting.arrival.neighbour(), before) <= before;
+  }
+
+  private boolean leads() {
+    return replica.log().role() == ReplicatedLog.Role.LEADER;
+  }
+
+  private long millis() {
+    return loop.nanos() / 1_000_000;
+  }
+}

@@ -1,0 +1,95 @@
+package interisland.dtn.stream;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.dtn.link.Ranges;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The state of the messages between this island and one other. It is stored as Cbor. */
+final class PeerStreams {
+  /** One channel, both ways. Numbers count fragments. */
+  static final class Streams {
+    public long next;
+    public Ranges unacknowledged = new Ranges();
+
+    /** When the first unacknowledged fragment became the first, or was last sent again. */
+    public long stalledSince;
+
+    /** How many {@link SharedBodies} it holds. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public long shares;
+
+    public long delivered;
+    public Ranges received = new Ranges();
+
+    /** The fragments received and not yet delivered that end a message. */
+    public Ranges ends = new Ranges();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<SharedPayloads.Awaited> awaited = new ArrayList<>();
+
+    boolean hasWholeMessage() {
+      return ends.first() < received.firstAbsent(0);
+    }
+
+    /** Every fragment of ours below this has been acknowledged. */
+    long settled() {
+      return Math.min(next, unacknowledged.first());
+    }
+
+    void forgetIncoming() {
+      delivered = 0;
+      received = new Ranges();
+      ends = new Ranges();
+      awaited.clear();
+    }
+  }
+
+  public String island = "";
+  public long ourEpoch;
+
+  /** When we last found that we had forgotten messages within an epoch, or 0. */
+  public long startedOverAt;
+
+  /** 0 until we have heard from it. */
+  public long theirEpoch;
+
+  public boolean outgoingRenewed;
+  public boolean incomingRenewed;
+  public boolean owesAck;
+
+  /** Set when we were restored, until the readers have been told. */
+  public boolean owesRestart;
+
+  /** Counts its acknowledgements, which show that it is alive. */
+  public long acks;
+
+  /** The mission time of its last packet, or 0. */
+  public long heardAt;
+
+  /** The mission time of our first message after that, or 0. */
+  public long unansweredSince;
+
+  /** The format that it has said it reads, or 0 for format 1. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public int theirFormat;
+
+  public List<Streams> channels = List.of();
+
+  /** What our stream frames give as our epoch. */
+  long announcedEpoch() {
+    return Math.max(ourEpoch, startedOverAt);
+  }
+
+  Streams on(Transport.Channel channel) {
+    return channels.get(channel.code());
+  }
+
+  boolean hasMessage() {
+    return channels.stream().anyMatch(Streams::hasWholeMessage);
+  }
+
+  long unacknowledged() {
+    return channels.stream().mapToLong(streams -> streams.unacknowledged.size()).sum();
+  }
+}

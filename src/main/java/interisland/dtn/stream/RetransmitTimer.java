@@ -1,0 +1,204 @@
+package interisland.dtn.stream;
+
+import interisland.base.time.MissionClock;
+import interisland.dtn.link.Custody;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Ranges;
+import interisland.dtn.link.TimerDeferral;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one channel's fragments are sent again from their source. Custodians repair their
+ * own hops, so this is for what a custodian lost. The wait starts once the fragments have left our
+ * custody and lasts a round trip by the plan, round what is known to be down. Only the leader has
+ * one, on the state loop.
+ */
+final class RetransmitTimer {
+  private static final long MARGIN_MS = 10_000;
+  private static final long MARGIN_REAL_MS = 4000;
+  private static final long MAX_BACKOFF_MS = 3_600_000;
+
+  /** Bounds the work of one command. */
+  private static final int MAX_FRAGMENTS = 512;
+
+  /** Past this many, later fragments wait to be watched together. */
+  private static final int MAX_BATCHES = 256;
+
+  private static final int CHEAP_FRAGMENTS = 16;
+
+  private static final long NONE = -1;
+
+  /** Fragments that are timed together. */
+  private static final class Batch {
+    final long from;
+    final long to;
+    long custodyBelow;
+    long leftAt;
+    long acksAtResend = NONE;
+    long backoff;
+
+    Batch(long from, long to) {
+      this.from = from;
+      this.to = to;
+    }
+  }
+
+  private record Trip(AckForecast outlook, long start, OptionalLong end) {}
+
+  private final String island;
+  private final Transport.Channel channel;
+  private final CustodyQueue lane;
+  private final Deque<Batch> inCustody = new ArrayDeque<>();
+  private final Deque<Batch> away = new ArrayDeque<>();
+  private final TimerDeferral<Batch> respite = new TimerDeferral<>(CHEAP_FRAGMENTS);
+  private final Ranges toResend = new Ranges();
+  private @Nullable Batch resending;
+  private @Nullable Trip trip;
+  private long watchedBelow;
+  private long first;
+  private long progressAt;
+  private @Nullable Trip inherited;
+  private boolean begun;
+
+  RetransmitTimer(String self, String island, Transport.Channel channel) {
+    this.island = island;
+    this.channel = channel;
+    this.lane = new CustodyQueue(StreamState.priority(channel), island, self);
+  }
+
+  /** Ask only once the last command given has ended. */
+  Optional<TransportCommand> check(
+      PeerStreams them, Custody custody, AckForecast outlook, MissionClock clock) {
+    PeerStreams.Streams streams = them.on(channel);
+    if (toResend.isEmpty()) {
+      watch(streams, custody, clock.now());
+      checkInherited(them, custody, outlook, clock);
+      while (toResend.isEmpty()
+          && !away.isEmpty()
+          && isOverdue(away.getFirst(), streams, outlook, clock)) {
+        giveUp(away.removeFirst(), them);
+      }
+    }
+    if (toResend.isEmpty()) {
+      return Optional.empty();
+    }
+    long from = toResend.first();
+    long to = toResend.remove(from, from + MAX_FRAGMENTS).getLast().to();
+    return Optional.of(new TransportCommand.Resend(island, channel, from, to));
+  }
+
+  void clockStepped(PeerStreams them, long forwardMs) {
+    Ranges unacknowledged = them.on(channel).unacknowledged;
+    respite
+        .grant(away, batch -> unacknowledged.count(batch.from, batch.to))
+        .forEach(batch -> batch.leftAt += forwardMs);
+    if (unacknowledged.size() > CHEAP_FRAGMENTS) {
+      inherited = null;
+    }
+  }
+
+  /**
+   * Each leader's own waits start afresh, so leaders that never last a round trip would never send
+   * again. A stall that began before this one is therefore timed from the log, with a round trip to
+   * spare because the log does not say when the fragments left.
+   */
+  private void checkInherited(
+      PeerStreams them, Custody custody, AckForecast outlook, MissionClock clock) {
+    PeerStreams.Streams streams = them.on(channel);
+    long since = streams.stalledSince;
+    if (streams.unacknowledged.isEmpty() || (inherited != null && inherited.start != since)) {
+      inherited = null;
+    } else if (!begun || (inherited != null && !inherited.outlook.equals(outlook))) {
+      long slack = 2 * margin(clock);
+      OptionalLong once = outlook.roundTrip(lane.previous(), island, since + slack);
+      OptionalLong twice =
+          once.isEmpty()
+              ? once
+              : outlook.roundTrip(lane.previous(), island, once.getAsLong() + slack);
+      inherited = new Trip(outlook, since, twice);
+    }
+    begun = true;
+    boolean stillHere = custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1);
+    if (inherited != null && !stillHere && inherited.end.orElse(Long.MAX_VALUE) < clock.now()) {
+      inherited = null;
+      long end = them.heardAt > since ? streams.unacknowledged.firstAbsent(first) : first + 1;
+      toResend.add(first, Math.min(end, first + MAX_FRAGMENTS));
+    }
+  }
+
+  private static long margin(MissionClock clock) {
+    return MARGIN_MS + clock.during(MARGIN_REAL_MS);
+  }
+
+  private void watch(PeerStreams.Streams streams, Custody custody, long now) {
+    if (resending != null) {
+      resending.custodyBelow = custody.next(lane);
+      inCustody.add(resending);
+      resending = null;
+    }
+    if (streams.next > watchedBelow && inCustody.size() + away.size() < MAX_BATCHES) {
+      Batch batch = new Batch(watchedBelow, streams.next);
+      batch.custodyBelow = custody.next(lane);
+      inCustody.add(batch);
+      watchedBelow = streams.next;
+    }
+    while (!inCustody.isEmpty() && !custody.holdsBelow(lane, inCustody.getFirst().custodyBelow)) {
+      inCustody.getFirst().leftAt = now;
+      away.add(inCustody.removeFirst());
+    }
+    away.removeIf(batch -> streams.unacknowledged.within(batch.from, batch.to).isEmpty());
+    // A clock that was set back must not put off the wait.
+    away.forEach(batch -> batch.leftAt = Math.min(batch.leftAt, now));
+    progressAt = Math.min(progressAt, now);
+    if (streams.unacknowledged.first() != first) {
+      first = streams.unacknowledged.first();
+      progressAt = now;
+    }
+  }
+
+  /**
+   * An island that has not answered since the last time gets one fragment, not another copy of all.
+   */
+  private void giveUp(Batch batch, PeerStreams them) {
+    batch.backoff = Math.min(MAX_BACKOFF_MS, 2 * batch.backoff + MARGIN_MS);
+    if (them.acks != batch.acksAtResend) {
+      them.on(channel)
+          .unacknowledged
+          .within(batch.from, batch.to)
+          .forEach(run -> toResend.add(run.from(), run.to()));
+    } else if (batch.from <= first && first < batch.to) {
+      toResend.add(first);
+    }
+    batch.acksAtResend = them.acks;
+    if (toResend.isEmpty()) {
+      inCustody.add(batch);
+    } else {
+      resending = batch;
+    }
+  }
+
+  private boolean isOverdue(
+      Batch batch, PeerStreams.Streams streams, AckForecast outlook, MissionClock clock) {
+    // Unless later fragments have got there, these may just be queued behind those last
+    // acknowledged.
+    boolean overtaken =
+        streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
+    long margin = margin(clock);
+    long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, progressAt)) + margin;
+    long latest = clock.now() - margin - batch.backoff;
+    if (clock.now() - margin < progressAt && overtaken) {
+      return false; // the gap has only just shown, and the last hop may be repairing it
+    }
+    if (latest < start) {
+      return false;
+    }
+    if (trip == null || trip.start != start || !trip.outlook.equals(outlook)) {
+      trip = new Trip(outlook, start, outlook.roundTrip(lane.previous(), island, start));
+    }
+    return trip.end.stream().anyMatch(end -> end + StreamLeader.ackPause(end - start) < latest);
+  }
+}

@@ -1,0 +1,63 @@
+package interisland.dtn.stream;
+
+import interisland.base.health.Stalls;
+import interisland.cluster.state.Replica;
+import java.util.function.Supplier;
+
+/** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
+final class StreamAlarms {
+  private final Replica replica;
+  private final Supplier<AckForecast> outlook;
+  private final Stalls outgoing;
+  private final Stalls incoming;
+
+  StreamAlarms(Replica replica, Supplier<AckForecast> outlook) {
+    this.replica = replica;
+    this.outlook = outlook;
+    outgoing = new Stalls(replica.alarms(), "unacknowledged");
+    incoming = new Stalls(replica.alarms(), "stream-gap");
+  }
+
+  void check(PeerStreams them) {
+    long settled = 0;
+    long delivered = 0;
+    boolean gap = false;
+    for (PeerStreams.Streams streams : them.channels) {
+      // Only streams that wait count, so that a lively one does not hide one that is stuck.
+      settled += streams.unacknowledged.isEmpty() ? 0 : streams.settled() + 1;
+      if (streams.received.size() > streams.delivered) {
+        gap = true;
+        delivered += streams.received.firstAbsent(0) + 1;
+      }
+    }
+    check(
+        outgoing,
+        them.island,
+        settled > 0,
+        settled,
+        "our messages to it go unacknowledged, though the plan has had time for three round trips."
+            + " They are sent again. Check that island, the relays between, and their addresses");
+    check(
+        incoming,
+        them.island,
+        gap,
+        delivered,
+        "its messages wait behind a fragment that has not come in three round trips. Check that"
+            + " island's alarms, and the relays between");
+  }
+
+  private void check(Stalls stalls, String island, boolean waits, long progress, String cause) {
+    if (waits) {
+      long now = replica.clock().now();
+      stalls.waiting(
+          island,
+          progress,
+          now,
+          replica.loop().nanos(),
+          at -> outlook.get().roundTrip(replica.island(), island, at),
+          cause);
+    } else {
+      stalls.done(island);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package interisland.dtn.stream;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.dtn.link.Ranges;
+import interisland.federation.trust.Chain;
+import java.util.List;
+
+/**
+ * What a packet holds under its seal.
+ *
+ * @param epoch the sender's
+ * @param theirEpoch the receiver's as the sender knows it, or 0 before it has heard any
+ * @param format the highest that the sender reads, in bits that format 1 leaves 0 and ignores
+ */
+record StreamFrame(long epoch, long theirEpoch, int format, Body body) {
+  private static final int VERSION = 1;
+  private static final int KEY_FRAME = 6;
+  private static final int ACK = 7;
+  private static final int LAST = 0x08;
+  private static final int RENEWED = 0x10;
+  private static final int FORMAT_SHIFT = 5;
+
+  /** The context in which stream frames are sealed. */
+  static byte[] context() {
+    return new byte[] {'p', VERSION};
+  }
+
+  sealed interface Body {
+    /** Whether the streams concerned began afresh when their sender met the receiver's epoch. */
+    boolean renewed();
+  }
+
+  /** A fragment of a message. Fragments are numbered from 0 on each channel. */
+  record Piece(boolean renewed, Transport.Channel channel, long number, boolean last, byte[] bytes)
+      implements Body {}
+
+  /**
+   * The first fragment of a message, and what opens the shared payloads that are its other
+   * fragments.
+   */
+  record KeyFrame(Piece head, Chain chain) implements Body {
+    @Override
+    public boolean renewed() {
+      return head.renewed();
+    }
+  }
+
+  /**
+   * For each channel, the fragments that are durable at the receiver, as {@link Ranges}, and how
+   * many of its own fragments, from the first, it has had acknowledged.
+   */
+  record Ack(boolean renewed, List<byte[]> channels, List<Long> settled) implements Body {}
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
+    int flags = (format - 1) << FORMAT_SHIFT;
+    switch (body) {
+      case Piece fragment -> write(out, flags, fragment);
+      case KeyFrame cover -> {
+        cover.chain().write(out.u8(flags | KEY_FRAME));
+        write(out, 0, cover.head());
+      }
+      case Ack ack -> {
+        out.u8(flags | (ack.renewed() ? RENEWED : 0) | ACK);
+        ack.channels().forEach(out::sized);
+        ack.settled().forEach(out::varint);
+      }
+    }
+    return out.toBytes();
+  }
+
+  private static void write(ByteWriter out, int flags, Piece fragment) {
+    out.u8(
+            flags
+                | (fragment.renewed() ? RENEWED : 0)
+                | (fragment.last() ? LAST : 0)
+                | fragment.channel().code())
+        .varint(fragment.number())
+        .raw(fragment.bytes());
+  }
+
+  static StreamFrame read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long epoch = in.varint();
+    long theirEpoch = in.varint();
+    int flags = in.u8();
+    boolean renewed = (flags & RENEWED) != 0;
+    int format = 1 + (flags >> FORMAT_SHIFT);
+    int kind = flags & ACK;
+    if (kind == ACK) {
+      List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> in.sized()).toList();
+      List<Long> settled = StreamState.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
+      return new StreamFrame(epoch, theirEpoch, format, new Ack(renewed, channels, settled));
+    }
+    if (kind == KEY_FRAME) {
+      Chain chain = Chain.read(in, StreamState.MAX_MESSAGE_FRAGMENTS);
+      return new StreamFrame(
+          epoch, theirEpoch, format, new KeyFrame(readPiece(in.u8(), in), chain));
+    }
+    return new StreamFrame(epoch, theirEpoch, format, readPiece(flags, in));
+  }
+
+  private static Piece readPiece(int flags, ByteReader in) {
+    if ((flags & ACK) >= StreamState.CHANNELS.size()) {
+      throw new MalformedException("a fragment is for an unknown channel");
+    }
+    return new Piece(
+        (flags & RENEWED) != 0,
+        StreamState.CHANNELS.get(flags & ACK),
+        Ranges.number(in),
+        (flags & LAST) != 0,
+        in.raw(in.remaining()));
+  }
+}

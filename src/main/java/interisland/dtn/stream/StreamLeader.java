@@ -1,0 +1,136 @@
+package interisland.dtn.stream;
+
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.dtn.link.ClockSteps;
+import interisland.dtn.link.Custody;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Link;
+import interisland.dtn.link.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's part of the transport: it proposes deliveries, acknowledgements and resends. State
+ * loop.
+ */
+final class StreamLeader {
+  private static final long ACK_REAL_MS = 500;
+  private static final long MAX_ACK_PAUSE_MS = 60_000;
+  private static final long REMINDER_REAL_MS = 500;
+
+  /** Reminders last as long as the streams that they watch, which an epoch replaces. */
+  private record Watch(List<PeerStreams.Streams> streams, List<RetransmitTimer> reminders) {}
+
+  private final Replica replica;
+  private final Supplier<Topology> topology;
+  private final StreamTable correspondents;
+  private final Custody custody;
+  private final Link link;
+  private final LeaderTask deliveries;
+  private final LeaderTask acks;
+  private final LeaderTask resends;
+  private final Map<String, Long> nextAckAt = new HashMap<>();
+  private final Map<String, Watch> watches = new HashMap<>();
+  private final ClockSteps steps;
+  private long remindedAt;
+
+  StreamLeader(
+      Replica replica,
+      Supplier<Topology> topology,
+      StreamTable correspondents,
+      Custody custody,
+      Link link) {
+    this.replica = replica;
+    this.topology = topology;
+    this.correspondents = correspondents;
+    this.custody = custody;
+    this.link = link;
+    steps = new ClockSteps(replica.loop(), replica.clock());
+    deliveries = new LeaderTask(replica, this::delivery);
+    acks = new LeaderTask(replica, this::acks);
+    resends = new LeaderTask(replica, this::resend);
+    remindedAt = replica.loop().nanos();
+  }
+
+  /** Acknowledgements only free the sender's outbox, so on a long way they are few. */
+  static long ackPause(long roundTripMs) {
+    return Math.min(MAX_ACK_PAUSE_MS, roundTripMs / 16);
+  }
+
+  void lead() {
+    deliveries.lead();
+    acks.lead();
+    if (replica.loop().nanos() - remindedAt >= REMINDER_REAL_MS * 1_000_000) {
+      remindedAt = replica.loop().nanos();
+      resends.lead();
+    }
+  }
+
+  void deliver() {
+    deliveries.lead();
+  }
+
+  private @Nullable TransportCommand delivery() {
+    return correspondents.busy().stream().anyMatch(PeerStreams::hasMessage)
+        ? new TransportCommand.Deliver()
+        : null;
+  }
+
+  /** An acknowledgement is written only when it can leave, so none queues behind an older one. */
+  private @Nullable TransportCommand acks() {
+    long now = replica.clock().now();
+    long least = replica.clock().during(ACK_REAL_MS);
+    List<String> due = new ArrayList<>();
+    for (PeerStreams them : correspondents.busy()) {
+      long wait = nextAckAt.getOrDefault(them.island, now) - now;
+      if (correspondents.needsAck(them)
+          && (wait <= 0 || wait > least + MAX_ACK_PAUSE_MS)
+          && link.queued(new CustodyQueue(StreamState.ACK_PRIORITY, them.island, replica.island()))
+              == 0
+          && link.room(them.island, StreamState.ACK_PRIORITY) > 0) {
+        long back =
+            topology.get().routes().roundTrip(replica.island(), them.island, now).orElse(now);
+        nextAckAt.put(them.island, now + Math.max(least, ackPause(back - now)));
+        due.add(them.island);
+      }
+    }
+    return due.isEmpty() ? null : new TransportCommand.Acknowledge(due);
+  }
+
+  private @Nullable TransportCommand resend() {
+    long step = steps.forward(replica.clock().now());
+    if (step > 0) {
+      for (PeerStreams them : correspondents.busy()) {
+        reminders(them).forEach(reminder -> reminder.clockStepped(them, step));
+      }
+    }
+    AckForecast outlook =
+        new AckForecast(topology.get().routes(), custody.silent(), link.failedLinks());
+    for (PeerStreams them : correspondents.busy()) {
+      for (RetransmitTimer reminder : reminders(them)) {
+        var due = reminder.check(them, custody, outlook, replica.clock());
+        if (due.isPresent()) {
+          return due.get();
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<RetransmitTimer> reminders(PeerStreams them) {
+    Watch watch = watches.get(them.island);
+    if (watch == null || !watch.streams.equals(them.channels)) {
+      Function<Transport.Channel, RetransmitTimer> on =
+          channel -> new RetransmitTimer(replica.island(), them.island, channel);
+      watch = new Watch(them.channels, StreamState.CHANNELS.stream().map(on).toList());
+      watches.put(them.island, watch);
+    }
+    return watch.reminders;
+  }
+}

@@ -1,0 +1,480 @@
+package interisland.dtn.stream;
+
+import static interisland.dtn.stream.StreamTable.inboxKey;
+import static interisland.dtn.stream.StreamTable.outboxKey;
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.FadingAlarms;
+import interisland.cluster.state.Replica;
+import interisland.dtn.link.Custody;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Packet;
+import interisland.dtn.link.Ranges;
+import interisland.dtn.link.Topology;
+import interisland.dtn.link.Transit;
+import interisland.federation.trust.Keyring;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Messages to and from other islands, as replicated state. A message is cut into fragments that
+ * each fill a packet. A fragment stays in the outbox until an acknowledgement covers it, and in the
+ * inbox until its message is whole and next in order. The state loop owns it.
+ *
+ * <p>Streams belong to a pair of epochs. Before an island has heard the other's it names none, and
+ * such fragments stay valid, so first contact needs no round trip. On meeting a later epoch it
+ * starts its streams again, marked as renewed, and those replace any unmarked ones at the receiver.
+ */
+final class StreamState {
+  static final List<Transport.Channel> CHANNELS = List.of(Transport.Channel.values());
+  static final int ACK_PRIORITY = 0;
+
+  /** Fragments further ahead of delivery, about 2.6 GB, are dropped and come again. */
+  static final long MAX_AHEAD = 2_000_000;
+
+  /** Room is left for the largest node numbers, epochs and fragment numbers. */
+  static final int PIECE_BYTES = Packet.MAX_BYTES - 12 - Keyring.SEAL_OVERHEAD_BYTES - 26;
+
+  static final int MAX_MESSAGE_FRAGMENTS =
+      1 + Math.ceilDiv(Transport.MAX_MESSAGE_BYTES, Multicast.PIECE_BYTES);
+  private static final int ACK_BYTES_PER_CHANNEL = 200;
+
+  private static final int LEAST_WORK = 256;
+
+  /** Nobody waits on one message of a feed, so a command takes this many times more of them. */
+  private static final int FEED_DISCOUNT = 4;
+
+  private static final List<Transport.Channel> BY_PRIORITY =
+      CHANNELS.stream().sorted(Comparator.comparingInt(StreamState::priority)).toList();
+
+  private static final Logger LOG = LoggerFactory.getLogger(StreamState.class);
+
+  private final Replica replica;
+  private final KeyAlarms keyAlarms;
+  private final StreamTable correspondents;
+  private final SharedPayloads sharedPayloads;
+  private final Supplier<Topology> topology;
+  private final Custody custody;
+  private final BiConsumer<CustodyQueue, Long> offer;
+  private final Map<Transport.Channel, Transport.Reader> readers =
+      new EnumMap<>(Transport.Channel.class);
+  private final FadingAlarms badMessages;
+  private long budget;
+  private long spent;
+
+  StreamState(
+      Replica replica,
+      StreamTable correspondents,
+      Supplier<Topology> topology,
+      Custody custody,
+      BiConsumer<CustodyQueue, Long> offer) {
+    this.replica = replica;
+    this.correspondents = correspondents;
+    this.topology = topology;
+    this.custody = custody;
+    this.offer = offer;
+    sharedPayloads = new SharedPayloads(replica.store(), this::keep);
+    keyAlarms = new KeyAlarms(replica.alarms());
+    badMessages = new FadingAlarms(replica.alarms(), "bad-letter", Transit.QUIET_MS);
+  }
+
+  void clearOldAlarms() {
+    keyAlarms.clearOld(replica.clock().now());
+    badMessages.clearOld(replica.clock().now());
+  }
+
+  static int priority(Transport.Channel channel) {
+    return 1 + (channel == Transport.Channel.BULK ? Transport.Channel.DELTA : channel).code();
+  }
+
+  static boolean isAwaited(Transport.Channel channel) {
+    return channel == Transport.Channel.REQUEST || channel == Transport.Channel.REPLY;
+  }
+
+  void listen(Transport.Channel channel, Transport.Reader reader) {
+    readers.put(channel, reader);
+  }
+
+  void send(String to, Transport.Channel channel, byte[] message) {
+    PeerStreams them = correspondents.change(to);
+    List<byte[]> fragments = cut(message, PIECE_BYTES);
+    for (int i = 0; i < fragments.size(); i++) {
+      post(them, append(them, channel, fragments.get(i), i == fragments.size() - 1));
+    }
+  }
+
+  /** Even an empty message has one fragment. */
+  static List<byte[]> cut(byte[] message, int fragmentBytes) {
+    List<byte[]> fragments = new ArrayList<>();
+    for (int at = 0; at < message.length || at == 0; at += fragmentBytes) {
+      fragments.add(Arrays.copyOfRange(message, at, Math.min(message.length, at + fragmentBytes)));
+    }
+    return fragments;
+  }
+
+  /** Puts a stream's next fragment in the outbox. It is for the caller to send it. */
+  StreamFrame.Piece append(
+      PeerStreams them, Transport.Channel channel, byte[] bytes, boolean last) {
+    if (them.unansweredSince == 0) {
+      them.unansweredSince = replica.time();
+    }
+    PeerStreams.Streams streams = them.on(channel);
+    if (streams.unacknowledged.isEmpty()) {
+      streams.stalledSince = replica.time();
+    }
+    streams.unacknowledged.add(streams.next);
+    return putInOutbox(
+        them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
+  }
+
+  void resend(String to, Transport.Channel channel, long from, long end) {
+    PeerStreams them = correspondents.change(to);
+    if (from <= them.on(channel).settled()) {
+      them.on(channel).stalledSince = replica.time();
+    }
+    for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
+      for (long number = run.from(); number < run.to(); number++) {
+        post(them, unacknowledged(them, channel, number));
+      }
+    }
+  }
+
+  /** A fragment of a shared body enters the outbox only when it is sent again. */
+  private StreamFrame.Piece unacknowledged(
+      PeerStreams them, Transport.Channel channel, long number) {
+    byte[] stored = replica.store().get(outboxKey(them, channel, number));
+    if (stored == null) {
+      return putInOutbox(them, correspondents.bodies.fragment(them, channel, number));
+    }
+    byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
+    return new StreamFrame.Piece(them.outgoingRenewed, channel, number, stored[0] == 1, bytes);
+  }
+
+  private StreamFrame.Piece putInOutbox(PeerStreams them, StreamFrame.Piece fragment) {
+    byte[] stored = new ByteWriter().u8(fragment.last() ? 1 : 0).raw(fragment.bytes()).toBytes();
+    replica.store().put(outboxKey(them, fragment.channel(), fragment.number()), stored);
+    return fragment;
+  }
+
+  void acknowledge(String island) {
+    PeerStreams them = correspondents.change(island);
+    if (them.owesRestart) {
+      announceRestart(them);
+    }
+    them.owesAck = false;
+    List<byte[]> channels =
+        them.channels.stream().map(each -> each.received.toBytes(ACK_BYTES_PER_CHANNEL)).toList();
+    List<Long> settled = them.channels.stream().map(PeerStreams.Streams::settled).toList();
+    post(them, ACK_PRIORITY, false, new StreamFrame.Ack(them.incomingRenewed, channels, settled));
+  }
+
+  /** Takes a packet for this island, which may hold anything. */
+  void receive(Packet packet) {
+    Topology known = topology.get();
+    String from = known.name(packet.source()).orElse(null);
+    if (from == null) {
+      replica
+          .alarms()
+          .raise(
+              "unknown-party",
+              "post",
+              "node " + packet.source() + " writes, but is not in the federation");
+      return;
+    }
+    byte[] plain = known.keyring().open(from, StreamFrame.context(), packet.sealed()).orElse(null);
+    if (plain == null) {
+      if (known.keyring().namesRetiredKey(from, packet.sealed())) {
+        keyAlarms.underRetiredKey(from, replica.clock().now());
+      } else {
+        keyAlarms.underUnknownKey(from, replica.clock().now());
+      }
+      return;
+    }
+    keyAlarms.opened(from);
+    try {
+      receive(correspondents.change(from), StreamFrame.read(plain), this::keep);
+    } catch (MalformedException e) {
+      badMessages.raise(from, String.valueOf(e.getMessage()), replica.clock().now());
+    }
+  }
+
+  /** Takes a shared payload for this island, of which not even the source is proven. */
+  void receive(long source, byte[] sharedPayload) {
+    String from = topology.get().name(source).filter(correspondents::has).orElse(null);
+    try {
+      sharedPayloads.receive(from == null ? null : correspondents.change(from), sharedPayload);
+    } catch (MalformedException e) {
+      badMessages.raise(
+          requireNonNull(from), String.valueOf(e.getMessage()), replica.clock().now());
+    }
+  }
+
+  /** Takes what was opened, and delivers a bounded number of messages, down to this channel. */
+  void deliver(List<Run> runs, Transport.Channel lowest) {
+    budget = Transport.WORK_A_COMMAND;
+    runs.forEach(this::receive);
+    List<PeerStreams> ready =
+        correspondents.busy().stream().filter(PeerStreams::hasMessage).toList();
+    for (Transport.Channel channel : BY_PRIORITY.subList(0, BY_PRIORITY.indexOf(lowest) + 1)) {
+      for (PeerStreams each : ready) {
+        PeerStreams them = correspondents.change(each.island);
+        while (budget > 0 && them.on(channel).hasWholeMessage()) {
+          deliverKept(them, channel);
+        }
+      }
+    }
+  }
+
+  void spend(long work) {
+    spent += replica.format() > 1 ? work : 0;
+  }
+
+  private void receive(Run run) {
+    if (!topology.get().knows(run.from())) {
+      return; // it has left the federation since
+    }
+    keyAlarms.opened(run.from());
+    try {
+      receive(
+          correspondents.change(run.from()),
+          StreamFrame.read(run.streamFrame()),
+          (them, fragment) -> take(them, run, fragment));
+    } catch (MalformedException e) {
+      badMessages.raise(run.from(), String.valueOf(e.getMessage()), replica.clock().now());
+    }
+  }
+
+  /** A whole message that is next goes straight to its reader, and never into the store. */
+  private void take(PeerStreams them, Run run, StreamFrame.Piece joined) {
+    PeerStreams.Streams streams = them.on(joined.channel());
+    long end = joined.number() + run.fragments();
+    if (budget > 0
+        && joined.last()
+        && joined.renewed() == them.incomingRenewed
+        && joined.number() == streams.delivered
+        && streams.received.count(joined.number(), end) == 0) {
+      them.owesAck = true;
+      streams.received.add(joined.number(), end);
+      hand(them, joined.channel(), end, joined.bytes());
+    } else {
+      run.split(joined).forEach(fragment -> keep(them, fragment));
+    }
+  }
+
+  private void receive(
+      PeerStreams them,
+      StreamFrame streamFrame,
+      BiConsumer<PeerStreams, StreamFrame.Piece> fragments) {
+    if (streamFrame.epoch() < them.theirEpoch) {
+      return;
+    }
+    if (streamFrame.epoch() > them.theirEpoch && them.theirEpoch != 0) {
+      correspondents.restart(them, true);
+    }
+    them.theirEpoch = streamFrame.epoch();
+    if (replica.format() > 1 && streamFrame.format() > 1) {
+      them.theirFormat = Math.max(them.theirFormat, streamFrame.format());
+    }
+    them.heardAt = replica.time();
+    them.unansweredSince = 0;
+    if (them.owesRestart) {
+      announceRestart(them);
+    }
+    if (streamFrame.theirEpoch() != 0 && streamFrame.theirEpoch() != them.announcedEpoch()) {
+      // It was meant for an earlier life of ours, and an acknowledgement tells them of this one.
+      them.owesAck |= streamFrame.theirEpoch() < them.announcedEpoch();
+      if (streamFrame.theirEpoch() > them.announcedEpoch()) {
+        replica
+            .alarms()
+            .raise(
+                "old-epoch",
+                them.island,
+                "it has met a later epoch of this island, " + streamFrame.theirEpoch());
+      }
+      return;
+    }
+    switch (streamFrame.body()) {
+      case StreamFrame.Piece fragment -> fragments.accept(them, fragment);
+      case StreamFrame.KeyFrame cover -> {
+        if (keep(them, cover.head())) {
+          sharedPayloads.covered(them, cover);
+        }
+      }
+      case StreamFrame.Ack ack -> discharge(them, ack);
+    }
+  }
+
+  /** Returns whether the fragment is new. */
+  private boolean keep(PeerStreams them, StreamFrame.Piece fragment) {
+    them.owesAck = true;
+    if (fragment.renewed() && !them.incomingRenewed) {
+      correspondents.restartIncoming(them, true);
+    }
+    PeerStreams.Streams streams = them.on(fragment.channel());
+    if (fragment.renewed() == them.incomingRenewed
+        && !streams.received.contains(fragment.number())
+        && fragment.number() < streams.delivered + MAX_AHEAD) {
+      replica.store().put(inboxKey(them, fragment.channel(), fragment.number()), fragment.bytes());
+      streams.received.add(fragment.number());
+      if (fragment.last()) {
+        streams.ends.add(fragment.number());
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private void discharge(PeerStreams them, StreamFrame.Ack ack) {
+    them.acks++;
+    if (showsRollback(them, ack)) {
+      startOver(them);
+      return;
+    }
+    if (ack.renewed() != them.outgoingRenewed) {
+      return;
+    }
+    for (Transport.Channel channel : CHANNELS) {
+      long settled = them.on(channel).settled();
+      for (Ranges.Run kept : Ranges.read(ack.channels().get(channel.code())).runs()) {
+        for (Ranges.Run run : them.on(channel).unacknowledged.remove(kept.from(), kept.to())) {
+          Custody.deleteRun(replica.store(), number -> outboxKey(them, channel, number), run);
+        }
+      }
+      if (them.on(channel).settled() > settled) {
+        them.on(channel).stalledSince = replica.time();
+        correspondents.bodies.release(them, channel, settled, them.on(channel).settled());
+      }
+    }
+  }
+
+  /** Whether they hold a fragment that we have not written, or we lack one that we acknowledged. */
+  private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
+    for (Transport.Channel channel : CHANNELS) {
+      PeerStreams.Streams streams = them.on(channel);
+      Ranges kept = Ranges.read(ack.channels().get(channel.code()));
+      if (ack.settled().get(channel.code()) > streams.received.firstAbsent(0)
+          || (ack.renewed() == them.outgoingRenewed
+              && !kept.within(streams.next, Ranges.LIMIT).isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Our whole island has gone back in time unnoticed. Its fragment numbers would repeat and its
+   * gaps never fill, so the streams start again as after a restore, and the feeds compare their
+   * heads.
+   */
+  private void startOver(PeerStreams them) {
+    replica
+        .alarms()
+        .raise(
+            "rolled-back",
+            them.island,
+            "it remembers messages that this island has forgotten, so all our disks went back in"
+                + " time. Serials and tickets may repeat: back up and restore, for a new epoch");
+    them.startedOverAt = Math.max(them.announcedEpoch() + 1, replica.time());
+    correspondents.restart(them, false);
+    them.owesAck = true;
+    announceRestart(them);
+  }
+
+  private void deliverKept(PeerStreams them, Transport.Channel channel) {
+    PeerStreams.Streams streams = them.on(channel);
+    Ranges.Run fragments = new Ranges.Run(streams.delivered, streams.ends.first() + 1);
+    boolean tooLong = fragments.to() - fragments.from() > MAX_MESSAGE_FRAGMENTS;
+    ByteWriter message = new ByteWriter();
+    for (long number = fragments.from(); number < fragments.to() && !tooLong; number++) {
+      message.raw(requireNonNull(replica.store().get(inboxKey(them, channel, number))));
+    }
+    Custody.deleteRun(replica.store(), number -> inboxKey(them, channel, number), fragments);
+    hand(them, channel, fragments.to(), tooLong ? null : message.toBytes());
+  }
+
+  /** Delivers the message that ends before this fragment. Null stands for one that is too long. */
+  private void hand(
+      PeerStreams them, Transport.Channel channel, long end, byte @Nullable [] message) {
+    PeerStreams.Streams streams = them.on(channel);
+    streams.ends.remove(0, end);
+    streams.delivered = end;
+    streams.awaited.removeIf(rest -> rest.number() < end);
+    Transport.Reader reader = readers.get(channel);
+    spent = Math.max(LEAST_WORK, message == null ? 0 : message.length);
+    try {
+      if (message == null || reader == null) {
+        throw new MalformedException(
+            message == null ? "it is too long" : "nothing here reads them");
+      }
+      reader.read(them.island, message);
+    } catch (UncheckedIOException e) {
+      throw e; // our own disk: other nodes will not have skipped the message
+    } catch (RuntimeException e) {
+      LOG.warn("discarded a {} message from {}", channel, them.island, e);
+      badMessages.raise(
+          them.island,
+          "a " + channel + " message was discarded, and is asked for again: " + e.getMessage(),
+          replica.clock().now());
+      if (reader != null && replica.format() > 1) {
+        reader.discarded(them.island);
+      }
+    }
+    boolean feed = channel == Transport.Channel.DELTA || channel == Transport.Channel.COPY;
+    budget -= feed && replica.format() > 1 ? spent / FEED_DISCOUNT : spent;
+  }
+
+  byte[] seal(PeerStreams them, StreamFrame.Body body) {
+    return topology
+        .get()
+        .keyring()
+        .seal(them.island, StreamFrame.context(), streamFrame(them, body).toBytes());
+  }
+
+  private StreamFrame streamFrame(PeerStreams them, StreamFrame.Body body) {
+    return new StreamFrame(them.announcedEpoch(), them.theirEpoch, replica.format(), body);
+  }
+
+  private void post(PeerStreams them, StreamFrame.Piece fragment) {
+    post(them, priority(fragment.channel()), isAwaited(fragment.channel()), fragment);
+  }
+
+  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
+    Topology known = topology.get();
+    if (!known.knows(them.island)) {
+      replica
+          .alarms()
+          .raise("no-key", them.island, "messages wait for it, but no key is listed for it");
+      return;
+    }
+    replica.alarms().clear("no-key", them.island);
+    CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
+    if (replica.format() > 1 && body instanceof StreamFrame.Piece fragment) {
+      offer.accept(
+          lane,
+          custody.addReference(
+              lane, Outgoing.reference(them.island, streamFrame(them, fragment), fragment)));
+    } else {
+      long self = known.number(known.self());
+      Packet packet =
+          new Packet(self, known.number(them.island), priority, awaited, 0, seal(them, body));
+      offer.accept(lane, custody.add(lane, packet));
+    }
+  }
+
+  private void announceRestart(PeerStreams them) {
+    them.owesRestart = false;
+    readers.values().stream().distinct().forEach(reader -> reader.restarted(them.island));
+  }
+}

@@ -1,0 +1,144 @@
+package interisland.dtn.stream;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.Replica;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Every {@link PeerStreams} in memory, and the keys of what the store holds for each. */
+final class StreamTable {
+  private static final int RECORDS = 3;
+  private static final int OUTBOX = 4;
+  private static final int INBOX = 5;
+
+  final SharedBodies bodies;
+  private final Replica replica;
+  private final Map<String, PeerStreams> all = new TreeMap<>();
+  private final Map<String, PeerStreams> changed = new TreeMap<>();
+  private final Map<String, PeerStreams> busy = new TreeMap<>();
+
+  StreamTable(Replica replica) {
+    this.replica = replica;
+    bodies = new SharedBodies(replica.store());
+  }
+
+  void reload() {
+    all.clear();
+    changed.clear();
+    replica
+        .store()
+        .scanPrefix(
+            Keyspace.POST.key(RECORDS).toBytes(),
+            (key, value) -> {
+              PeerStreams them = Cbor.decode(value, PeerStreams.class);
+              all.put(them.island, them);
+              return true;
+            });
+    busy.clear();
+    busy.putAll(all);
+  }
+
+  void flush() {
+    for (PeerStreams them : changed.values()) {
+      replica.store().put(key(RECORDS, them).toBytes(), Cbor.encode(them));
+    }
+    changed.clear();
+  }
+
+  Collection<PeerStreams> all() {
+    return all.values();
+  }
+
+  /** Those with anything to acknowledge, deliver or wait for. Idle ones cost nothing. */
+  List<PeerStreams> busy() {
+    busy.values()
+        .removeIf(them -> !needsAck(them) && them.unacknowledged() == 0 && !them.hasMessage());
+    return List.copyOf(busy.values());
+  }
+
+  boolean has(String island) {
+    return all.containsKey(island);
+  }
+
+  boolean needsAck(PeerStreams them) {
+    return them.owesAck || them.ourEpoch != replica.epoch();
+  }
+
+  int format(String island) {
+    PeerStreams them = all.get(island);
+    return them == null ? 1 : Math.clamp(them.theirFormat, 1, replica.format());
+  }
+
+  long unacknowledged(String island, Transport.Channel channel) {
+    PeerStreams them = all.get(island);
+    return them == null ? 0 : them.on(channel).unacknowledged.size();
+  }
+
+  OptionalLong unansweredSince(String island) {
+    PeerStreams them = all.get(island);
+    return them == null || them.unansweredSince == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(them.unansweredSince);
+  }
+
+  /** Gives a correspondent that is about to change, and belongs to our present epoch. */
+  PeerStreams change(String island) {
+    PeerStreams them = all.computeIfAbsent(island, _ -> new PeerStreams());
+    if (them.channels.isEmpty()) {
+      them.island = island;
+      them.channels = freshStreams();
+    } else if (them.ourEpoch != replica.epoch()) {
+      restart(them, false);
+      them.owesAck = true;
+    }
+    them.ourEpoch = replica.epoch();
+    changed.put(island, them);
+    busy.put(island, them);
+    return them;
+  }
+
+  /** Drops the messages of both directions. */
+  void restart(PeerStreams them, boolean outgoingRenewed) {
+    for (Transport.Channel channel : StreamState.CHANNELS) {
+      bodies.release(them, channel, them.on(channel).settled(), them.on(channel).next);
+    }
+    replica.store().deletePrefix(key(OUTBOX, them).toBytes());
+    restartIncoming(them, false);
+    them.channels = freshStreams();
+    them.outgoingRenewed = outgoingRenewed;
+    them.owesRestart = true;
+    them.theirFormat = 0;
+  }
+
+  void restartIncoming(PeerStreams them, boolean renewed) {
+    replica.store().deletePrefix(key(INBOX, them).toBytes());
+    them.channels.forEach(PeerStreams.Streams::forgetIncoming);
+    them.incomingRenewed = renewed;
+  }
+
+  static byte[] outboxKey(PeerStreams them, Transport.Channel channel, long number) {
+    return outboxKey(them.island, channel, number);
+  }
+
+  static byte[] outboxKey(String island, Transport.Channel channel, long number) {
+    return Keyspace.POST.key(OUTBOX).text(island).u8(channel.code()).u64(number).toBytes();
+  }
+
+  static byte[] inboxKey(PeerStreams them, Transport.Channel channel, long number) {
+    return key(INBOX, them).u8(channel.code()).u64(number).toBytes();
+  }
+
+  private static List<PeerStreams.Streams> freshStreams() {
+    return Stream.of(Transport.Channel.values()).map(_ -> new PeerStreams.Streams()).toList();
+  }
+
+  private static ByteWriter key(int table, PeerStreams them) {
+    return Keyspace.POST.key(table).text(them.island);
+  }
+}

@@ -1,0 +1,449 @@
+package interisland.dtn.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.base.time.Loop;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dtn.link.Arrival;
+import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.Custody;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Link;
+import interisland.dtn.link.MulticastPacket;
+import interisland.dtn.link.MulticastSplitter;
+import interisland.dtn.link.Notices;
+import interisland.dtn.link.Packet;
+import interisland.dtn.link.Progress;
+import interisland.dtn.link.Topology;
+import interisland.dtn.link.Transit;
+import interisland.federation.Federation;
+import interisland.federation.plan.Routes;
+import interisland.federation.trust.Keyring;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transport of one island: its messages and its custody of packets as replicated state, and on
+ * each node a link, which sends while that node leads. The state loop owns it.
+ */
+public final class StreamTransport implements Transport, StateModule<TransportCommand> {
+  /** About 1.3 GB on one channel: twice what 2 Mbit/s holds in the longest round trip to Mars. */
+  private static final long MAX_UNACKNOWLEDGED = StreamState.MAX_AHEAD / 2;
+
+  private static final long ROLE_POLL_MS = 100;
+  private static final long ALARM_POLL_MS = 10_000;
+  private static final byte[] SENDER = Keyspace.POST.key(6).toBytes();
+
+  private record Running(Link link, PacketBuffer intake, Loop loop) {
+    void settled(Arrival arrival, long proposer, boolean durable) {
+      intake.settled(arrival, proposer);
+      link.settled(arrival, durable);
+    }
+  }
+
+  private final Replica replica;
+  private final Supplier<Federation> federation;
+  private final Supplier<Routes> routes;
+  private final Supplier<Keyring> keyring;
+  private final Custody custody;
+  private final Transit transit;
+  private final StreamTable correspondents;
+  private final StreamState mail;
+  private final Multicast circulars;
+  private volatile @Nullable Topology topology;
+  private Link.@Nullable Surroundings surroundings;
+  private volatile @Nullable Running running;
+  private Consumer<Packet> noticeReader = _ -> {};
+  private boolean loaded;
+  private @Nullable StreamLeader dispatcher;
+  private boolean takingOver;
+
+  /** Names this node's latest turn as the sender. It starts at a random number. */
+  private long term;
+
+  /** The suppliers read replicated state, and give the same objects until it changes. */
+  public StreamTransport(
+      Replica replica,
+      Supplier<Federation> federation,
+      Supplier<Routes> routes,
+      Supplier<Keyring> keyring) {
+    this.replica = replica;
+    this.federation = federation;
+    this.routes = routes;
+    this.keyring = keyring;
+    this.custody =
+        new Custody(
+            replica.store(),
+            Custody.MAX_PACKETS,
+            reference -> Outgoing.make(reference, replica.store(), lastTopology()));
+    this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
+    this.correspondents = new StreamTable(replica);
+    this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
+    this.circulars = new Multicast(replica, mail, correspondents);
+  }
+
+  /** Gives this node a link, on a loop of its own. Call it before the log starts. */
+  public void start(ConvergenceLayer wire, Loop linkLoop, RandomGenerator random) {
+    surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);
+    replica.loop().repeat(ROLE_POLL_MS, this::poll);
+    StreamAlarms alarms = new StreamAlarms(replica, this::outlook);
+    replica.loop().repeat(ALARM_POLL_MS, () -> correspondents.all().forEach(alarms::check));
+  }
+
+  /** See {@link Link#receive}. Call it on the link's loop. */
+  public Optional<String> receive(byte[] datagram) {
+    Running now = running;
+    return now == null ? Optional.empty() : now.link.receive(datagram);
+  }
+
+  @Override
+  public int format(String island) {
+    return correspondents.format(island);
+  }
+
+  @Override
+  public void spend(long work) {
+    mail.spend(work);
+  }
+
+  @Override
+  public void listen(Channel channel, Reader reader) {
+    mail.listen(channel, reader);
+  }
+
+  @Override
+  public void send(String to, Channel channel, byte[] message) {
+    if (message.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException("a message of " + message.length + " bytes is too long");
+    }
+    mail.send(to, channel, message);
+  }
+
+  @Override
+  public void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body, long ageMs) {
+    for (byte[] head : heads.values()) {
+      if (head.length > MAX_HEAD_BYTES || head.length + body.length > MAX_MESSAGE_BYTES) {
+        throw new IllegalArgumentException("a message or its head is too long");
+      }
+    }
+    for (MulticastSplitter.Sorted each : circulars.send(heads, channel, body, sorter())) {
+      offer(each.lane(), custody.add(each.lane(), each.packet()), ageMs);
+    }
+  }
+
+  @Override
+  public long room(String to, Channel channel) {
+    Link link = linkTo(to, channel);
+    return link == null ? 0 : link.room(to, StreamState.priority(channel));
+  }
+
+  @Override
+  public Optional<String> way(String to, Channel channel) {
+    Link link = linkTo(to, channel);
+    return link == null ? Optional.empty() : link.openWay(to, StreamState.priority(channel));
+  }
+
+  /** Null unless this node sends, and more may be written on that channel. */
+  private @Nullable Link linkTo(String to, Channel channel) {
+    return running == null
+            || dispatcher == null
+            || !topology().knows(to)
+            || correspondents.unacknowledged(to, channel) >= MAX_UNACKNOWLEDGED
+        ? null
+        : running.link;
+  }
+
+  @Override
+  public OptionalLong roundTrip(String to, long time) {
+    return routes.get().roundTrip(replica.island(), to, time);
+  }
+
+  @Override
+  public Routes routes() {
+    return routes.get();
+  }
+
+  @Override
+  public boolean isCutOff(String island) {
+    Set<String> silent = custody.silent();
+    long now = replica.clock().now();
+    return !silent.isEmpty()
+        && routes().route(replica.island(), island, now).isPresent()
+        && routes().route(replica.island(), island, now, 0, silent).isEmpty();
+  }
+
+  @Override
+  public OptionalLong unansweredSince(String island) {
+    return correspondents.unansweredSince(island);
+  }
+
+  /** The directory's way to other parties. */
+  public Notices notices() {
+    return new Notices() {
+      @Override
+      public void listen(Consumer<Packet> reader) {
+        noticeReader = reader;
+      }
+
+      @Override
+      public void send(CustodyQueue lane, Packet packet) {
+        dispatch(lane, packet);
+      }
+
+      @Override
+      public boolean canReach(String party) {
+        Link link = linkTo(party, Channel.CONTROL);
+        return link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0;
+      }
+    };
+  }
+
+  /**
+   * At a restore, once the new epoch has begun: restarts all streams and tells their readers. Told
+   * later, they would repeat whatever they had written in the meantime.
+   */
+  public void restored() {
+    List.copyOf(correspondents.all()).forEach(them -> mail.acknowledge(them.island));
+  }
+
+  /** Call on the state loop; it ends on the link's. */
+  public CompletableFuture<TransportStatus> status() {
+    List<TransportStatus.Destination> destinations =
+        correspondents.all().stream().map(this::status).toList();
+    long held = custody.packets();
+    Running now = running;
+    return now == null
+        ? CompletableFuture.completedFuture(new TransportStatus(destinations, List.of(), held))
+        : CompletableFuture.supplyAsync(
+            () -> new TransportStatus(destinations, now.link.status(), held), now.loop);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.POST;
+  }
+
+  @Override
+  public Class<TransportCommand> commands() {
+    return TransportCommand.class;
+  }
+
+  @Override
+  public Object apply(TransportCommand command) {
+    switch (command) {
+      case TransportCommand.Receive(long proposer, List<Arrival> arrivals) ->
+          admit(new TransportCommand.Admit(proposer, List.of(), List.of(), arrivals));
+      case TransportCommand.Admit admit -> admit(admit);
+      case TransportCommand.Deliver _ -> mail.deliver(List.of(), Channel.COPY);
+      case TransportCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
+      case TransportCommand.Resend resend ->
+          mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
+      case TransportCommand.TakeOver(long next) -> takeOver(next);
+      case TransportCommand.Sent sent -> record(sent);
+    }
+    return true;
+  }
+
+  @Override
+  public void reload() {
+    stopLeading();
+    custody.reload();
+    correspondents.reload();
+    loaded = true;
+  }
+
+  /** Even an idle correspondent is told, by an acknowledgement. */
+  @Override
+  public void upgrade() {
+    List.copyOf(correspondents.all())
+        .forEach(them -> correspondents.change(them.island).owesAck = true);
+  }
+
+  @Override
+  public void flush() {
+    custody.flush();
+    correspondents.flush();
+  }
+
+  @Override
+  public void lead() {
+    loaded = true;
+    Running now = running;
+    if (dispatcher != null) {
+      dispatcher.lead();
+    } else if (now != null && !takingOver) {
+      takingOver = true;
+      var _ =
+          replica
+              .propose(new TransportCommand.TakeOver(++term))
+              .whenComplete((_, _) -> takingOver = false);
+    }
+  }
+
+  /** The log orders senders, so the new one starts from all that the last is known to have sent. */
+  private void takeOver(long next) {
+    replica.store().put(SENDER, Cbor.encode(next));
+    stopLeading();
+    Running now = running;
+    if (now != null && next == term) {
+      dispatcher = new StreamLeader(replica, this::topology, correspondents, custody, now.link);
+      now.loop.execute(() -> now.intake.leadAs(next));
+      now.link.lead(custody.snapshot());
+    }
+  }
+
+  /** Nobody would ever end a flight that a deposed sender logs late. */
+  private void record(TransportCommand.Sent sent) {
+    boolean current = Arrays.equals(replica.store().get(SENDER), Cbor.encode(sent.term()));
+    Progress progress = current ? sent.progress() : sent.progress().ofDeposed();
+    transit.record(progress, topology(), replica.time(), true);
+  }
+
+  /**
+   * The link begins once there is a federation to read, and then follows it and the node's role.
+   */
+  private void poll() {
+    transit.clearOldAlarms();
+    mail.clearOldAlarms();
+    if (loaded && surroundings != null) {
+      Topology known = topology();
+      if (running == null) {
+        replica.background().execute(() -> WarmUp.run(known));
+        term = surroundings.random().nextLong();
+        PacketBuffer intake =
+            new PacketBuffer(replica, surroundings.loop(), term, this::lastTopology);
+        running =
+            new Running(
+                new Link(known, custody, intake, surroundings), intake, surroundings.loop());
+      }
+      if (replica.log().role() != ReplicatedLog.Role.LEADER) {
+        stopLeading();
+      }
+    }
+  }
+
+  private void admit(TransportCommand.Admit command) {
+    List<Boolean> kept = command.sealed().stream().map(this::keep).toList();
+    mail.deliver(command.runs(), replica.format() < 2 ? Channel.REPLY : Channel.COPY);
+    Running now = running;
+    if (now != null) {
+      now.loop.execute(
+          () -> {
+            for (TransportCommand.Heard heard : command.heard()) {
+              heard.forEach(arrival -> now.settled(arrival, command.proposer(), true));
+            }
+            for (int i = 0; i < kept.size(); i++) {
+              now.settled(command.sealed().get(i), command.proposer(), kept.get(i));
+            }
+          });
+    }
+    if (dispatcher != null) {
+      replica.loop().execute(dispatcher::deliver);
+    }
+  }
+
+  private boolean keep(Arrival arrival) {
+    MulticastPacket multicastPacket = MulticastPacket.of(Packet.read(arrival.packet()));
+    List<MulticastPacket.Addressee> others = new ArrayList<>();
+    for (MulticastPacket.Addressee addressee : multicastPacket.addressees()) {
+      if (topology().name(addressee.number()).filter(replica.island()::equals).isEmpty()) {
+        others.add(addressee);
+      } else if (multicastPacket.sharedPayload().length > 0) {
+        mail.receive(multicastPacket.label().source(), multicastPacket.sharedPayload());
+      } else if (multicastPacket.label().isNotice()) {
+        noticeReader.accept(multicastPacket.streamFrame(addressee));
+      } else {
+        mail.receive(multicastPacket.streamFrame(addressee));
+      }
+    }
+    return others.isEmpty()
+        || transit.take(multicastPacket.only(others), arrival.neighbour(), sorter());
+  }
+
+  private AckForecast outlook() {
+    Running now = running;
+    return new AckForecast(
+        routes.get(), custody.silent(), now == null ? Set.of() : now.link.failedLinks());
+  }
+
+  private MulticastSplitter sorter() {
+    return custody.sorter(topology(), replica.time());
+  }
+
+  private void dispatch(CustodyQueue lane, Packet packet) {
+    offer(lane, custody.add(lane, packet));
+  }
+
+  private void offer(CustodyQueue lane, long index) {
+    offer(lane, index, 0);
+  }
+
+  private void offer(CustodyQueue lane, long index, long ageMs) {
+    if (running != null && dispatcher != null) {
+      running.link.offer(lane, index, ageMs);
+    }
+  }
+
+  private void stopLeading() {
+    if (running != null && dispatcher != null) {
+      dispatcher = null;
+      running.link.follow();
+    }
+  }
+
+  /** For other threads, once the link runs. */
+  private Topology lastTopology() {
+    return requireNonNull(topology);
+  }
+
+  private Topology topology() {
+    Topology known = topology;
+    if (known == null || !known.isOf(federation.get(), routes.get(), keyring.get())) {
+      known = new Topology(federation.get(), routes.get(), keyring.get());
+      topology = known;
+      transit.clearAlarms();
+      replica.alarms().clear("unknown-party", "post");
+      if (running != null) {
+        running.link.use(known);
+      }
+    }
+    return known;
+  }
+
+  private TransportStatus.Destination status(PeerStreams them) {
+    long queued = 0;
+    long sent = 0;
+    long received = 0;
+    long delivered = 0;
+    for (Channel channel : StreamState.CHANNELS) {
+      CustodyQueue lane =
+          new CustodyQueue(StreamState.priority(channel), them.island, replica.island());
+      queued += running == null || channel == Channel.BULK ? 0 : running.link.queued(lane);
+      sent += them.on(channel).next;
+      received += them.on(channel).received.size();
+      delivered += them.on(channel).delivered;
+    }
+    return new TransportStatus.Destination(
+        them.island,
+        queued,
+        them.unacknowledged(),
+        sent,
+        received,
+        received - delivered,
+        them.heardAt);
+  }
+}

@@ -1,0 +1,120 @@
+package interisland.dtn.stream;
+
+import interisland.base.codec.ByteWriter;
+import interisland.federation.plan.Routes;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+
+/**
+ * Messages between islands: authenticated, encrypted, and delivered exactly once and in order on
+ * each channel, whatever happens to nodes, links and relays. It is part of the replicated state.
+ */
+public interface Transport {
+  int MAX_MESSAGE_BYTES = 1 << 20;
+  int MAX_HEAD_BYTES = 512;
+
+  /** A command delivers messages until they come to this. A byte counts as 1. */
+  int WORK_A_COMMAND = 32 << 10;
+
+  /** Each has one owner. They go in this order, but {@link #BULK} takes turns with deltas. */
+  enum Channel {
+    /** Subscriptions and acknowledgements of feeds. */
+    CONTROL,
+    /** Requests and replies that others may overtake. Only for an island that reads format 2. */
+    BULK,
+    REQUEST,
+    REPLY,
+    DELTA,
+    COPY;
+
+    /** Its number on the link and on disk. */
+    @SuppressWarnings("EnumOrdinal") // the order is the format
+    int code() {
+      return ordinal();
+    }
+  }
+
+  /** Takes a channel's messages, while a command is applied. */
+  interface Reader {
+    /**
+     * The message comes from that island, but may hold anything. Throwing discards it, with an
+     * alarm.
+     */
+    void read(String from, byte[] message);
+
+    /**
+     * In format 2, {@link #read} has just thrown. Later messages may build on the one that is lost,
+     * so start afresh with that island.
+     */
+    default void discarded(String from) {}
+
+    /**
+     * That island was restored or rebuilt, and has forgotten us. Messages in flight either way are
+     * gone, so send again what is still wanted.
+     */
+    default void restarted(String island) {}
+  }
+
+  /**
+   * The highest format that an island has said it reads, and this one writes: 1 until then, and
+   * again after that island is {@link Reader#restarted restarted}. It is replicated.
+   */
+  default int format(String island) {
+    return 1;
+  }
+
+  /**
+   * For a reader whose message took more work than its size suggests, so that fewer share a
+   * command. {@link #WORK_A_COMMAND} is about 10 ms.
+   */
+  default void spend(long work) {}
+
+  void listen(Channel channel, Reader reader);
+
+  /** Queues a message. Only while a command is applied. */
+  void send(String to, Channel channel, byte[] message);
+
+  /**
+   * Queues a message to each of these islands: its own head, and then the body, which crosses a
+   * link once however many of them lie behind it. Only while a command is applied.
+   *
+   * @param ageMs the least time that the body has taken to get here
+   */
+  default void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body, long ageMs) {
+    heads.forEach((to, head) -> send(to, channel, new ByteWriter().raw(head).raw(body).toBytes()));
+  }
+
+  /**
+   * The neighbour through which messages would leave, if there is {@link #room} but for what
+   * several islands share. Islands with the same way gain from being written to together.
+   */
+  default Optional<String> way(String to, Channel channel) {
+    return Optional.empty();
+  }
+
+  /**
+   * How many bytes the link could take now or within seconds, beyond those queued; 0 between
+   * contacts. For the leader, which writes messages no sooner than they can leave.
+   */
+  long room(String to, Channel channel);
+
+  /**
+   * When, by the plan, an immediate answer to a message sent at this mission time would be back.
+   */
+  OptionalLong roundTrip(String to, long time);
+
+  /** The plan's routes. Any thread may call. */
+  default Routes routes() {
+    return new Routes(List.of());
+  }
+
+  /** Whether every way to an island starts at a neighbour that is known to be silent. */
+  default boolean isCutOff(String island) {
+    return false;
+  }
+
+  /** When the first message was sent since that island was last heard, if any. It is replicated. */
+  OptionalLong unansweredSince(String island);
+}

@@ -1,0 +1,54 @@
+package interisland.dtn.stream;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dtn.link.Arrival;
+import interisland.dtn.link.Progress;
+import interisland.dtn.link.Ranges;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What changes the transport. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface TransportCommand extends Command<Boolean> {
+  /**
+   * Makes packets durable, in format 1.
+   *
+   * @param proposer tells nodes which of them is taking packets in
+   */
+  record Receive(long proposer, List<Arrival> arrivals) implements TransportCommand {}
+
+  /**
+   * Makes messages and packets durable, and hands the messages that are next to their readers.
+   *
+   * @param heard the packets that the runs were made of
+   * @param sealed the packets that are kept or opened as they came
+   */
+  record Admit(long proposer, List<Run> runs, List<Heard> heard, List<Arrival> sealed)
+      implements TransportCommand {}
+
+  /** Packets by their numbers in a neighbour's session, as {@link Ranges}. */
+  record Heard(String neighbour, int session, byte[] sequences) {
+    void forEach(Consumer<Arrival> action) {
+      for (Ranges.Run run : Ranges.read(sequences).runs()) {
+        for (long sequence = run.from(); sequence < run.to(); sequence++) {
+          action.accept(new Arrival(neighbour, session, sequence, new byte[0]));
+        }
+      }
+    }
+  }
+
+  /** Hands some whole messages to their readers. */
+  record Deliver() implements TransportCommand {}
+
+  record Acknowledge(List<String> islands) implements TransportCommand {}
+
+  /** Sends the unacknowledged fragments from one number up to another again. */
+  record Resend(String island, Transport.Channel channel, long from, long to)
+      implements TransportCommand {}
+
+  /** Makes the proposer the island's sender, for a term that it names. */
+  record TakeOver(long term) implements TransportCommand {}
+
+  record Sent(long term, Progress progress) implements TransportCommand {}
+}

@@ -1,0 +1,2 @@
+/** Ordinary DNS servers beside an island: primaries, secondaries and resolvers. */
+package interisland.external;

@@ -1,0 +1,165 @@
+package interisland.external.resolver;
+
+import static interisland.external.xfr.DnsClient.unsound;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.external.xfr.DnsClient;
+import interisland.zone.Admission;
+import interisland.zone.Verdict;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.SOARecord;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * Makes one name's verdict out of a resolver's replies, a type at a time. The reply for A settles
+ * whether the name is absent or an alias. Otherwise the verdict lists the types that got a sound
+ * reply, so that no other is ever denied. Any thread may call.
+ */
+record Inquiry(DnsClient client, WayOut way, Name name) {
+  /** A type whose records would take a name past this is left unknown. */
+  static final int MAX_VERDICT_BYTES = 64 << 10;
+
+  private static final int RECORD_OVERHEAD_BYTES = 8;
+
+  /**
+   * What was learnt.
+   *
+   * @param ttlS the least TTL among the replies
+   * @param failures why each type that is not known is not
+   */
+  record Finding(Verdict verdict, long ttlS, SortedMap<Integer, String> failures) {}
+
+  /** One reply. */
+  private record Part(boolean absent, List<Rr> records, long ttlS) {
+    boolean isAlias() {
+      return !records.isEmpty() && records.getFirst().type() == Type.CNAME;
+    }
+  }
+
+  /** Fails if the reply for A does. */
+  CompletableFuture<Finding> run() {
+    return ask(Type.A)
+        .thenCompose(
+            first -> {
+              if (first.absent || first.isAlias()) {
+                Verdict.Kind kind = first.absent ? Verdict.Kind.ABSENT : Verdict.Kind.EXISTS;
+                return CompletableFuture.completedFuture(
+                    new Finding(
+                        new Verdict(kind, first.records, List.of()), first.ttlS, new TreeMap<>()));
+              }
+              Map<Integer, CompletableFuture<Part>> parts = new LinkedHashMap<>();
+              for (int type : way.types()) {
+                parts.put(
+                    type, type == Type.A ? CompletableFuture.completedFuture(first) : ask(type));
+              }
+              return CompletableFuture.allOf(parts.values().toArray(CompletableFuture[]::new))
+                  .handle((_, _) -> join(parts));
+            });
+  }
+
+  private Finding join(Map<Integer, CompletableFuture<Part>> parts) {
+    List<Rr> records = new ArrayList<>();
+    SortedSet<Integer> known = new TreeSet<>(List.of(Type.CNAME));
+    SortedMap<Integer, String> failures = new TreeMap<>();
+    long ttlS = WayOut.MAX_TTL_S;
+    int bytes = 0;
+    for (var entry : parts.entrySet()) {
+      int type = entry.getKey();
+      if (entry.getValue().isCompletedExceptionally()) {
+        failures.put(type, DnsClient.explain(entry.getValue().exceptionNow()));
+        continue;
+      }
+      Part part = entry.getValue().resultNow();
+      int size =
+          part.records.stream()
+              .mapToInt(record -> record.data().length + RECORD_OVERHEAD_BYTES)
+              .sum();
+      // Some servers deny a whole name for a type that it lacks (RFC 4074), so that is no data.
+      if (part.isAlias()) {
+        failures.put(type, "its replies about the name disagree");
+      } else if (bytes + size > MAX_VERDICT_BYTES) {
+        failures.put(type, "the name has over " + (MAX_VERDICT_BYTES >> 10) + " KiB of records");
+      } else {
+        known.add(type);
+        records.addAll(part.records);
+        bytes += size;
+        ttlS = Math.min(ttlS, part.ttlS);
+      }
+    }
+    records.add(Verdict.knownTypes(name, known));
+    records.sort(null);
+    return new Finding(new Verdict(Verdict.Kind.EXISTS, records, List.of()), ttlS, failures);
+  }
+
+  private CompletableFuture<Part> ask(int type) {
+    Message query = client.newQuery(name, type);
+    query.getHeader().setFlag(Flags.RD);
+    return client.askWithEdns(way.resolver(), query).thenApply(reply -> read(reply, type));
+  }
+
+  private Part read(Message reply, int type) {
+    if (reply.getQuestion() == null
+        || !(reply.getHeader().getFlag(Flags.RA) || reply.getHeader().getFlag(Flags.AA))) {
+      throw unsound("it does not recurse for this island");
+    }
+    // After an alias, the rcode and the other records are about its target.
+    Part alias = answer(reply, Type.CNAME);
+    if (alias.isAlias()) {
+      if (alias.records.size() > 1) {
+        throw unsound("it gave two aliases for one name");
+      }
+      return alias;
+    }
+    Part own = answer(reply, type);
+    boolean absent = reply.getRcode() == Rcode.NXDOMAIN;
+    if (!own.records.isEmpty() && !absent) {
+      return own;
+    }
+    if (!reply.getSection(Section.ANSWER).isEmpty()) {
+      throw unsound("its answer does not fit the question");
+    }
+    boolean refers = false;
+    for (org.xbill.DNS.Record record : reply.getSection(Section.AUTHORITY)) {
+      if (record instanceof SOARecord soa) {
+        return new Part(absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()));
+      }
+      refers |= record.getType() == Type.NS;
+    }
+    if (refers && !absent) {
+      throw unsound("it gave a referral");
+    }
+    // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
+    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S);
+  }
+
+  /** A resolver's TTLs count down, and would make every refresh a change, so all get the floor. */
+  private Part answer(Message reply, int type) {
+    SortedSet<Rr> records = new TreeSet<>();
+    long ttlS = WayOut.MAX_TTL_S;
+    for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
+      if (record.getType() == type
+          && record.getDClass() == DClass.IN
+          && Name.of(record.getName()).equals(name)) {
+        Rr kept = new Rr(name, type, way.minTtlS(), Rr.of(record).data());
+        Admission.checkData(kept);
+        records.add(kept);
+        ttlS = Math.min(ttlS, record.getTTL());
+      }
+    }
+    return new Part(false, List.copyOf(records), ttlS);
+  }
+}

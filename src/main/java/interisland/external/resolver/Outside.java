@@ -1,0 +1,361 @@
+package interisland.external.resolver;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.external.resolver.OutsideZone.Entry;
+import interisland.external.resolver.OutsideZone.Rank;
+import interisland.external.xfr.MirroredTable;
+import interisland.federation.Federation;
+import interisland.origin.zones.Endings;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.Turn;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.LocalZones;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** The replicated side of an island's ways out. The state loop owns it. */
+public final class Outside implements StateModule<OutsideCommand>, Partials.Resolver {
+  public static final int MAX_WAYS = 100;
+  private static final int TRIM_AT_ONCE = 500;
+  private static final String FAILING_ALARM = "resolver-failing";
+  private static final String FULL_ALARM = "resolver-full";
+
+  /**
+   * How a way out stands.
+   *
+   * @param names those held or awaited
+   * @param failing held names whose last refresh failed
+   */
+  public record Standing(
+      WayOut way, int serial, int names, int failing, @Nullable String trouble) {}
+
+  /** Hears of names as they come and go. */
+  interface Watcher {
+    default void wanted(Name apex, Name name, Turn turn) {}
+
+    default void dropped(Name apex, Name name) {}
+  }
+
+  private final Replica replica;
+  private final Endings endings;
+  private final Partials partials;
+  private final Supplier<Federation> federation;
+  private final Consumer<Name> infoChanged;
+  private final MirroredTable<Name, WayOut> ways;
+  private final MirroredTable<Name, String> troubles;
+  private final Map<Name, OutsideZone> zones = new TreeMap<>();
+  private final LeaderTask trimming;
+  private Watcher watcher = new Watcher() {};
+
+  private Runnable changed = () -> {};
+
+  /** {@code infoChanged} hears when a zone is added or its bound changes. */
+  public Outside(
+      Replica replica,
+      Ledger ledger,
+      Partials partials,
+      Supplier<Federation> federation,
+      Consumer<Name> infoChanged) {
+    this.replica = replica;
+    endings = new Endings(replica, ledger);
+    this.partials = partials;
+    this.federation = federation;
+    this.infoChanged = infoChanged;
+    ways = new MirroredTable<>(replica.store(), keyspace().key(0), Name.class, WayOut.class);
+    troubles = new MirroredTable<>(replica.store(), keyspace().key(1), Name.class, String.class);
+    trimming = new LeaderTask(replica, this::nextTrim);
+    partials.resolveWith(this);
+  }
+
+  public List<Standing> standings() {
+    List<Standing> standings = new ArrayList<>();
+    zones.forEach(
+        (apex, zone) ->
+            standings.add(
+                new Standing(
+                    way(apex),
+                    zone.serial(),
+                    zone.size(),
+                    zone.failingCount(),
+                    troubles.get(apex))));
+    return standings;
+  }
+
+  /**
+   * At a restore, once the new epoch has begun: moves each serial past any that may have been
+   * shown.
+   */
+  public void restored(int leap) {
+    zones.values().forEach(zone -> zone.leap(leap));
+  }
+
+  Collection<OutsideZone> zones() {
+    return zones.values();
+  }
+
+  WayOut way(Name apex) {
+    return Objects.requireNonNull(ways.get(apex));
+  }
+
+  @Nullable String trouble(Name apex) {
+    return troubles.get(apex);
+  }
+
+  /** The listener hears when the ways out change, or the state is replaced. */
+  void onChange(Runnable listener) {
+    changed = listener;
+  }
+
+  void watch(Watcher newWatcher) {
+    watcher = newWatcher;
+  }
+
+  @Override
+  public boolean wanted(Name apex, Name name, @Nullable Turn turn) {
+    OutsideZone zone = zones.get(apex);
+    boolean ranks = replica.format() > 1;
+    if (zone == null || (ranks && LocalZones.covers(apex, name))) {
+      return false;
+    }
+    Entry entry = zone.entry(name);
+    int heavy = way(apex).heavyWeight();
+    int weight = turn == null || turn.weight() >= heavy ? Turn.HEAVIEST : turn.weight();
+    Rank rank = ranks ? new Rank(weight, replica.position()) : null;
+    if (entry != null) {
+      if (ranks && weight < entry.ranked().weight()) {
+        zone.note(name, new Entry(entry.failingSince(), entry.abandoned(), rank));
+      }
+      return !entry.abandoned();
+    }
+    // The heavy give way to each other too, so that a site behind one resolver gets new names.
+    if (zone.size() >= way(apex).maxNames()
+        && !(ranks
+            && turn != null
+            && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
+      return false;
+    }
+    zone.note(name, new Entry(0, false, rank));
+    showAlarms(apex);
+    watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
+    return true;
+  }
+
+  @Override
+  public void lead() {
+    trimming.lead();
+  }
+
+  /** It is a command of its own, since a reply is being written when a name is wanted. */
+  private @Nullable OutsideCommand nextTrim() {
+    for (OutsideZone zone : zones.values()) {
+      if (replica.format() > 1 && zone.size() > way(zone.apex).maxNames()) {
+        return new OutsideCommand.Trim(zone.apex);
+      }
+    }
+    return null;
+  }
+
+  private void trim(Name apex) {
+    OutsideZone zone = zones.get(apex);
+    for (int i = 0; i < TRIM_AT_ONCE && zone != null && zone.size() > way(apex).maxNames(); i++) {
+      unused(apex, zone.heaviest());
+    }
+  }
+
+  @Override
+  public boolean isComing(Name apex, Name name) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null ? null : zone.entry(name);
+    return entry != null && !entry.abandoned();
+  }
+
+  @Override
+  public void unused(Name apex, Name name) {
+    change(
+        apex,
+        name,
+        (zone, _) -> {
+          zone.note(name, null);
+          zone.hold(name, null);
+          watcher.dropped(apex, name);
+        });
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.OUTSIDE;
+  }
+
+  @Override
+  public Class<OutsideCommand> commands() {
+    return OutsideCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    Set<Name> apexes = new TreeSet<>(zones.keySet());
+    List.of(ways, troubles).forEach(MirroredTable::reload);
+    zones.clear();
+    ways.all().keySet().forEach(this::load);
+    apexes.addAll(zones.keySet());
+    apexes.forEach(this::showAlarms);
+    changed.run();
+  }
+
+  @Override
+  public Object apply(OutsideCommand command) {
+    switch (command) {
+      case OutsideCommand.Open open -> open(open.way());
+      case OutsideCommand.Close close -> close(close.apex());
+      case OutsideCommand.Preload preload -> {
+        return preload(preload.names());
+      }
+      case OutsideCommand.Resolved(Name apex, Name name, Verdict verdict) ->
+          change(
+              apex,
+              name,
+              (zone, entry) -> {
+                zone.note(name, entry.with(0, false));
+                zone.hold(name, verdict);
+              });
+      case OutsideCommand.Failed(Name apex, Name name) ->
+          change(
+              apex,
+              name,
+              (zone, entry) ->
+                  zone.note(name, entry.isSound() ? entry.with(replica.time(), false) : entry));
+      case OutsideCommand.Abandon(Name apex, Name name) ->
+          change(
+              apex,
+              name,
+              (zone, entry) -> {
+                if (entry.failingSince() != 0) {
+                  zone.note(name, entry.with(0, true));
+                  zone.hold(name, null);
+                }
+              });
+      case OutsideCommand.Forgive(Name apex, Name name) ->
+          change(apex, name, (zone, entry) -> zone.note(name, entry.abandoned() ? null : entry));
+      case OutsideCommand.Drop(Name apex, Name name) -> unused(apex, name);
+      case OutsideCommand.Trim(Name apex) -> trim(apex);
+      case OutsideCommand.Health health -> {
+        troubles.put(health.apex(), zones.containsKey(health.apex()) ? health.trouble() : null);
+        showAlarms(health.apex());
+      }
+    }
+    return true;
+  }
+
+  /** Does nothing if the name or its way out has gone since the command was proposed. */
+  private void change(Name apex, Name name, BiConsumer<OutsideZone, Entry> change) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null ? null : zone.entry(name);
+    if (zone != null && entry != null) {
+      change.accept(zone, entry);
+      showAlarms(apex);
+    }
+  }
+
+  private void open(WayOut way) {
+    Name apex = way.apex();
+    federation.get().requireOrigin(apex, replica.island());
+    OutsideZone known = zones.get(apex);
+    if (known == null && replica.zones().snapshot().get(apex) != null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " is here already");
+    }
+    if (known == null && zones.size() >= MAX_WAYS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
+    }
+    ways.put(apex, way);
+    troubles.put(apex, null);
+    if (known != null) {
+      known.configure(way);
+    } else {
+      load(apex).create(way, endings.firstSerial(apex, 1), endings.firstSequence(apex));
+      partials.replaced(apex, 0);
+    }
+    infoChanged.accept(apex);
+    showAlarms(apex);
+    changed.run();
+  }
+
+  private void close(Name apex) {
+    OutsideZone zone = zones.remove(apex);
+    if (zone == null) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " has no resolver here");
+    }
+    zone.erase();
+    ways.put(apex, null);
+    troubles.put(apex, null);
+    Zone last = zone.zone();
+    endings.end(last);
+    partials.replaced(apex, last.size());
+    showAlarms(apex);
+    changed.run();
+  }
+
+  private OutsideZone load(Name apex) {
+    OutsideZone zone = new OutsideZone(replica, partials, apex, keyspace().key(3).raw(apex.wire()));
+    zones.put(apex, zone);
+    return zone;
+  }
+
+  private OutsideCommand.Preloaded preload(List<Name> names) {
+    var result = new OutsideCommand.Preloaded(new ArrayList<>(), new ArrayList<>());
+    for (Name name : names) {
+      Answer answer = partials.lookUp(name, Type.A);
+      partials.pin(answer);
+      if (answer.status() == Answer.Status.MISS) {
+        (partials.want(answer.last(), Type.A, false, Turn.ORDERED) == null
+                ? result.refused()
+                : result.pending())
+            .add(name);
+      } else if (answer.status() == Answer.Status.REFUSED) {
+        result.refused().add(name);
+      }
+    }
+    return result;
+  }
+
+  private void showAlarms(Name apex) {
+    OutsideZone zone = zones.get(apex);
+    boolean full = zone != null && zone.size() >= way(apex).maxNames();
+    show(
+        FULL_ALARM,
+        apex,
+        full
+            ? "it has its limit of "
+                + way(apex).maxNames()
+                + " names, so new ones push out those of the hosts that ask most, or are refused; raise it with `interisland resolver add`"
+            : null);
+    show(FAILING_ALARM, apex, troubles.get(apex));
+  }
+
+  private void show(String alarm, Name apex, @Nullable String cause) {
+    if (cause == null) {
+      replica.alarms().clear(alarm, apex.toString());
+    } else {
+      replica.alarms().raise(alarm, apex.toString(), cause);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package interisland.external.resolver;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.zone.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's orders about ways out, and what the leader has learnt from their resolvers. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface OutsideCommand extends Command<Object> {
+  /** Opens a way out, or changes its settings. */
+  record Open(WayOut way) implements OutsideCommand {}
+
+  /** Removes a way out and its zone. */
+  record Close(Name apex) implements OutsideCommand {}
+
+  /** Fetches names as a miss would, but with no tickets. It gives a {@link Preloaded}. */
+  record Preload(List<Name> names) implements OutsideCommand {}
+
+  /** The names of a preload that are not yet held, or never will be. */
+  record Preloaded(List<Name> pending, List<Name> refused) {}
+
+  record Resolved(Name apex, Name name, Verdict verdict) implements OutsideCommand {}
+
+  /** The first of a run of failures. */
+  record Failed(Name apex, Name name) implements OutsideCommand {}
+
+  /** The name keeps failing while others do not. It is dropped, and refused for a while. */
+  record Abandon(Name apex, Name name) implements OutsideCommand {}
+
+  /** An abandoned name may be asked for again. */
+  record Forgive(Name apex, Name name) implements OutsideCommand {}
+
+  /** Drops a local name, which format 1 let in. */
+  record Drop(Name apex, Name name) implements OutsideCommand {}
+
+  /** Drops some of the names that must give way, as there are more than the limit. */
+  record Trim(Name apex) implements OutsideCommand {}
+
+  /** The resolver has begun to fail, or with null has stopped. */
+  record Health(Name apex, @Nullable String trouble) implements OutsideCommand {}
+}

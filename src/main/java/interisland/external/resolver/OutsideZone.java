@@ -1,0 +1,205 @@
+package interisland.external.resolver;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.external.xfr.MirroredTable;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.Turn;
+import interisland.zone.Head;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.lookup.Delegations;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * The replicated state of one way out: a partial zone, and a row for each name that it holds or
+ * awaits. Invariant: the zone's age runs from the oldest failure of a held name, and is nil if none
+ * is failing. The state loop owns it.
+ */
+final class OutsideZone {
+  private static final int SOA_EXPIRE_S = 1_209_600;
+
+  /**
+   * A name's row.
+   *
+   * @param failingSince the mission time of the first of its present failures, or 0
+   * @param rank null if it was stored in format 1
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Entry(long failingSince, boolean abandoned, @Nullable Rank rank) {
+    boolean isSound() {
+      return failingSince == 0 && !abandoned;
+    }
+
+    Entry with(long failing, boolean nowAbandoned) {
+      return new Entry(failing, nowAbandoned, rank);
+    }
+
+    Rank ranked() {
+      return rank == null ? new Rank(Turn.HEAVIEST, 0) : rank;
+    }
+  }
+
+  /**
+   * When a name gives way: the heaviest first, and of those the oldest.
+   *
+   * @param weight the least {@link Turn#weight} of those who asked for it
+   * @param position that of the log entry that set the weight
+   */
+  record Rank(int weight, long position) {}
+
+  private record Ranked(Rank rank, Name name) {}
+
+  private record Failing(long since, Name name) {}
+
+  final Name apex;
+  private final Replica replica;
+  private final Partials partials;
+  private final byte[] prefix;
+  private final MirroredTable<Name, Entry> entries;
+  private final NavigableSet<Failing> failing =
+      new TreeSet<>(Comparator.comparingLong(Failing::since).thenComparing(Failing::name));
+  private final NavigableSet<Ranked> ranking =
+      new TreeSet<>(
+          Comparator.comparingInt((Ranked each) -> -each.rank.weight)
+              .thenComparingLong(each -> each.rank.position)
+              .thenComparing(Ranked::name));
+
+  OutsideZone(Replica replica, Partials partials, Name apex, ByteWriter key) {
+    this.replica = replica;
+    this.partials = partials;
+    this.apex = apex;
+    prefix = key.toBytes();
+    entries = new MirroredTable<>(replica.store(), key, Name.class, Entry.class);
+    entries.reload();
+    entries.all().forEach(this::index);
+  }
+
+  /** Starts an empty zone. */
+  void create(WayOut way, int serial, long sequence) {
+    Head head = new Head(replica.epoch(), sequence, new byte[0], new byte[0]);
+    replica
+        .zones()
+        .installPartial(
+            apex,
+            new ZoneInfo(replica.island(), way.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+            head);
+    replica.zones().advance(apex, soa(way, serial), head);
+  }
+
+  void configure(WayOut way) {
+    replica
+        .zones()
+        .setInfo(
+            apex,
+            new ZoneInfo(replica.island(), way.staleAfterMs(), zone().info().confirmedAt(), false));
+    advance(soa(way, serial() + 1), zone().head().epoch());
+    partials.changed(apex, List.of());
+  }
+
+  /** Moves to the island's present epoch, with a serial this far on. */
+  void leap(int leap) {
+    advance(Serials.with(requireNonNull(zone().soa()), serial() + leap), replica.epoch());
+  }
+
+  void erase() {
+    replica.store().deletePrefix(prefix);
+  }
+
+  int size() {
+    return ranking.size();
+  }
+
+  /** The name that gives way first, in a zone that has one. */
+  Name heaviest() {
+    return ranking.first().name;
+  }
+
+  int heaviestWeight() {
+    return ranking.first().rank.weight;
+  }
+
+  int failingCount() {
+    return failing.size();
+  }
+
+  Set<Name> names() {
+    return entries.all().keySet();
+  }
+
+  @Nullable Entry entry(Name name) {
+    return entries.get(name);
+  }
+
+  Zone zone() {
+    return requireNonNull(replica.zones().snapshot().get(apex));
+  }
+
+  int serial() {
+    return Serials.of(requireNonNull(zone().soa()));
+  }
+
+  /** Sets a name's row, or with null removes it. */
+  void note(Name name, @Nullable Entry entry) {
+    Entry old = entries.put(name, entry);
+    if (old != null) {
+      ranking.remove(new Ranked(old.ranked(), name));
+      failing.remove(new Failing(old.failingSince, name));
+    }
+    if (entry != null) {
+      index(name, entry);
+    }
+    long confirmedAt = failing.isEmpty() ? ZoneInfo.WITH_ORIGIN : failing.first().since;
+    if (zone().info().confirmedAt() != confirmedAt) {
+      replica.zones().setInfo(apex, zone().info().withConfirmedAt(confirmedAt));
+    }
+  }
+
+  /** Holds a verdict, or with null drops it, as one new serial. */
+  void hold(Name name, @Nullable Verdict verdict) {
+    if (!Objects.equals(zone().verdict(name), verdict)) {
+      replica.zones().hold(apex, name, verdict);
+      advance(Serials.with(requireNonNull(zone().soa()), serial() + 1), zone().head().epoch());
+    }
+    partials.changed(apex, List.of(name));
+  }
+
+  private void index(Name name, Entry entry) {
+    ranking.add(new Ranked(entry.ranked(), name));
+    if (entry.failingSince != 0 && zone().verdict(name) != null) {
+      failing.add(new Failing(entry.failingSince, name));
+    }
+  }
+
+  private void advance(Rr soa, long epoch) {
+    replica
+        .zones()
+        .advance(
+            apex, soa, new Head(epoch, zone().head().sequence() + 1, new byte[0], new byte[0]));
+  }
+
+  private static Rr soa(WayOut way, int serial) {
+    int ttl = way.minTtlS();
+    byte[] server = Delegations.RESOLVER_SERVER.wire();
+    ByteWriter data = new ByteWriter().raw(server).raw(server);
+    return new Rr(
+        way.apex(),
+        Type.SOA,
+        ttl,
+        data.u32(serial).u32(ttl).u32(ttl).u32(SOA_EXPIRE_S).u32(ttl).toBytes());
+  }
+}

@@ -1,0 +1,74 @@
+package interisland.external.resolver;
+
+import static interisland.base.health.Refusal.invalid;
+
+import interisland.dns.Name;
+import interisland.external.xfr.Server;
+import interisland.replication.partial.Turn;
+import interisland.zone.ZoneRules;
+import java.util.List;
+import java.util.stream.Stream;
+import org.xbill.DNS.Type;
+
+/**
+ * A zone of this island that is filled, name by name, from a recursive resolver.
+ *
+ * @param minTtlS the least time between two looks at a name, and the TTL of every record
+ * @param types the record types that are asked for; A is always the first
+ */
+public record WayOut(
+    Name apex, Server resolver, long staleAfterMs, int minTtlS, int maxNames, List<Integer> types) {
+  public static final int DEFAULT_MIN_TTL_S = 300;
+  public static final int MAX_TTL_S = 86_400;
+  public static final int DEFAULT_MAX_NAMES = 100_000;
+  public static final int MOST_NAMES = 2_000_000;
+  public static final int MAX_TYPES = 32;
+  public static final List<Integer> DEFAULT_TYPES =
+      List.of(
+          Type.A,
+          Type.AAAA,
+          Type.MX,
+          Type.TXT,
+          Type.SRV,
+          Type.PTR,
+          Type.NS,
+          Type.SOA,
+          Type.CAA,
+          Type.HTTPS,
+          Type.SVCB,
+          Type.TLSA,
+          Type.SSHFP,
+          Type.NAPTR);
+
+  private static final int LEAST_HEAVY_TICKETS = 128;
+
+  public WayOut {
+    types = Stream.concat(Stream.of(Type.A), types.stream()).distinct().toList();
+    if (minTtlS < 1 || minTtlS > MAX_TTL_S) {
+      throw invalid("the least TTL must be from 1 to " + MAX_TTL_S + " seconds");
+    }
+    if (maxNames < 1 || maxNames > MOST_NAMES) {
+      throw invalid("the number of names must be from 1 to " + MOST_NAMES);
+    }
+    if (types.size() > MAX_TYPES) {
+      throw invalid("at most " + MAX_TYPES + " types can be asked for");
+    }
+  }
+
+  /** The least weight of a requester that has asked for a good part of the limit. */
+  int heavyWeight() {
+    return Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();
+  }
+
+  /** Parses a type that can be asked for alone, and is the same whoever asks. */
+  public static int type(String text) {
+    int type = Type.value(text.strip());
+    if (type < 0
+        || ZoneRules.isMeta(type)
+        || ZoneRules.isSingleton(type)
+        || ZoneRules.maySitBesideCname(type)) {
+      throw invalid("'" + text + "' is not a record type that can be fetched; aliases always are");
+    }
+    return type;
+  }
+}

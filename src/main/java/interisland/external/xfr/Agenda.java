@@ -1,0 +1,117 @@
+package interisland.external.xfr;
+
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Does a job for each name when it falls due, a few at a time and never two for one name. It is not
+ * replicated. The state loop owns it.
+ */
+public final class Agenda {
+  /** Goes before all that a timer made due. */
+  public static final long AT_ONCE = 0;
+
+  private static final long FIRST_RETRY_MS = 1000;
+  private static final int MAX_DOUBLINGS = 20;
+
+  /**
+   * When to do a job again.
+   *
+   * @param delayMs in mission time. After a failure the delay starts at a second and doubles up to
+   *     this
+   */
+  public record Next(long delayMs, boolean failed) {
+    public static final Next NEVER = new Next(-1, false);
+  }
+
+  /** Its future ends on the state loop, and never fails. */
+  @FunctionalInterface
+  public interface Job {
+    CompletableFuture<Next> start(Name name, int failuresInARow);
+  }
+
+  private record Slot(long at, long order, Name name, int failures) {}
+
+  private final Replica replica;
+  private final int atOnce;
+  private final Job job;
+  private final TreeSet<Slot> queue =
+      new TreeSet<>(Comparator.comparingLong(Slot::at).thenComparingLong(Slot::order));
+  private final Map<Name, Slot> waiting = new HashMap<>();
+
+  /** For each name under way, whether it was asked for again meanwhile. */
+  private final Map<Name, Boolean> running = new HashMap<>();
+
+  private long order;
+  private boolean closed;
+
+  public Agenda(Replica replica, int atOnce, Job job) {
+    this.replica = replica;
+    this.atOnce = atOnce;
+    this.job = job;
+  }
+
+  /** Makes a name due at a mission time, unless it is due sooner. */
+  public void add(Name name, long at) {
+    Slot old = waiting.get(name);
+    if (running.containsKey(name)) {
+      running.put(name, true);
+    } else if (old == null) {
+      put(name, at, 0);
+    } else if (at < old.at) {
+      queue.remove(old);
+      put(name, at, old.failures);
+    }
+  }
+
+  /** Forgets a name that waits. A job that is under way decides for itself. */
+  public void remove(Name name) {
+    Slot old = waiting.remove(name);
+    if (old != null) {
+      queue.remove(old);
+    }
+  }
+
+  /** Starts what is due. Call it often. */
+  @SuppressWarnings("FutureReturnValueIgnored") // a job never fails
+  public void run() {
+    long now = replica.clock().now();
+    while (!closed && running.size() < atOnce && !queue.isEmpty() && queue.first().at <= now) {
+      Slot slot = queue.removeFirst();
+      waiting.remove(slot.name);
+      running.put(slot.name, false);
+      job.start(slot.name, slot.failures)
+          .thenAcceptAsync(next -> finish(slot, next), replica.loop());
+    }
+  }
+
+  /** Starts nothing more. */
+  public void close() {
+    closed = true;
+  }
+
+  private void finish(Slot slot, Next next) {
+    int failures = next.failed ? slot.failures + 1 : 0;
+    long now = replica.clock().now();
+    if (Boolean.TRUE.equals(running.remove(slot.name))) {
+      put(slot.name, AT_ONCE, failures);
+    } else if (next.failed) {
+      long backOff = FIRST_RETRY_MS << Math.min(slot.failures, MAX_DOUBLINGS);
+      put(slot.name, now + Math.min(next.delayMs, backOff), failures);
+    } else if (next.delayMs >= 0) {
+      put(slot.name, now + next.delayMs, 0);
+    }
+    run();
+  }
+
+  private void put(Name name, long at, int failures) {
+    Slot slot = new Slot(at, order++, name, failures);
+    queue.add(slot);
+    waiting.put(name, slot);
+  }
+}

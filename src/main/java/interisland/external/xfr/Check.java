@@ -1,0 +1,324 @@
+package interisland.external.xfr;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.external.xfr.TransferReader.Deltas;
+import interisland.external.xfr.TransferReader.NothingNewer;
+import interisland.external.xfr.TransferReader.Result;
+import interisland.external.xfr.TransferReader.Whole;
+import interisland.origin.zones.ZoneDifference;
+import interisland.zone.Admission;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Pieces;
+import interisland.zone.journal.Weigher;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.SOARecord;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * One attempt to bring a zone or a catalog up to date: the SOA, then IXFR, then AXFR if that did
+ * not do. Its steps run on the state loop, apart from reading, comparing and encoding whole zones.
+ */
+final class Check {
+  private static final Logger LOG = LoggerFactory.getLogger(Check.class);
+
+  /**
+   * A command takes deltas up to this many edits, and a catalog's changes up to this many zones.
+   */
+  private static final int EDITS_A_COMMAND = 500;
+
+  private static final int MEMBERS_A_COMMAND = 200;
+
+  /** The primary's serial is not one that may follow ours. */
+  static final class Behind extends RuntimeException {
+    Behind(String cause) {
+      super(cause, null, false, false);
+    }
+  }
+
+  private final Replica replica;
+  private final Upstream upstream;
+  private final DnsClient client;
+  private final Source source;
+  private final Name apex;
+
+  /** Whatever the primary says was true at this time or later. */
+  final long beganAt;
+
+  Check(Replica replica, Upstream upstream, DnsClient client, Source source) {
+    this.replica = replica;
+    this.upstream = upstream;
+    this.client = client;
+    this.source = source;
+    apex = source.apex();
+    beganAt = replica.clock().now();
+  }
+
+  /**
+   * Gives true if the primary merely confirmed the SOA, which the caller must then record.
+   *
+   * @param held null if the zone has yet to be copied whole
+   */
+  CompletableFuture<Boolean> run(@Nullable Rr held) {
+    if (held == null) {
+      return takeWhole();
+    }
+    return client
+        .ask(source.primary(), client.newQuery(apex, Type.SOA))
+        .thenComposeAsync(
+            reply -> {
+              if (isSame(serialIn(reply), Serials.of(held))) {
+                return completedFuture(true);
+              }
+              return source.catalog() ? takeWhole() : takeChanges(held);
+            },
+            replica.loop());
+  }
+
+  private int serialIn(Message reply) {
+    for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
+      if (record instanceof SOARecord soa
+          && Name.of(soa.getName()).equals(apex)
+          && reply.getHeader().getFlag(Flags.AA)) {
+        return (int) soa.getSerial();
+      }
+    }
+    throw DnsClient.unsound("it is not authoritative for the zone");
+  }
+
+  /** False if theirs is newer. */
+  private static boolean isSame(int theirs, int ours) {
+    if (theirs != ours && !Serials.isNewer(theirs, ours)) {
+      throw new Behind(RefreshFailure.older(theirs, ours));
+    }
+    return theirs == ours;
+  }
+
+  private CompletableFuture<Boolean> takeChanges(Rr held) {
+    int ours = Serials.of(held);
+    Message query = client.newQuery(apex, Type.IXFR);
+    query.addRecord(held.toDnsjava(), Section.AUTHORITY);
+    return transfer(query, OptionalInt.of(ours))
+        .thenComposeAsync(
+            result ->
+                switch (result) {
+                  case NothingNewer _ ->
+                      throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
+                  case Whole whole -> adopt(whole.zone());
+                  case Deltas deltas -> advance(ours, deltas.deltas());
+                },
+            replica.loop())
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (DnsClient.cause(failure) instanceof Refusal refusal
+                  && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+                return CompletableFuture.failedFuture(refusal);
+              }
+              LOG.info(
+                  "IXFR of {} from {} failed, so trying AXFR: {}",
+                  apex,
+                  source.primary(),
+                  DnsClient.explain(failure));
+              return takeWhole();
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<Boolean> takeWhole() {
+    return transfer(client.newQuery(apex, Type.AXFR), OptionalInt.empty())
+        .thenComposeAsync(result -> adopt(((Whole) result).zone()), replica.loop());
+  }
+
+  private CompletableFuture<Result> transfer(Message query, OptionalInt from) {
+    TransferReader reader = new TransferReader(apex, from);
+    return client.stream(source.primary(), query, reader::read).thenApply(_ -> reader.result());
+  }
+
+  private CompletableFuture<Boolean> adopt(Zone theirs) {
+    if (source.catalog()) {
+      return inBackground(() -> CatalogZone.members(theirs, source))
+          .thenComposeAsync(
+              members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
+    }
+    Zone ours = upstream.zones.get(apex);
+    String objection = ours == null ? upstream.zones.objection(theirs) : null;
+    if (objection != null) {
+      throw new Behind(objection);
+    }
+    boolean afresh =
+        ours == null
+            || (upstream.zones.isRewound(apex)
+                && !Serials.isNewer(
+                    Serials.of(requireNonNull(theirs.soa())),
+                    Serials.of(requireNonNull(ours.soa()))));
+    return inBackground(
+            () -> afresh ? List.of(install(theirs)) : replace(requireNonNull(ours), theirs))
+        .thenCompose(this::proposeInTurn);
+  }
+
+  private UpstreamCommand install(Zone theirs) {
+    List<byte[]> parts = new ArrayList<>();
+    CopyCodec.encode(theirs).forEachRemaining(parts::add);
+    return new UpstreamCommand.Install(source, parts, beganAt);
+  }
+
+  private List<UpstreamCommand> replace(Zone ours, Zone theirs) {
+    Rr soa = requireNonNull(ours.soa());
+    boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
+    Optional<Delta> delta = ZoneDifference.between(ours, theirs, false);
+    if (same && delta.isPresent()) {
+      throw new Behind(RefreshFailure.DIFFERENT);
+    }
+    return delta.isPresent()
+        ? commands(Serials.of(soa), List.of(delta.get()), ours)
+        : List.of(advance(Serials.of(soa), List.of(), true));
+  }
+
+  private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
+    Zone ours = upstream.zones.get(apex);
+    return inBackground(() -> commands(from, admitted(deltas, ours), ours))
+        .thenCompose(this::proposeInTurn);
+  }
+
+  /** Leaves deletions out of account. If in doubt it refuses, and the whole zone is judged. */
+  private List<Delta> admitted(List<Delta> deltas, @Nullable Zone ours) {
+    Map<Name, List<Rr>> added =
+        deltas.stream().flatMap(delta -> delta.adds().stream()).collect(groupingBy(Rr::owner));
+    added.forEach(
+        (owner, records) -> {
+          Verdict held = ours == null ? null : ours.verdict(owner);
+          if (Admission.has(records, Type.DNAME)
+              || (held != null && held.kind() == Verdict.Kind.REDIRECTED)) {
+            throw DnsClient.unsound("it adds a DNAME, or a name below one, at " + owner);
+          }
+          List<Rr> all = new ArrayList<>(records);
+          all.addAll(ours == null ? List.of() : ours.at(owner));
+          Admission.check(apex, owner, records, all);
+        });
+    return deltas;
+  }
+
+  /** A few deltas, or a part of one, to a command, so that other commands pass between them. */
+  private List<UpstreamCommand> commands(int from, List<Delta> deltas, @Nullable Zone ours) {
+    List<UpstreamCommand> commands = new ArrayList<>();
+    Weigher weigher = new Weigher();
+    long[] weights = deltas.stream().mapToLong(delta -> weigh(delta, weigher, ours)).toArray();
+    for (int first = 0, next = 0; first < deltas.size(); first = next) {
+      int serial = first == 0 ? from : deltas.get(first - 1).serial();
+      if (weights[first] > Pieces.BYTES) {
+        commands.addAll(parts(serial, deltas.get(next++), next == deltas.size(), ours));
+        continue;
+      }
+      long weight = 0;
+      for (int edits = 0;
+          edits < EDITS_A_COMMAND && next < deltas.size() && weight + weights[next] <= Pieces.BYTES;
+          next++) {
+        edits += 1 + deltas.get(next).deletes().size() + deltas.get(next).adds().size();
+        weight += weights[next];
+      }
+      commands.add(advance(serial, deltas.subList(first, next), next == deltas.size()));
+    }
+    return commands;
+  }
+
+  private static long weigh(Delta delta, Weigher weigher, @Nullable Zone ours) {
+    long bytes = Pieces.bytes(delta.deletes(), delta.adds());
+    return bytes > Pieces.BYTES ? bytes : weigher.weigh(ours, delta.deletes(), delta.adds());
+  }
+
+  private List<UpstreamCommand> parts(
+      int serial, Delta delta, boolean current, @Nullable Zone ours) {
+    List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
+    List<UpstreamCommand> commands = new ArrayList<>();
+    for (Pieces.Part part : parts) {
+      boolean last = commands.size() == parts.size() - 1;
+      List<Delta> some = List.of(new Delta(delta.soa(), part.deletes(), part.adds()));
+      commands.add(
+          new UpstreamCommand.Part(
+              advance(serial, some, last && current), beganAt, commands.size(), last));
+    }
+    return commands;
+  }
+
+  private UpstreamCommand.Advance advance(int serial, List<Delta> deltas, boolean current) {
+    ByteWriter encoded = new ByteWriter();
+    deltas.forEach(delta -> delta.write(encoded));
+    return new UpstreamCommand.Advance(source, serial, encoded.toBytes(), current ? beganAt : 0);
+  }
+
+  private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
+    List<Name> removed = new ArrayList<>();
+    for (Source old : upstream.sources()) {
+      Source now = members.get(old.apex());
+      if (old.equals(now)) {
+        members.remove(old.apex());
+      } else if (old.isMemberOf(apex) && now == null) {
+        removed.add(old.apex());
+      }
+    }
+    List<Source> added = new ArrayList<>();
+    List<String> obstacles = new ArrayList<>();
+    for (Source member : members.values()) {
+      String obstacle = upstream.obstacle(member);
+      if (obstacle == null) {
+        added.add(member);
+      } else {
+        obstacles.add(obstacle);
+      }
+    }
+    Deque<UpstreamCommand> commands = new ArrayDeque<>();
+    removed.stream()
+        .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
+        .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, some, List.of())));
+    added.stream()
+        .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
+        .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, List.of(), some)));
+    String ignored =
+        obstacles.isEmpty()
+            ? ""
+            : "%d of its members cannot be followed, the first because %s"
+                .formatted(obstacles.size(), obstacles.getFirst());
+    commands.add(new UpstreamCommand.Catalogued(source, soa, beganAt, ignored));
+    return proposeInTurn(commands);
+  }
+
+  private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {
+    CompletableFuture<?> done = completedFuture(false);
+    for (UpstreamCommand command : commands) {
+      done = done.thenComposeAsync(_ -> replica.propose(command), replica.loop());
+    }
+    return done.thenApply(_ -> false);
+  }
+
+  private <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, replica.background());
+  }
+}

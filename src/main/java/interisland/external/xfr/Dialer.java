@@ -1,0 +1,26 @@
+package interisland.external.xfr;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Sends DNS messages to ordinary servers. Any thread may call, no call blocks, and every future
+ * ends, with an {@link java.io.IOException} if the server is silent.
+ */
+public interface Dialer {
+  /** A message ID that cannot be guessed. */
+  int newId();
+
+  /**
+   * Gives the reply over UDP that has the request's ID.
+   *
+   * @param asServer whether to send from the address that this node serves DNS on
+   */
+  CompletableFuture<byte[]> overUdp(InetSocketAddress server, byte[] request, boolean asServer);
+
+  /**
+   * Hands the replies over TCP to a reader, on a thread that may be kept busy, until it says true.
+   */
+  CompletableFuture<?> overTcp(InetSocketAddress server, byte[] request, Predicate<byte[]> reader);
+}

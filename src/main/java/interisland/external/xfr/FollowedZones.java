@@ -1,0 +1,241 @@
+package interisland.external.xfr;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.external.xfr.UpstreamCommand.Advance;
+import interisland.external.xfr.UpstreamCommand.Install;
+import interisland.origin.zones.Endings;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.Ledger;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a primary's copies, deltas and confirmations do to this island's zones. None of them takes a
+ * serial back without an operator's leave (P2). The state loop owns it.
+ */
+final class FollowedZones {
+  /** The large delta whose first parts the ledger has staged, as so many pieces. */
+  private record Staged(long series, int parts, int pieces) {}
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Endings endings;
+  private final Consumer<Name> infoChanged;
+
+  /** Zones that have yet to be compared whole with their primary's copy. */
+  private final MirroredTable<Name, Boolean> unchecked;
+
+  /** Zones whose next copy is taken whatever its serial. */
+  private final MirroredTable<Name, Boolean> rewound;
+
+  private final MirroredTable<Name, Staged> staged;
+
+  FollowedZones(
+      Replica replica,
+      Ledger ledger,
+      Consumer<Name> infoChanged,
+      ByteWriter uncheckedPrefix,
+      ByteWriter rewoundPrefix,
+      ByteWriter stagedPrefix) {
+    this.replica = replica;
+    this.ledger = ledger;
+    this.infoChanged = infoChanged;
+    endings = new Endings(replica, ledger);
+    unchecked = new MirroredTable<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
+    rewound = new MirroredTable<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
+    staged = new MirroredTable<>(replica.store(), stagedPrefix, Name.class, Staged.class);
+  }
+
+  void reload() {
+    unchecked.reload();
+    rewound.reload();
+    staged.reload();
+  }
+
+  /** The island's own whole zone at an apex. */
+  @Nullable Zone get(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    return zone != null && zone.whole() && zone.info().origin().equals(replica.island())
+        ? zone
+        : null;
+  }
+
+  /** The zone, if it is known to be a version of its primary's. Any thread may call. */
+  @Nullable Zone checked(Name apex, Zones zones) {
+    Zone held = unchecked.get(apex) != null ? null : zones.get(apex);
+    // A zone may have been added by other means while the first copy was awaited.
+    return held != null && held.whole() && held.info().confirmedAt() >= 0 ? held : null;
+  }
+
+  boolean isOtherwiseHeld(Name apex) {
+    return get(apex) == null && replica.zones().snapshot().get(apex) != null;
+  }
+
+  boolean isRewound(Name apex) {
+    return rewound.get(apex) != null;
+  }
+
+  /** Puts a zone that is here already under a source, in place of the old one if any. */
+  void attach(Source source, @Nullable Source old) {
+    Zone zone = get(source.apex());
+    if (zone != null) {
+      if (old == null
+          || !old.primary().socket().equals(source.primary().socket())
+          || !Objects.equals(old.member(), source.member())) {
+        unchecked.put(source.apex(), true);
+      }
+      setInfo(
+          source, old == null ? replica.time() : zone.info().confirmedAt(), zone.info().behind());
+    }
+  }
+
+  void detach(Name apex, boolean drop) {
+    Zone zone = get(apex);
+    if (zone != null && drop) {
+      endings.end(zone);
+    } else if (zone != null && zone.info().behind()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "no primary has confirmed %s since the restore, so clients may have seen a later serial. Accept that with `interisland rewind %1$s`, or give --drop"
+              .formatted(apex));
+    } else if (zone != null) {
+      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
+    }
+    settle(apex);
+  }
+
+  /** Why a zone that is not here may not begin with this copy, or null if it may. */
+  @Nullable String objection(Zone copy) {
+    Name apex = copy.apex();
+    int serial = Serials.of(requireNonNull(copy.soa()));
+    int last = endings.lastSerial(apex).orElse(serial);
+    if (isRewound(apex)) {
+      return null;
+    }
+    if (!Serials.isAtLeast(serial, last)) {
+      return RefreshFailure.older(serial, last);
+    }
+    return endings.differs(copy) ? RefreshFailure.DIFFERENT : null;
+  }
+
+  /** Takes a zone's first copy, or one that is rewound. */
+  void install(Install install) {
+    Source source = install.source();
+    Name apex = source.apex();
+    Zone old = get(apex);
+    ZoneEditor.Builder builder = replica.zones().newBuilder(apex);
+    install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
+    Zone built = builder.finish();
+    if (old == null ? objection(built) != null : !isRewound(apex)) {
+      throw overtaken();
+    }
+    if (old != null) {
+      endings.end(old);
+    }
+    endings.begin(
+        built, new ZoneInfo(replica.island(), source.staleAfterMs(), install.confirmedAt(), false));
+    settle(apex);
+  }
+
+  /** Returns the serial that the zone has reached. */
+  int advance(Advance advance) {
+    return commit(advance, following(advance, ledger::draft));
+  }
+
+  int advance(UpstreamCommand.Part part) {
+    Name apex = part.advance().source().apex();
+    Draft draft = following(part.advance(), part.index() == 0 ? ledger::draft : ledger::resume);
+    if (part.index() > 0
+        && !new Staged(part.series(), part.index(), draft.pieces()).equals(staged.get(apex))) {
+      throw overtaken();
+    }
+    if (part.last()) {
+      return commit(part.advance(), draft);
+    }
+    Delta delta = Delta.read(new ByteReader(part.advance().deltas()));
+    draft.applyPiece(delta.deletes(), delta.adds());
+    ledger.stage(draft);
+    staged.put(apex, new Staged(part.series(), part.index() + 1, draft.pieces()));
+    return Serials.of(draft.soa());
+  }
+
+  private Draft following(Advance advance, Function<Name, Draft> drafting) {
+    Zone zone = get(advance.source().apex());
+    if (zone == null || Serials.of(requireNonNull(zone.soa())) != advance.serial()) {
+      throw overtaken();
+    }
+    return drafting.apply(zone.apex());
+  }
+
+  private int commit(Advance advance, Draft draft) {
+    Name apex = advance.source().apex();
+    for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
+      draft.apply(Delta.read(in));
+    }
+    ledger.commit(draft);
+    if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
+      setInfo(advance.source(), advance.confirmedAt(), false);
+    }
+    settle(apex);
+    return Serials.of(draft.soa());
+  }
+
+  /** The primary has the zone's serial, so a zone that a restore withheld is shown. */
+  void confirm(Source source, long at) {
+    setInfo(source, at, false);
+  }
+
+  void takeAnySerial(Name apex) {
+    unchecked.put(apex, true);
+    rewound.put(apex, true);
+  }
+
+  /** Shows a zone that a restore withheld. Returns whether there was one. */
+  boolean showUnconfirmed(Name apex) {
+    Zone zone = get(apex);
+    if (zone == null || !zone.info().behind()) {
+      return false;
+    }
+    setInfo(apex, zone.info().withWithheld(false));
+    return true;
+  }
+
+  static Refusal overtaken() {
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE, "the zone or its primary changed during the transfer");
+  }
+
+  private void settle(Name apex) {
+    unchecked.put(apex, null);
+    rewound.put(apex, null);
+    if (staged.get(apex) != null) {
+      staged.put(apex, null);
+      ledger.unstage(apex);
+    }
+  }
+
+  private void setInfo(Source source, long confirmedAt, boolean behind) {
+    setInfo(
+        source.apex(), new ZoneInfo(replica.island(), source.staleAfterMs(), confirmedAt, behind));
+  }
+
+  private void setInfo(Name apex, ZoneInfo info) {
+    replica.zones().setInfo(apex, info);
+    infoChanged.accept(apex);
+  }
+}

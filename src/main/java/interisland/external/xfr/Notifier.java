@@ -1,0 +1,157 @@
+package interisland.external.xfr;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.replication.feed.Feeds;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Opcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * Sends NOTIFY to secondaries once a change may be shown. Every node does, since a secondary heeds
+ * only the nodes that it transfers from. The state loop owns it.
+ */
+public final class Notifier {
+  private static final Logger LOG = LoggerFactory.getLogger(Notifier.class);
+
+  /** Changes within this time share a NOTIFY. */
+  private static final long PAUSE_MS = 200;
+
+  private static final int AT_ONCE_A_SECONDARY = 8;
+  private static final int MAX_ATTEMPTS = 10;
+  private static final long LONGEST_RETRY_MS = 60_000;
+
+  private final Replica replica;
+  private final Upstream upstream;
+  private final Views views;
+  private final DnsClient client;
+  private final Map<Secondary, Agenda> agendas = new LinkedHashMap<>();
+  private Set<Name> changed = new LinkedHashSet<>();
+  private long reloads;
+
+  /** Make it once the log runs. */
+  public Notifier(Replica replica, Upstream upstream, Views views, DnsClient client) {
+    this.replica = replica;
+    this.upstream = upstream;
+    this.views = views;
+    this.client = client;
+  }
+
+  /** Starts to follow changes to the zones. */
+  public void start(Ledger ledger, Feeds feeds) {
+    feeds.listen(
+        new Feeds.Listener() {
+          @Override
+          public void zoneChanged(Name apex) {
+            changed(apex);
+          }
+        });
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Ledger.Owners owners) {
+            changed(apex);
+          }
+
+          @Override
+          public void replaced(Name apex) {
+            changed(apex);
+          }
+        });
+    replica.loop().repeat(PAUSE_MS, this::tick);
+  }
+
+  /** The zone has a new serial, or may be shown again. */
+  private void changed(Name apex) {
+    if (!agendas.isEmpty()) {
+      changed.add(apex);
+    }
+  }
+
+  private void tick() {
+    List<Secondary> listed = List.copyOf(upstream.secondaries());
+    for (Secondary known : List.copyOf(agendas.keySet())) {
+      if (!listed.contains(known) || reloads != upstream.reloads()) {
+        Objects.requireNonNull(agendas.remove(known)).close();
+      }
+    }
+    reloads = upstream.reloads();
+    Set<Name> zones = changed;
+    changed = new LinkedHashSet<>();
+    for (Secondary secondary : listed) {
+      Agenda agenda = agendas.computeIfAbsent(secondary, this::begin);
+      zones.forEach(apex -> add(agenda, secondary, apex, Agenda.AT_ONCE));
+      agenda.run();
+    }
+  }
+
+  /** What changed while this node was not listening is unknown, so it starts with every zone. */
+  private Agenda begin(Secondary secondary) {
+    Agenda agenda =
+        new Agenda(
+            replica, AT_ONCE_A_SECONDARY, (apex, failures) -> send(secondary, apex, failures));
+    long now = replica.clock().now();
+    replica.zones().snapshot().all().forEach(zone -> add(agenda, secondary, zone.apex(), now));
+    return agenda;
+  }
+
+  private static void add(Agenda agenda, Secondary secondary, Name apex, long at) {
+    if (ZonePattern.anyMatches(secondary.zones(), apex)) {
+      agenda.add(apex, at);
+    }
+  }
+
+  private CompletableFuture<Agenda.Next> send(Secondary secondary, Name apex, int failures) {
+    return views
+        .readAtLeast(views.latest().position())
+        .thenCompose(view -> send(secondary, view.zones().get(apex)))
+        .handleAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                return Agenda.Next.NEVER;
+              }
+              LOG.debug(
+                  "NOTIFY of {} to {} failed: {}",
+                  apex,
+                  secondary.server(),
+                  DnsClient.explain(failure));
+              // A refusal is a reply: that secondary does not follow this zone from this node.
+              boolean replied =
+                  DnsClient.cause(failure) instanceof Refusal refusal
+                      && refusal.reason() == Refusal.Reason.INVALID;
+              return replied || failures + 1 >= MAX_ATTEMPTS
+                  ? Agenda.Next.NEVER
+                  : new Agenda.Next(LONGEST_RETRY_MS, true);
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<?> send(Secondary secondary, @Nullable Zone zone) {
+    if (zone == null || !zone.whole() || zone.info().withheld()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    Message notify = client.newQuery(zone.apex(), Type.SOA);
+    notify.getHeader().setOpcode(Opcode.NOTIFY);
+    notify.getHeader().setFlag(Flags.AA);
+    notify.addRecord(Objects.requireNonNull(zone.soa()).toDnsjava(), Section.ANSWER);
+    return client.ask(secondary.server(), notify);
+  }
+}

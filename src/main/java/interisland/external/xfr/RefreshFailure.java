@@ -1,0 +1,25 @@
+package interisland.external.xfr;
+
+/** Why a zone could not be brought up to date. */
+public record RefreshFailure(Kind kind, String cause) {
+  static final String DIFFERENT =
+      "its records differ from ours at the same serial. Raise the serial there, or take them with `interisland rewind`";
+
+  static String older(int theirs, int ours) {
+    return "its serial, %s, is not newer than ours, %s. Raise it there, or take it with `interisland rewind`"
+        .formatted(Integer.toUnsignedString(theirs), Integer.toUnsignedString(ours));
+  }
+
+  /** Each has an alarm. */
+  public enum Kind {
+    UNREACHABLE("primary-unreachable"),
+    BEHIND("primary-behind"),
+    FAILED("transfer-failed");
+
+    final String alarm;
+
+    Kind(String alarm) {
+      this.alarm = alarm;
+    }
+  }
+}

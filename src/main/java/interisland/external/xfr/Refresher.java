@@ -1,0 +1,236 @@
+package interisland.external.xfr;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.access.Notifications;
+import interisland.dns.access.TsigKey;
+import interisland.external.xfr.UpstreamCommand.Confirmed;
+import interisland.external.xfr.UpstreamCommand.Failed;
+import interisland.external.xfr.UpstreamCommand.Notified;
+import interisland.external.xfr.UpstreamCommand.Report;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps followed zones current. The leader checks each by its SOA's timers and on NOTIFY; any node
+ * takes a NOTIFY. Timers are not replicated, so a new leader checks everything. The state loop owns
+ * it.
+ */
+public final class Refresher implements Notifications {
+  private static final long TICK_MS = 100;
+  private static final int CHECKS_A_PRIMARY = 8;
+
+  /** Confirmations wait this long for others to share their log entry. */
+  private static final long REPORT_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int ZONES_A_COMMAND = 500;
+  private static final long LEAST_TIMER_MS = 1000;
+  private static final long RETRY_WITHOUT_SOA_MS = 60_000;
+  private static final int REFRESH_FROM_END = 16;
+  private static final int RETRY_FROM_END = 12;
+
+  private final Replica replica;
+  private final Upstream upstream;
+  private final Map<String, Agenda> agendas = new TreeMap<>();
+
+  /** The newest outcome of each zone that is still to be reported: a Confirmed or a Failed. */
+  private final SequencedMap<Name, Object> unreported = new LinkedHashMap<>();
+
+  private final SequencedSet<Name> notified = new LinkedHashSet<>();
+  private final LeaderTask reporting;
+  private @Nullable DnsClient client;
+
+  /** The state's count of reloads when this node began to lead, or -1. */
+  private long leadingSince = -1;
+
+  private long reportedAt;
+  private boolean passing;
+
+  public Refresher(Replica replica, Upstream upstream) {
+    this.replica = replica;
+    this.upstream = upstream;
+    reporting = new LeaderTask(replica, this::nextReport);
+    upstream.onDue(source -> schedule(source, Agenda.AT_ONCE));
+  }
+
+  /** Call it once the log runs. */
+  public void start(DnsClient dnsClient) {
+    client = dnsClient;
+    reportedAt = replica.loop().nanos();
+    replica.loop().repeat(TICK_MS, this::tick);
+  }
+
+  @Override
+  public Optional<TsigKey> key(Name apex) {
+    return Optional.ofNullable(upstream.source(apex)).flatMap(source -> source.primary().tsig());
+  }
+
+  @Override
+  public void take(Name apex, InetAddress sender) {
+    Source source = upstream.source(apex);
+    if (source == null) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " follows no primary here");
+    }
+    if (!source.primary().socket().getAddress().equals(sender)) {
+      throw new Refusal(Refusal.Reason.FORBIDDEN, "only the primary of " + apex + " may notify");
+    }
+    replica
+        .loop()
+        .execute(
+            () -> {
+              if (leadingSince < 0) {
+                notified.add(apex);
+              } else {
+                upstream.makeDue(apex);
+              }
+            });
+  }
+
+  private void tick() {
+    long wanted = replica.log().role() == ReplicatedLog.Role.LEADER ? upstream.reloads() : -1;
+    if (wanted != leadingSince) {
+      leadingSince = wanted;
+      agendas.values().forEach(Agenda::close);
+      agendas.clear();
+      unreported.clear();
+      long now = replica.clock().now();
+      if (leadingSince >= 0) {
+        upstream.sources().forEach(source -> schedule(source, now));
+      }
+    }
+    passOn();
+    List.copyOf(agendas.values()).forEach(Agenda::run);
+    reporting.lead();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // what failed is passed on again
+  private void passOn() {
+    if (passing || notified.isEmpty()) {
+      return;
+    }
+    List<Name> zones = notified.stream().limit(ZONES_A_COMMAND).toList();
+    zones.forEach(notified::remove);
+    passing = true;
+    replica
+        .propose(new Notified(zones))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              passing = false;
+              if (failure != null) {
+                notified.addAll(zones);
+              }
+            },
+            replica.loop());
+  }
+
+  /** Each primary has its own agenda, so that a silent one holds up no other. */
+  private void schedule(Source source, long at) {
+    if (leadingSince >= 0) {
+      agendas
+          .computeIfAbsent(
+              source.primary().toString(),
+              primary -> new Agenda(replica, CHECKS_A_PRIMARY, (apex, _) -> check(primary, apex)))
+          .add(source.apex(), at);
+    }
+  }
+
+  private CompletableFuture<Agenda.Next> check(String primary, Name apex) {
+    Source source = upstream.source(apex);
+    if (source == null || !source.primary().toString().equals(primary)) {
+      return CompletableFuture.completedFuture(Agenda.Next.NEVER);
+    }
+    Rr held = standing(source).soa();
+    Check check = new Check(replica, upstream, Objects.requireNonNull(client), source);
+    return CompletableFuture.completedFuture(check)
+        .thenCompose(_ -> check.run(held))
+        .handleAsync(
+            (confirmed, failure) -> {
+              if (!source.equals(upstream.source(apex))) {
+                return Agenda.Next.NEVER;
+              }
+              if (failure != null) {
+                note(source, failure, check.beganAt);
+                return new Agenda.Next(timer(source, RETRY_FROM_END), true);
+              }
+              if (confirmed && held != null) {
+                unreported.put(apex, new Confirmed(apex, Serials.of(held), check.beganAt));
+              } else {
+                unreported.remove(apex);
+              }
+              return new Agenda.Next(timer(source, REFRESH_FROM_END), false);
+            },
+            replica.loop());
+  }
+
+  private void note(Source source, Throwable failure, long at) {
+    Throwable cause = DnsClient.cause(failure);
+    // Our own log's trouble is not the primary's.
+    if (cause instanceof Refusal refusal && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+      return;
+    }
+    RefreshFailure.Kind kind =
+        switch (cause) {
+          case IOException _ -> RefreshFailure.Kind.UNREACHABLE;
+          case Check.Behind _ -> RefreshFailure.Kind.BEHIND;
+          default -> RefreshFailure.Kind.FAILED;
+        };
+    RefreshFailure trouble = new RefreshFailure(kind, DnsClient.explain(cause));
+    if (!trouble.equals(standing(source).trouble())) {
+      unreported.put(source.apex(), new Failed(source.apex(), trouble, at));
+    }
+  }
+
+  /** One of the SOA's timers, cut short if the zone would otherwise go stale between checks. */
+  private long timer(Source source, int fromEnd) {
+    Rr soa = standing(source).soa();
+    long timerMs =
+        soa == null
+            ? RETRY_WITHOUT_SOA_MS
+            : 1000
+                * Integer.toUnsignedLong(
+                    ByteBuffer.wrap(soa.data()).getInt(soa.data().length - fromEnd));
+    return Math.max(LEAST_TIMER_MS, Math.min(timerMs, source.staleAfterMs() / 4));
+  }
+
+  private Upstream.Standing standing(Source source) {
+    return upstream.standing(source, replica.zones().snapshot());
+  }
+
+  private @Nullable Report nextReport() {
+    long now = replica.loop().nanos();
+    if (unreported.isEmpty()
+        || (unreported.size() < ZONES_A_COMMAND && now - reportedAt < REPORT_PAUSE_NANOS)) {
+      return null;
+    }
+    reportedAt = now;
+    Report report = new Report(new ArrayList<>(), new ArrayList<>());
+    for (int i = 0; i < ZONES_A_COMMAND && !unreported.isEmpty(); i++) {
+      Object outcome = unreported.pollFirstEntry().getValue();
+      if (outcome instanceof Confirmed confirmed) {
+        report.confirmed().add(confirmed);
+      } else {
+        report.failed().add((Failed) outcome);
+      }
+    }
+    return report;
+  }
+}

@@ -1,0 +1,7 @@
+package interisland.external.xfr;
+
+import interisland.dns.ZonePattern;
+import java.util.List;
+
+/** An ordinary server that is sent NOTIFY when one of these zones changes. */
+public record Secondary(Server server, List<ZonePattern> zones) {}

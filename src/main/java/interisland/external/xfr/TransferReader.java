@@ -1,0 +1,180 @@
+package interisland.external.xfr;
+
+import static interisland.external.xfr.DnsClient.unsound;
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.Strays;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import interisland.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * Reads the replies to one AXFR or IXFR, on one thread at a time. Nothing comes out of it unless
+ * the stream ended as it must, with the SOA that it began with.
+ */
+final class TransferReader {
+  static final long MAX_WHOLE_BYTES = 4L << 30;
+
+  /** Deltas wait on the heap. Past this, the whole zone is taken instead. */
+  static final long MAX_DELTA_BYTES = 256L << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TransferReader.class);
+  private static final int RECORD_OVERHEAD_BYTES = 16;
+  private static final int HEAP_OVERHEAD_BYTES = 100;
+
+  /** What a transfer brought. */
+  sealed interface Result {}
+
+  /** The primary has nothing newer than the serial that was asked from. */
+  record NothingNewer(int serial) implements Result {}
+
+  record Whole(Zone zone) implements Result {}
+
+  /** They lead on, without a hole, from the serial that was asked from. */
+  record Deltas(List<Delta> deltas) implements Result {}
+
+  private final Name apex;
+  private final OptionalInt from;
+  private final List<Delta> deltas = new ArrayList<>();
+  private final Strays strays = new Strays();
+  private @Nullable Rr opening;
+  private @Nullable ZoneBuilder builder;
+
+  /** Non-null while a delta's deletions are read. */
+  private @Nullable List<Rr> deletes;
+
+  private @Nullable Result result;
+  private long bytes;
+
+  /** {@code from} is an IXFR's serial, and empty for an AXFR. */
+  TransferReader(Name apex, OptionalInt from) {
+    this.apex = apex;
+    this.from = from;
+  }
+
+  /** Returns whether the transfer is complete. */
+  boolean read(Message reply) {
+    List<org.xbill.DNS.Record> records = reply.getSection(Section.ANSWER);
+    if (reply.getRcode() != Rcode.NOERROR || (opening == null && records.isEmpty())) {
+      throw unsound("it does not transfer this zone");
+    }
+    for (org.xbill.DNS.Record record : records) {
+      if (record.getDClass() != DClass.IN) {
+        throw unsound(record.getName() + " has a record that is not of class IN");
+      }
+      // Whatever follows an opening SOA that is not newer is of no use.
+      if (result instanceof NothingNewer) {
+        break;
+      }
+      Rr read = Rr.of(record);
+      if (opening == null || read.owner().isWithin(apex)) {
+        // A TTL with its top bit set counts as zero (RFC 2181, 8).
+        read(read.ttl() < 0 ? new Rr(read.owner(), read.type(), 0, read.data()) : read);
+      } else {
+        strays.add("the transfer", read, apex);
+      }
+    }
+    if (result != null) {
+      strays.warning().ifPresent(LOG::warn);
+    }
+    return result != null;
+  }
+
+  Result result() {
+    return requireNonNull(result);
+  }
+
+  private void read(Rr record) {
+    boolean isSoa = record.type() == Type.SOA;
+    if (isSoa) {
+      ZoneRules.checkSoa(apex, record);
+    }
+    if (result != null) {
+      throw unsound("records follow the closing SOA");
+    } else if (opening == null) {
+      open(record, isSoa);
+    } else if (builder != null
+        || (deletes == null && deltas.isEmpty() && !(isSoa && from.isPresent()))) {
+      readWhole(opening, record, isSoa);
+    } else if (isSoa) {
+      turn(opening, record);
+    } else {
+      count(record, HEAP_OVERHEAD_BYTES, MAX_DELTA_BYTES);
+      (deletes != null ? deletes : deltas.getLast().adds()).add(record);
+    }
+  }
+
+  private void open(Rr record, boolean isSoa) {
+    if (!isSoa) {
+      throw unsound("the transfer does not start with an SOA");
+    }
+    opening = record;
+    if (from.isPresent() && !Serials.isNewer(Serials.of(record), from.getAsInt())) {
+      result = new NothingNewer(Serials.of(record));
+    }
+  }
+
+  private void readWhole(Rr soa, Rr record, boolean isSoa) {
+    if (builder == null) {
+      builder = ZoneBuilder.admitting(apex);
+      builder.add(soa);
+    }
+    if (!isSoa) {
+      count(record, RECORD_OVERHEAD_BYTES, MAX_WHOLE_BYTES);
+      builder.add(record);
+    } else if (record.sameData(soa)) {
+      result = new Whole(builder.finish());
+    } else {
+      throw unsound(
+          "the transfer opened at serial %s and closed at %s"
+              .formatted(serial(soa), serial(record)));
+    }
+  }
+
+  /** An SOA ends a delta's deletions, starts the next delta, or closes the transfer. */
+  private void turn(Rr newest, Rr soa) {
+    count(soa, HEAP_OVERHEAD_BYTES, MAX_DELTA_BYTES);
+    if (deletes != null) {
+      deltas.add(new Delta(soa, deletes, new ArrayList<>()));
+      deletes = null;
+      return;
+    }
+    int reached = deltas.isEmpty() ? from.orElseThrow() : deltas.getLast().serial();
+    if (Serials.of(soa) != reached) {
+      throw unsound(
+          "its history has a hole between serials %s and %s"
+              .formatted(Integer.toUnsignedString(reached), serial(soa)));
+    } else if (reached == Serials.of(newest)) {
+      result = new Deltas(deltas);
+    } else {
+      deletes = new ArrayList<>();
+    }
+  }
+
+  private void count(Rr record, int overhead, long limit) {
+    bytes += record.owner().length() + record.data().length + overhead;
+    if (bytes > limit) {
+      throw new Refusal(Refusal.Reason.TOO_LARGE, "the transfer is over " + (limit >> 20) + " MiB");
+    }
+  }
+
+  private static String serial(Rr soa) {
+    return Integer.toUnsignedString(Serials.of(soa));
+  }
+}

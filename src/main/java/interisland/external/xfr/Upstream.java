@@ -1,0 +1,350 @@
+package interisland.external.xfr;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.external.xfr.UpstreamCommand.AddSecondary;
+import interisland.external.xfr.UpstreamCommand.Advance;
+import interisland.external.xfr.UpstreamCommand.Catalogued;
+import interisland.external.xfr.UpstreamCommand.Confirmed;
+import interisland.external.xfr.UpstreamCommand.Enrol;
+import interisland.external.xfr.UpstreamCommand.Failed;
+import interisland.external.xfr.UpstreamCommand.Follow;
+import interisland.external.xfr.UpstreamCommand.Install;
+import interisland.external.xfr.UpstreamCommand.Notified;
+import interisland.external.xfr.UpstreamCommand.RemoveSecondary;
+import interisland.external.xfr.UpstreamCommand.Report;
+import interisland.external.xfr.UpstreamCommand.Unfollow;
+import interisland.federation.Federation;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated side of an island's dealings with ordinary servers: which zones follow which
+ * primary, and which secondaries hear of changes. The state loop owns it.
+ */
+public final class Upstream implements StateModule<UpstreamCommand> {
+  public static final int MAX_SOURCES = 1_000_000;
+
+  /**
+   * How a source stands.
+   *
+   * @param soa null until it has been copied whole from this primary
+   */
+  public record Standing(
+      Source source, @Nullable Rr soa, long confirmedAt, @Nullable RefreshFailure trouble) {}
+
+  private final Replica replica;
+
+  private final Supplier<Federation> federation;
+  private final MirroredTable<Name, Source> sources;
+
+  final FollowedZones zones;
+  private final Catalogs catalogs;
+  private final Secondaries secondaries;
+  private final Troubles troubles;
+
+  private int sourceCount;
+  private Consumer<Source> due = _ -> {};
+
+  /** Rises each time that the state is replaced. */
+  private long reloads;
+
+  /** {@code infoChanged} hears when a zone's age or bound changes. */
+  public Upstream(
+      Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
+    this.replica = replica;
+
+    this.federation = federation;
+
+    Store store = replica.store();
+    sources = new MirroredTable<>(store, keyspace().key(0), Name.class, Source.class);
+    zones =
+        new FollowedZones(
+            replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5), keyspace().key(6));
+    catalogs = new Catalogs(replica, keyspace().key(2));
+    secondaries = new Secondaries(store, keyspace().key(3));
+    troubles = new Troubles(replica, keyspace().key(4));
+  }
+
+  /**
+   * Whether the zone is copied from a primary, and so takes no changes here. Any thread may call.
+   */
+  public boolean follows(Name apex) {
+    Source source = sources.get(apex);
+    return source != null && !source.catalog();
+  }
+
+  /** Any thread may call. */
+  @Nullable Source source(Name apex) {
+    return sources.get(apex);
+  }
+
+  public Collection<Source> sources() {
+    return sources.all().values();
+  }
+
+  public Collection<Secondary> secondaries() {
+    return secondaries.all();
+  }
+
+  /** Any thread may call, with a snapshot of the zones. */
+  public Standing standing(Source source, Zones snapshot) {
+    Name apex = source.apex();
+    Catalogs.Catalog catalog = catalogs.get(apex);
+    Zone zone = source.catalog() ? null : zones.checked(apex, snapshot);
+    return catalog != null
+        ? new Standing(source, catalog.soa(), catalog.confirmedAt(), troubles.of(apex))
+        : new Standing(
+            source,
+            zone == null ? null : zone.soa(),
+            zone == null ? 0 : zone.info().confirmedAt(),
+            troubles.of(apex));
+  }
+
+  /** The listener hears of each source that should be checked at once. */
+  void onDue(Consumer<Source> listener) {
+    due = listener;
+  }
+
+  void makeDue(Name apex) {
+    Source source = sources.get(apex);
+    if (source != null) {
+      due.accept(source);
+    }
+  }
+
+  long reloads() {
+    return reloads;
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.UPSTREAM;
+  }
+
+  @Override
+  public Class<UpstreamCommand> commands() {
+    return UpstreamCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    sources.reload();
+    zones.reload();
+    catalogs.reload();
+    secondaries.reload();
+    troubles.reload();
+    sourceCount = sources.all().size();
+    reloads++;
+  }
+
+  @Override
+  public Object apply(UpstreamCommand command) {
+    switch (command) {
+      case Follow follow -> {
+        requireUncatalogued(follow.source().apex());
+        follow(follow.source());
+      }
+      case Unfollow unfollow -> {
+        requireUncatalogued(unfollow.apex());
+        unfollow(unfollow.apex(), unfollow.drop());
+      }
+      case UpstreamCommand.Rewind rewind -> {
+        return rewind(rewind.zones());
+      }
+      case AddSecondary add -> secondaries.add(add.secondary());
+      case RemoveSecondary remove -> secondaries.remove(remove.address());
+      case Notified notified -> notified.zones().forEach(this::makeDue);
+      case Install install -> install(install);
+      case Advance advance -> advance(advance, () -> zones.advance(advance));
+      case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
+      case Enrol enrol -> enrol(enrol);
+      case Catalogued done -> {
+        requireCurrent(done.catalog());
+        catalogs.put(done.catalog().apex(), done.soa(), done.confirmedAt(), done.ignored());
+        troubles.set(done.catalog(), null);
+      }
+      case Report report -> {
+        report.confirmed().forEach(this::confirm);
+        report.failed().forEach(this::fail);
+      }
+    }
+    return List.of();
+  }
+
+  private void follow(Source source) {
+    Name apex = source.apex();
+    Source old = sources.get(apex);
+
+    if (!source.catalog()) {
+      federation.get().requireOrigin(apex, replica.island());
+    }
+    if ((old != null && old.catalog() != source.catalog())
+        || (!source.catalog() && zones.isOtherwiseHeld(apex))) {
+      throw new Refusal(Refusal.Reason.CONFLICT, apex + " is in other use here; remove that first");
+    }
+    if (old == null && sourceCount >= MAX_SOURCES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY, "an island follows at most " + MAX_SOURCES + " zones");
+    }
+    sources.put(apex, source);
+    sourceCount += old == null ? 1 : 0;
+    catalogs.forget(apex);
+    troubles.set(source, null);
+    if (!source.catalog()) {
+      zones.attach(source, old);
+    }
+    due.accept(source);
+  }
+
+  private void unfollow(Name apex, boolean drop) {
+    Source old = sources.get(apex);
+    if (old == null) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " follows no primary here");
+    }
+    if (!old.catalog()) {
+      zones.detach(apex, drop);
+    }
+    sources.put(apex, null);
+    sourceCount--;
+    catalogs.forget(apex);
+    troubles.set(old, null);
+  }
+
+  private List<Name> rewind(List<ZonePattern> patterns) {
+    List<Name> rewound = new ArrayList<>();
+    for (Source source : sources()) {
+      Name apex = source.apex();
+      if (!ZonePattern.anyMatches(patterns, apex)) {
+        continue;
+      }
+      RefreshFailure trouble = troubles.of(apex);
+      if (trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND) {
+        if (source.catalog()) {
+          catalogs.forget(apex);
+        } else {
+          zones.takeAnySerial(apex);
+        }
+        due.accept(source);
+        rewound.add(apex);
+      } else if (zones.showUnconfirmed(apex)) {
+        rewound.add(apex);
+      }
+    }
+    return rewound;
+  }
+
+  private void install(Install install) {
+    Source source = install.source();
+    requireCurrent(source);
+    federation.get().requireOrigin(source.apex(), replica.island());
+    if (zones.isOtherwiseHeld(source.apex())) {
+      throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
+    }
+    zones.install(install);
+    troubles.set(source, null);
+  }
+
+  private void advance(Advance advance, IntSupplier change) {
+    requireCurrent(advance.source());
+    int serial = change.getAsInt();
+    if (advance.confirmedAt() != 0) {
+      confirm(new Confirmed(advance.source().apex(), serial, advance.confirmedAt()));
+    }
+  }
+
+  /** Why a catalog may not add this zone, or null if it may. */
+  @Nullable String obstacle(Source member) {
+    try {
+      federation.get().requireOrigin(member.apex(), replica.island());
+    } catch (Refusal foreign) {
+      return foreign.getMessage();
+    }
+    Source old = sources.get(member.apex());
+    if (zones.isOtherwiseHeld(member.apex())
+        || (old != null
+            ? !old.isMemberOf(requireNonNull(member.member()).catalog())
+            : zones.get(member.apex()) != null)) {
+      return "the zone " + member.apex() + " is here already";
+    }
+    if (old == null && sourceCount >= MAX_SOURCES) {
+      return "an island follows at most " + MAX_SOURCES + " zones";
+    }
+    return null;
+  }
+
+  private void enrol(Enrol enrol) {
+    requireCurrent(enrol.catalog());
+    for (Name apex : enrol.removed()) {
+      Source member = sources.get(apex);
+      if (member != null && member.isMemberOf(enrol.catalog().apex())) {
+        unfollow(apex, true);
+      }
+    }
+    for (Source member : enrol.added()) {
+      if (obstacle(member) == null) {
+        follow(member);
+      }
+    }
+  }
+
+  private void confirm(Confirmed confirmed) {
+    Name apex = confirmed.apex();
+    Source source = sources.get(apex);
+    Standing standing = source == null ? null : standing(source, replica.zones().snapshot());
+    if (standing == null
+        || standing.soa == null
+        || Serials.of(standing.soa) != confirmed.serial()) {
+      return;
+    }
+    long at = Math.max(standing.confirmedAt, confirmed.at());
+    Catalogs.Catalog catalog = catalogs.get(apex);
+    if (catalog != null) {
+      catalogs.put(apex, catalog.soa(), at, catalog.ignored());
+    } else {
+      zones.confirm(standing.source, at);
+    }
+    troubles.set(standing.source, null);
+  }
+
+  /** A report may be overtaken by a later check that made a command of its own. */
+  private void fail(Failed failed) {
+    Source source = sources.get(failed.apex());
+    if (source != null && standing(source, replica.zones().snapshot()).confirmedAt <= failed.at()) {
+      troubles.set(source, failed.trouble());
+    }
+  }
+
+  private void requireUncatalogued(Name apex) {
+    Source source = sources.get(apex);
+    Source.Membership member = source == null ? null : source.member();
+    if (member != null && sources.get(member.catalog()) != null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          apex + " is a member of the catalog " + member.catalog() + "; change it there");
+    }
+  }
+
+  private void requireCurrent(Source source) {
+    if (!source.equals(sources.get(source.apex()))) {
+      throw FollowedZones.overtaken();
+    }
+  }
+}

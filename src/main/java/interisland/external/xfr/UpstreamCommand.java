@@ -1,0 +1,70 @@
+package interisland.external.xfr;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
+import java.util.List;
+
+/**
+ * An operator's orders, and what the leader has learnt from a primary. The latter name the source
+ * that they were made for, and are void if the operator has changed it since. Only {@link Rewind}
+ * has a result that is not empty.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface UpstreamCommand extends Command<List<Name>> {
+  /** Follows a zone or a catalog, or changes its primary, key or bound. */
+  record Follow(Source source) implements UpstreamCommand {}
+
+  /** Stops following. Unless it is dropped, the zone stays, and takes updates here. */
+  record Unfollow(Name apex, boolean drop) implements UpstreamCommand {}
+
+  /**
+   * Leave to show these zones at an older serial: that of a primary that is behind, or else that of
+   * the backup. It gives the zones that it concerns.
+   */
+  record Rewind(List<ZonePattern> zones) implements UpstreamCommand {}
+
+  record AddSecondary(Secondary secondary) implements UpstreamCommand {}
+
+  record RemoveSecondary(String address) implements UpstreamCommand {}
+
+  /** Passes to the leader the NOTIFYs that another node took. */
+  record Notified(List<Name> zones) implements UpstreamCommand {}
+
+  /** A zone's first copy, in the parts of {@link interisland.zone.delta.CopyCodec}. */
+  record Install(Source source, List<byte[]> parts, long confirmedAt) implements UpstreamCommand {}
+
+  /**
+   * Deltas, end to end, that follow a serial.
+   *
+   * @param confirmedAt 0 unless they reach the primary's serial
+   */
+  record Advance(Source source, int serial, byte[] deltas, long confirmedAt)
+      implements UpstreamCommand {}
+
+  /**
+   * One of the parts of a large delta. All but the last are staged as pieces.
+   *
+   * @param advance one delta, with the SOA of the whole and the edits of some names
+   * @param series tells these parts from those that another leader may be sending
+   */
+  record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
+
+  /** Some of a catalog's changes, removals first. */
+  record Enrol(Source catalog, List<Name> removed, List<Source> added) implements UpstreamCommand {}
+
+  /** All of a catalog's changes are made, apart from those that {@code ignored} describes. */
+  record Catalogued(Source catalog, Rr soa, long confirmedAt, String ignored)
+      implements UpstreamCommand {}
+
+  /** The checks that changed no records, many to a log entry. */
+  record Report(List<Confirmed> confirmed, List<Failed> failed) implements UpstreamCommand {}
+
+  /** The primary had this serial at this mission time. */
+  record Confirmed(Name apex, int serial, long at) {}
+
+  /** A check that began at this mission time failed. */
+  record Failed(Name apex, RefreshFailure trouble, long at) {}
+}

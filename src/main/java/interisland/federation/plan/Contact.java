@@ -1,0 +1,119 @@
+package interisland.federation.plan;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A one-way chance to send. Times are the sender's, in mission milliseconds.
+ *
+ * @param everyMs the period at which it repeats, or 0
+ * @param delayMs the light time at its first start
+ * @param endDelayMs the light time at its end; between them it changes evenly, in every repeat
+ * @param untilMs no repeat starts at or after this time; {@link #FOR_EVER} if they never stop
+ */
+public record Contact(
+    String from,
+    String to,
+    long startMs,
+    long endMs,
+    long everyMs,
+    long bitsPerSecond,
+    long delayMs,
+    long endDelayMs,
+    long untilMs) {
+  public static final long FOR_EVER = Long.MAX_VALUE;
+  public static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
+
+  // Within these, no sum of times along a route can overflow.
+  private static final long LAST_MS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
+  private static final long MAX_EVERY_MS = Duration.ofDays(300 * 366).toMillis();
+  private static final long MAX_DELAY_MS = Duration.ofDays(366).toMillis();
+
+  /** A contact whose repeats, if it has any, never stop. */
+  public Contact(
+      String from,
+      String to,
+      long startMs,
+      long endMs,
+      long everyMs,
+      long bitsPerSecond,
+      long delayMs,
+      long endDelayMs) {
+    this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, FOR_EVER);
+  }
+
+  /** Why no plan may hold it, or nothing. Every contact from outside must pass this. */
+  public Optional<String> fault() {
+    if (from.equals(to)) {
+      return Optional.of("it must join two parties");
+    }
+    if (startMs < 0
+        || endMs <= startMs
+        || endMs > LAST_MS
+        || untilMs < 0
+        || (untilMs > LAST_MS && untilMs != FOR_EVER)) {
+      return Optional.of("it must end after it starts, within the years 1970 to 9999");
+    }
+    if (everyMs < 0 || everyMs > MAX_EVERY_MS) {
+      return Optional.of("its period must be from 0 to 300 years");
+    }
+    if (bitsPerSecond < 1 || bitsPerSecond > MAX_BITS_PER_SECOND) {
+      return Optional.of("its rate must be from 1 to 10^12 bits a second");
+    }
+    if (Math.min(delayMs, endDelayMs) < 0 || Math.max(delayMs, endDelayMs) > MAX_DELAY_MS) {
+      return Optional.of("its light time must be from 0 to 366 days");
+    }
+    return Optional.empty();
+  }
+
+  /** Its first window that ends after this time. */
+  public Optional<Window> windowAfter(long time) {
+    if (endMs <= startMs || bitsPerSecond <= 0 || (time >= endMs && everyMs <= 0)) {
+      return Optional.empty();
+    }
+    long shift = time < endMs ? 0 : ((time - endMs) / everyMs + 1) * everyMs;
+    return startMs + shift >= untilMs
+        ? Optional.empty()
+        : Optional.of(
+            new Window(
+                from, to, startMs + shift, endMs + shift, bitsPerSecond, delayMs, endDelayMs));
+  }
+
+  /** What is left of this contact around an announced blackout: up to four contacts. */
+  public List<Contact> without(long blackoutStartMs, long blackoutEndMs) {
+    Window first = windowAfter(blackoutStartMs).orElse(null);
+    if (first == null || first.startMs() >= blackoutEndMs || blackoutEndMs <= blackoutStartMs) {
+      return List.of(this);
+    }
+    List<Contact> left = new ArrayList<>();
+    if (first.startMs() > startMs) {
+      left.add(repeats(startMs, first.startMs()));
+    }
+    if (first.startMs() < blackoutStartMs) {
+      left.add(first.part(first.startMs(), blackoutStartMs));
+    }
+    Optional<Window> next = windowAfter(blackoutEndMs);
+    if (next.isPresent() && next.get().startMs() < blackoutEndMs) {
+      left.add(next.get().part(blackoutEndMs, next.get().endMs()));
+      next = windowAfter(next.get().endMs());
+    }
+    next.ifPresent(window -> left.add(repeats(window.startMs(), untilMs)));
+    return left;
+  }
+
+  private Contact repeats(long start, long until) {
+    return new Contact(
+        from,
+        to,
+        start,
+        start + endMs - startMs,
+        everyMs,
+        bitsPerSecond,
+        delayMs,
+        endDelayMs,
+        until);
+  }
+}

@@ -1,0 +1,90 @@
+package interisland.federation.plan;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The contact plan, indexed. Immutable; any thread may use it. Times are mission milliseconds. */
+public final class Plan {
+  /** A timeline holds at most this many windows, the earliest ones. */
+  public static final int MAX_TIMELINE_WINDOWS = 10_000;
+
+  private final List<Contact> contacts;
+  private final Map<String, NavigableMap<String, Direction>> outward = new HashMap<>();
+  private final Map<String, SortedSet<String>> neighbours = new HashMap<>();
+
+  public Plan(List<Contact> contacts) {
+    this.contacts = List.copyOf(contacts);
+    var byPair =
+        contacts.stream().collect(Collectors.groupingBy(each -> List.of(each.from(), each.to())));
+    for (List<Contact> group : byPair.values()) {
+      var direction = new Direction(group);
+      outward.computeIfAbsent(direction.from, _ -> new TreeMap<>()).put(direction.to, direction);
+      neighbours.computeIfAbsent(direction.from, _ -> new TreeSet<>()).add(direction.to);
+      neighbours.computeIfAbsent(direction.to, _ -> new TreeSet<>()).add(direction.from);
+    }
+  }
+
+  /** Those that the party has a contact with, in either direction, sorted by name. */
+  public List<String> neighbours(String party) {
+    return List.copyOf(neighbours.getOrDefault(party, Collections.emptySortedSet()));
+  }
+
+  /** The window that is open at this time. */
+  public Optional<Window> current(String from, String to, long time) {
+    return currentOrNext(from, to, time).filter(window -> window.isOpen(time));
+  }
+
+  /** The window that is open at this time, or else the next to open. */
+  public Optional<Window> currentOrNext(String from, String to, long time) {
+    return direction(from, to).flatMap(direction -> direction.window(time));
+  }
+
+  /** When bytes that are ready at this time would cross this one link. */
+  public Optional<Hop> carry(String from, String to, long time, long bytes) {
+    return direction(from, to).flatMap(direction -> direction.carry(time, bytes));
+  }
+
+  /** The windows of the chosen contacts that touch a period, in order of their start. */
+  public List<Window> timeline(long startMs, long endMs, Predicate<Contact> chosen) {
+    record Upcoming(Window window, Contact contact) {}
+    var queue =
+        new PriorityQueue<Upcoming>(Comparator.comparingLong(each -> each.window.startMs()));
+    BiConsumer<Contact, Long> offer =
+        (contact, after) ->
+            contact
+                .windowAfter(after)
+                .ifPresent(window -> queue.add(new Upcoming(window, contact)));
+    contacts.stream().filter(chosen).forEach(contact -> offer.accept(contact, startMs));
+    List<Window> windows = new ArrayList<>();
+    while (!queue.isEmpty() && windows.size() < MAX_TIMELINE_WINDOWS) {
+      Upcoming next = queue.remove();
+      if (next.window.startMs() < endMs) {
+        windows.add(next.window);
+        offer.accept(next.contact, next.window.endMs());
+      }
+    }
+    return windows;
+  }
+
+  Collection<Direction> leaving(String party) {
+    return outward.getOrDefault(party, Collections.emptyNavigableMap()).values();
+  }
+
+  private Optional<Direction> direction(String from, String to) {
+    return Optional.ofNullable(outward.get(from)).map(directions -> directions.get(to));
+  }
+}

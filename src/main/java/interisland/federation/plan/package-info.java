@@ -1,0 +1,2 @@
+/** The contact plan, and routing over it. */
+package interisland.federation.plan;

@@ -1,6 +1,0 @@
-/**
- * Whole zones between islands: signed zone lists and heartbeats, full copies and transactions, sent
- * hop by hop along a tree that follows the contact plan. {@link interisland.feed.Feeds} is the
- * entry point.
- */
-package interisland.feed;

@@ -1,2 +1,0 @@
-/** The read fence, by which no node of an island shows an older view than any has shown. */
-package interisland.fence;

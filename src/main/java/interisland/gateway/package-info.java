@@ -1,2 +1,0 @@
-/** A whole gateway, put together from its parts, with no sockets or threads. */
-package interisland.gateway;

@@ -1,2 +1,0 @@
-/** What goes wrong, as clients and operators are told of it. */
-package interisland.health;

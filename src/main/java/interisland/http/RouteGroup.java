@@ -1,7 +1,0 @@
-package interisland.http;
-
-/** Some related calls of the HTTP interface. */
-@FunctionalInterface
-public interface RouteGroup {
-  void addTo(Router router);
-}

@@ -1,2 +1,0 @@
-/** The one commit path of whole zones, with their heads and history. */
-package interisland.ledger;

@@ -1,5 +1,0 @@
-/**
- * Parcels from one custodian to the next: routing by the contact plan, paced BPv7 bundles, erasure
- * coding, and selective repair. Start at {@link interisland.link.Link}.
- */
-package interisland.link;

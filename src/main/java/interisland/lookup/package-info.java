@@ -1,2 +1,0 @@
-/** The one lookup function, and its results as DNS messages and as records. */
-package interisland.lookup;

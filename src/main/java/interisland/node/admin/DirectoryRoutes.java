@@ -1,0 +1,196 @@
+package interisland.node.admin;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Timekeeper;
+import interisland.cluster.state.Views;
+import interisland.dns.access.Right;
+import interisland.dtn.directory.Directory;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Plan;
+import interisland.federation.trust.Curves;
+import interisland.federation.trust.PartyKey;
+import interisland.node.config.Labels;
+import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedStatus;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Parties, keys and the contact plan. */
+public final class DirectoryRoutes implements RouteGroup {
+  public static final int DEFAULT_DAYS = 30;
+  public static final int DEFAULT_CONTACTS = 20;
+  private static final int MAX_DAYS = 36_500;
+
+  /** Kept history is about this many times its size on the link. */
+  private static final int HISTORY_PER_LINK_BYTE = 14;
+
+  private final Island island;
+  private final Directory directory;
+  private final Orders orders;
+
+  public DirectoryRoutes(Island island, Views views) {
+    this.island = island;
+    this.directory = island.directory();
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/v1/plan", this::outlook, "to", "bytes", "days", "limit");
+    router.get(
+        "/v1/admin/federation", admin(call -> call.json(200, orders.read(directory::federation))));
+    router.get(
+        "/v1/admin/directory", admin(call -> call.json(200, orders.read(directory::status))));
+    router.post(
+        "/v1/admin/plan",
+        order(
+            call -> new DirectoryCommand.SetPlan(body(call, true).contacts(), call.flag("local"))),
+        "local");
+    router.post(
+        "/v1/admin/parties/add",
+        order(
+            call ->
+                new DirectoryCommand.Introduce(
+                    body(call, false), call.flag("replace_keys"), call.flag("local"))),
+        "replace_keys",
+        "local");
+    router.post(
+        "/v1/admin/parties/remove",
+        order(call -> new DirectoryCommand.Remove(call.required("party"), call.flag("local"))),
+        "party",
+        "local");
+    router.post(
+        "/v1/admin/keys/rotate",
+        order(
+            _ ->
+                new DirectoryCommand.Rotate(
+                    PartyKey.generate(Curves.REAL, new SecureRandom()).privateText())));
+    router.post(
+        "/v1/admin/keys/retire",
+        order(call -> new DirectoryCommand.Retire(call.flag("force"))),
+        "force");
+    router.post(
+        "/v1/admin/clocks/accept",
+        admin(
+            call -> {
+              var _ = orders.give(new Timekeeper.Accept());
+              Instant now = Instant.ofEpochMilli(island.state().clock().now());
+              call.json(200, Map.of("time", now.toString()));
+            }));
+  }
+
+  private interface Reading {
+    DirectoryCommand command(Call call) throws IOException;
+  }
+
+  private Router.Handler order(Reading reading) {
+    return admin(
+        call -> {
+          var _ = orders.give(reading.command(call));
+          call.json(200, orders.read(directory::status));
+        });
+  }
+
+  private static Router.Handler admin(Router.Handler handler) {
+    return call -> {
+      call.grant().require(Right.ADMIN);
+      handler.handle(call);
+    };
+  }
+
+  /** Nothing with a field missing may reach the log, where it would stop every node. */
+  private static Federation body(Call call, boolean forPlan) throws IOException {
+    Federation given = call.read(Federation.class);
+    Federation federation =
+        new Federation(
+            forPlan ? List.of() : given.parties(),
+            forPlan ? given.contacts() : List.of(),
+            Objects.requireNonNullElse(given.versions(), Map.of()));
+    try {
+      for (Party party : federation.parties()) {
+        var _ =
+            List.of(
+                Labels.check(party.name()),
+                party.kind(),
+                List.copyOf(party.suffixes()),
+                List.copyOf(party.keys()));
+      }
+      federation
+          .contacts()
+          .forEach(contact -> List.of(contact.from(), contact.to()).forEach(Labels::check));
+      return new Federation(
+          federation.parties(),
+          federation.contacts(),
+          new TreeMap<>(Map.copyOf(federation.versions())));
+    } catch (NullPointerException _) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          "the body lacks a field; it has the form that GET /v1/admin/federation gives");
+    }
+  }
+
+  private void outlook(Call call) throws IOException {
+    call.requireNetworkOrToken();
+    long days =
+        call.parameter("days").isPresent() ? Math.min(call.count("days"), MAX_DAYS) : DEFAULT_DAYS;
+    long limit =
+        call.parameter("limit").isPresent()
+            ? Math.min(call.count("limit"), Plan.MAX_TIMELINE_WINDOWS)
+            : DEFAULT_CONTACTS;
+    SortedMap<String, Long> backlogs = backlogs();
+    if (call.parameter("bytes").isPresent()) {
+      backlogs.replaceAll((_, _) -> call.count("bytes"));
+    }
+    call.parameter("to")
+        .ifPresent(
+            to -> {
+              if (!backlogs.containsKey(to)) {
+                throw new Refusal(
+                    Refusal.Reason.NOT_FOUND, to + " is no other island of the federation");
+              }
+              backlogs.keySet().retainAll(Set.of(to));
+            });
+    call.json(
+        200,
+        PlanOutlook.of(
+            directory.routes(),
+            island.state().island(),
+            island.state().clock().now(),
+            Duration.ofDays(days).toMillis(),
+            (int) limit,
+            backlogs));
+  }
+
+  /** An estimate, in link bytes, of the history that each island has not acknowledged. */
+  private SortedMap<String, Long> backlogs() {
+    SortedMap<String, Long> backlogs = new TreeMap<>();
+    FeedStatus feeds = orders.read(island.feeds()::status);
+    directory.federation().parties().stream()
+        .filter(
+            party ->
+                party.kind() == Party.Kind.ISLAND && !party.name().equals(island.state().island()))
+        .forEach(party -> backlogs.put(party.name(), 0L));
+    feeds
+        .subscribers()
+        .forEach(
+            each ->
+                backlogs.merge(
+                    each.island(),
+                    Math.ceilDiv(each.backlogBytes(), HISTORY_PER_LINK_BYTE),
+                    Long::sum));
+    return backlogs;
+  }
+}

@@ -1,0 +1,114 @@
+package interisland.node.admin;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Right;
+import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedCommand;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import interisland.ticket.TicketCommand;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** An operator's orders about feeds and tickets. */
+public final class FeedRoutes implements RouteGroup {
+  private final Island island;
+  private final Orders orders;
+
+  public FeedRoutes(Island island, Views views) {
+    this.island = island;
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post(
+        "/v1/admin/subscribe", call -> choose(call, FeedCommand.Subscribe::new), "patterns");
+    router.post(
+        "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
+    router.post("/v1/admin/hide", call -> hide(call, FeedCommand.Hide::new), "patterns");
+    router.post("/v1/admin/publish", call -> hide(call, FeedCommand.Publish::new), "patterns");
+    router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
+    router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
+    router.post("/v1/admin/serve-stale", call -> aboutIsland(call, this::serveStale), "island");
+    router.post("/v1/admin/refill", this::refill, "zone");
+    router.get("/v1/admin/trace", this::trace, "zone", "serial");
+    router.get("/v1/admin/ticket-limit", this::ticketLimit);
+    router.post("/v1/admin/ticket-limit", this::setTicketLimit, "per_address", "names");
+  }
+
+  private void choose(Call call, Function<List<ZonePattern>, FeedCommand> command)
+      throws IOException {
+    List<ZonePattern> patterns = Orders.patterns(call);
+    boolean changed = orders.give(command.apply(patterns));
+    call.json(
+        200,
+        Map.of("changed", changed, "patterns", orders.read(island.feeds()::status).patterns()));
+  }
+
+  private void aboutIsland(Call call, Function<String, FeedCommand> command) throws IOException {
+    call.grant().require(Right.ADMIN);
+    call.json(200, Map.of("changed", orders.give(command.apply(call.required("island")))));
+  }
+
+  private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)
+      throws IOException {
+    boolean changed = orders.give(inFormat2(command.apply(Orders.patterns(call))));
+    call.json(
+        200, Map.of("changed", changed, "hidden", orders.read(island.feeds()::status).hidden()));
+  }
+
+  private FeedCommand serveStale(String origin) {
+    return inFormat2(new FeedCommand.ServeStale(origin));
+  }
+
+  private FeedCommand inFormat2(FeedCommand command) {
+    if (island.state().format() < 2) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
+    }
+    return command;
+  }
+
+  private void refill(Call call) throws IOException {
+    call.json(200, Map.of("changed", orders.give(new FeedCommand.Refill(Orders.zone(call)))));
+  }
+
+  private void trace(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    int serial = Orders.serial(call.required("serial"));
+    call.json(200, orders.read(() -> island.feeds().trace(apex, serial)));
+  }
+
+  private void setTicketLimit(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    boolean names = call.parameter("names").isPresent();
+    if (!names || call.parameter("per_address").isPresent()) {
+      var _ = orders.give(new TicketCommand.SetLimit(Orders.number(call, "per_address")));
+    }
+    if (names) {
+      var _ = orders.give(new TicketCommand.SetNameLimit(Orders.number(call, "names")));
+    }
+    ticketLimit(call);
+  }
+
+  private void ticketLimit(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    call.json(
+        200,
+        orders.read(
+            () ->
+                Map.of(
+                    "per_address",
+                    island.tickets().limitPerAddress(),
+                    "names",
+                    island.tickets().nameLimit(),
+                    "names_used",
+                    island.partials().names())));
+  }
+}

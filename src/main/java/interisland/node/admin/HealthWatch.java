@@ -1,0 +1,153 @@
+package interisland.node.admin;
+
+import interisland.base.health.Alarms;
+import interisland.base.health.Alarms.Alarm;
+import interisland.base.health.Conditions;
+import interisland.base.health.Health;
+import interisland.base.health.Refusal;
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.cluster.raft.ClusterStatus;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.dtn.stream.TransportStatus;
+import interisland.node.gateway.Gateway;
+import interisland.node.gateway.Island;
+import interisland.serve.http.Call;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the alarms that no core can, as they are about what does not happen, and joins every
+ * gateway's alarms into the island's health. One thread polls, and any may ask.
+ */
+public final class HealthWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthWatch.class);
+
+  /** Longer than a restart or an election takes. */
+  private static final long SETTLE_MS = 3000;
+
+  private static final long CATCH_UP_MS = 10_000;
+  private static final long HEARTBEAT_MARGIN_MS = 60_000;
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private final Gateway gateway;
+  private final String island;
+  private final String node;
+  private final Alarms alarms;
+  private final Conditions cluster;
+  private final Conditions links;
+  private final long startedMs = realMs();
+  private long answeredMs = startedMs;
+  private long ledMs = startedMs;
+
+  /** The polling thread owns it. */
+  private Health logged = new Health("", "", List.of());
+
+  public HealthWatch(Gateway gateway) {
+    this.gateway = gateway;
+    island = gateway.identity().island();
+    node = gateway.identity().self().name();
+    alarms = gateway.island().state().alarms();
+    cluster = new Conditions(alarms, 1);
+    links = new Conditions(alarms, LinkHealth.LOOKS);
+  }
+
+  public synchronized Health health() {
+    ClusterStatus status = gateway.cluster().status();
+    boolean answering = gateway.fence().mayAnswer();
+    cluster.set(judge(status, answering));
+    Map<String, List<Alarm>> byNode = new HashMap<>(status.peerAlarms());
+    byNode.put(node, alarms.active());
+    return Health.of(island, node, answering, byNode);
+  }
+
+  public void poll() {
+    alarms.secondPassed();
+    judgeLinks();
+    Health health = health();
+    for (Health.Finding found : health.alarms()) {
+      if (!found.node().equals(node)
+          && logged.alarms().stream().noneMatch(old -> old.key().equals(found.key()))) {
+        LOG.warn("{}, says {}: {}", found.key(), found.node(), found.cause());
+      }
+    }
+    if (!health.summary().equals(logged.summary())) {
+      LOG.info("{}", health.summary());
+    }
+    logged = health;
+  }
+
+  private List<Alarm> judge(ClusterStatus status, boolean answering) {
+    long now = realMs();
+    answeredMs = answering ? now : answeredMs;
+    ledMs = status.leader() != null ? now : ledMs;
+    List<ClusterStatus.Peer> down =
+        status.peers().stream()
+            .filter(peer -> status.voters().contains(peer.member()))
+            .filter(peer -> (peer.silentMs() < 0 ? now - startedMs : peer.silentMs()) > SETTLE_MS)
+            .toList();
+    List<Alarm> found = new ArrayList<>();
+    for (ClusterStatus.Peer peer : down) {
+      found.add(
+          new Alarm(
+              "gateway-down",
+              peer.member().name(),
+              "it is not heard at %s. Start it, or mend its network. If its machine is gone for good, run `interisland member replace`"
+                  .formatted(peer.member().address())));
+    }
+    int voters = status.voters().size();
+    if (!down.isEmpty() && 2 * down.size() >= voters) {
+      found.add(
+          new Alarm(
+              "no-majority",
+              island,
+              "%s hears only %d of the %d gateways, itself included, so it refuses every lookup and update. Bring the others back. If most are lost for good, see `interisland salvage` in docs/runbooks.md"
+                  .formatted(node, voters - down.size(), voters)));
+    } else if (now - ledMs > CATCH_UP_MS) {
+      found.add(
+          new Alarm(
+              "no-leader",
+              node,
+              "it knows of no leader, so updates and new tickets fail. See to any other alarm, and check that TCP passes both ways between the gateways' peer ports"));
+    } else if (now - answeredMs > CATCH_UP_MS) {
+      found.add(
+          new Alarm(
+              "not-answering",
+              node,
+              "it hears its island, but cannot prove that it is current. That passes once it has caught up. If it stays, check that UDP passes between the peer ports, and that all have one island_secret"));
+    }
+    return found;
+  }
+
+  /** Only the leader runs the link. The others hear what it finds. */
+  private void judgeLinks() {
+    Island parts = gateway.island();
+    MissionClock clock = parts.state().clock();
+    if (gateway.cluster().role() != ReplicatedLog.Role.LEADER) {
+      links.set(List.of());
+      return;
+    }
+    Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
+    try {
+      CompletableFuture<Island> here = CompletableFuture.completedFuture(parts);
+      Loop loop = parts.state().loop();
+      var pulses = here.thenApplyAsync(each -> each.feeds().pulses(), loop);
+      TransportStatus post =
+          Call.await(here.thenComposeAsync(each -> each.post().status(), loop), PATIENCE);
+      long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
+      links.set(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
+    } catch (Refusal busy) {
+      LOG.debug("the links were not judged", busy);
+    }
+  }
+
+  private static long realMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

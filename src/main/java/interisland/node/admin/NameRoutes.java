@@ -1,0 +1,112 @@
+package interisland.node.admin;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.access.Right;
+import interisland.node.gateway.Island;
+import interisland.replication.partial.HeldNames;
+import interisland.replication.partial.PartialCommand;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Overrides;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's orders about single names: those held on demand, and overrides. */
+public final class NameRoutes implements RouteGroup {
+  private record Row(Name name, Name zone, String verdict, String used) {}
+
+  private final Island island;
+  private final Orders orders;
+
+  public NameRoutes(Island island, Views views) {
+    this.island = island;
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/v1/admin/names", this::list, "under", "absent", "from");
+    router.post("/v1/admin/names/drop", this::drop, "under", "absent");
+    router.get("/v1/admin/overrides", this::overrides);
+    router.post("/v1/admin/overrides/set", this::override, "name");
+  }
+
+  private HeldNames choice(Call call) {
+    Name under = Name.of(call.required("under"));
+    call.grant().require(Right.ADMIN);
+    return new HeldNames(island.state(), under, call.flag("absent"));
+  }
+
+  private void list(Call call) throws IOException {
+    HeldNames choice = choice(call);
+    HeldNames.Some some = orders.read(() -> choice.read(call.parameter("from").orElse(null)));
+    Map<String, @Nullable Object> body = new HashMap<>();
+    body.put("names", some.names().stream().map(this::row).toList());
+    body.put("next", some.next());
+    call.json(200, body);
+  }
+
+  private Row row(HeldNames.Held held) {
+    long ago = island.state().clock().elapsed() - held.usedAt();
+    return new Row(
+        held.name().name(),
+        held.name().apex(),
+        held.kind().name().toLowerCase(Locale.ROOT),
+        Instant.ofEpochSecond((island.state().clock().now() - ago) / 1000).toString());
+  }
+
+  private void drop(Call call) throws IOException {
+    HeldNames choice = choice(call);
+    requireFormat2();
+    long dropped = 0;
+    String next = null;
+    do {
+      String from = next;
+      HeldNames.Some some = orders.read(() -> choice.read(from));
+      var names = some.names().stream().map(HeldNames.Held::name).toList();
+      var _ = names.isEmpty() || orders.give(new PartialCommand.Drop(names));
+      dropped += names.size();
+      next = some.next();
+    } while (next != null);
+    call.json(200, Map.of("dropped", dropped));
+  }
+
+  private void override(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Name name = Name.of(call.required("name"));
+    List<Rr> records =
+        Stream.of(call.read(String[].class))
+            .map(text -> RecordText.parse(Objects.requireNonNullElse(text, "")))
+            .toList();
+    Overrides.check(name, records);
+    requireFormat2();
+    if (!orders.give(new PartialCommand.SetOverride(name, records)) && records.isEmpty()) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, name + " has no override");
+    }
+    overrides(call);
+  }
+
+  private void overrides(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    List<Rr> records = Overrides.all(orders.read(() -> island.state().zones().snapshot()));
+    call.json(200, Map.of("overrides", records.stream().map(Rr::toString).toList()));
+  }
+
+  private void requireFormat2() {
+    if (island.state().format() < 2) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
+    }
+  }
+}

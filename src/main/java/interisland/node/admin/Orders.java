@@ -1,0 +1,65 @@
+package interisland.node.admin;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Grant;
+import interisland.dns.access.Right;
+import interisland.serve.http.Call;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Takes an HTTP call's thread to the island's state and back. Every method may block. */
+record Orders(Replica replica, Views views) {
+  /** Long enough for the largest zone; a lost majority fails much sooner. */
+  static final Duration PATIENCE = Duration.ofMinutes(30);
+
+  /** Returns once the command is durable, and every later lookup shows its effect. */
+  <R> R give(Command<R> command) {
+    R result = Call.await(replica.propose(command), PATIENCE);
+    var _ = Call.await(views.readAtLeast(views.latest().position()));
+    return result;
+  }
+
+  /** Reads on the state loop, after all that any node has acknowledged. */
+  <T> T read(Supplier<T> reading) {
+    return Call.await(replica.log().barrier().thenApplyAsync(_ -> reading.get(), replica.loop()));
+  }
+
+  /** The zone that a call names, once its caller is known to administer it. */
+  static Name zone(Call call) {
+    Grant grant = call.grant();
+    Name apex = Name.of(call.required("zone"));
+    grant.require(Right.ADMIN, apex);
+    return apex;
+  }
+
+  /** The patterns that a call gives, once its caller is known to administer them. */
+  static List<ZonePattern> patterns(Call call) {
+    Grant grant = call.grant();
+    List<ZonePattern> patterns =
+        Stream.of(call.required("patterns").split(",", -1)).map(ZonePattern::of).toList();
+    // A wildcard's own name matches a grant only if the grant covers all that the wildcard does.
+    patterns.forEach(pattern -> grant.require(Right.ADMIN, pattern.name()));
+    return patterns;
+  }
+
+  static long number(Call call, String name) {
+    var _ = call.required(name);
+    return call.count(name);
+  }
+
+  static int serial(String text) {
+    try {
+      return Integer.parseUnsignedInt(text);
+    } catch (NumberFormatException _) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "a serial is a number from 0 to 4294967295, not '" + text + "'");
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package interisland.node.admin;
+
+import interisland.base.codec.Json;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Access;
+import interisland.dns.access.Right;
+import interisland.dns.access.TsigKey;
+import interisland.external.xfr.Secondary;
+import interisland.external.xfr.Server;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.Upstream;
+import interisland.external.xfr.UpstreamCommand;
+import interisland.node.config.Addresses;
+import interisland.node.gateway.Island;
+import interisland.origin.zones.OwnZones;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import interisland.zone.Zones;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * An operator's orders about primaries and secondaries. They make the island call an address, so
+ * they need the admin right for the whole island.
+ */
+public final class UpstreamRoutes implements RouteGroup {
+  private static final int MAX_KEY_BYTES = 4096;
+
+  private final Island island;
+  private final Access access;
+  private final Orders orders;
+
+  public UpstreamRoutes(Island island, Views views, Access access) {
+    this.island = island;
+    this.access = access;
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/v1/admin/primaries", this::primaries, "zone");
+    router.post(
+        "/v1/admin/primaries/add",
+        this::follow,
+        "zone",
+        "address",
+        "key",
+        "catalog",
+        "stale_after_s");
+    router.post("/v1/admin/primaries/remove", this::unfollow, "zone", "drop");
+    router.get("/v1/admin/secondaries", this::secondaries);
+    router.post("/v1/admin/secondaries/add", this::addSecondary, "address", "key", "patterns");
+    router.post("/v1/admin/secondaries/remove", this::removeSecondary, "address");
+  }
+
+  private void follow(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Source source =
+        new Source(
+            Orders.zone(call),
+            server(call),
+            ZoneRoutes.boundOrUsual(call),
+            call.flag("catalog"),
+            null);
+    OwnZones.checkBound(source.staleAfterMs());
+    var _ = orders.give(new UpstreamCommand.Follow(source));
+    call.json(200, Map.of("changed", true));
+  }
+
+  private void unfollow(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var _ = orders.give(new UpstreamCommand.Unfollow(Orders.zone(call), call.flag("drop")));
+    call.json(200, Map.of("changed", true));
+  }
+
+  private void primaries(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Optional<Name> only = call.parameter("zone").map(Name::of);
+    Zones zones = orders.read(island.state().zones()::snapshot);
+    long now = island.state().clock().now();
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode rows = body.putArray("zones");
+    for (Source source : island.upstream().sources()) {
+      if (only.orElse(source.apex()).equals(source.apex())) {
+        describe(rows.addObject(), island.upstream().standing(source, zones), now);
+      }
+    }
+    call.json(200, body);
+  }
+
+  private static void describe(ObjectNode row, Upstream.Standing standing, long now) {
+    Source source = standing.source();
+    Rr soa = standing.soa();
+    describe(row.put("zone", source.apex().toString()), source.primary())
+        .put("catalog", source.catalog())
+        .put("member_of", source.member() == null ? null : source.member().catalog().toString())
+        .put("serial", soa == null ? null : (Long) Integer.toUnsignedLong(Serials.of(soa)))
+        .put(
+            "age_s", soa == null ? null : (Long) (Math.max(0, now - standing.confirmedAt()) / 1000))
+        .put("trouble", standing.trouble() == null ? null : standing.trouble().cause());
+  }
+
+  private static ObjectNode describe(ObjectNode row, Server server) {
+    return row.put("address", server.toString())
+        .put("key", server.tsig().map(key -> key.name().toString()).orElse(null));
+  }
+
+  private void addSecondary(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    List<ZonePattern> zones =
+        Stream.of(call.parameter("patterns").orElse("*.").split(",", -1))
+            .map(ZonePattern::of)
+            .toList();
+    var _ = orders.give(new UpstreamCommand.AddSecondary(new Secondary(server(call), zones)));
+    secondaries(call);
+  }
+
+  private void removeSecondary(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Server server = Server.of(Addresses.parseServer(call.required("address")), null);
+    var _ = orders.give(new UpstreamCommand.RemoveSecondary(server.toString()));
+    secondaries(call);
+  }
+
+  private void secondaries(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode rows = body.putArray("secondaries");
+    for (Secondary secondary : orders.read(() -> List.copyOf(island.upstream().secondaries()))) {
+      describe(rows.addObject(), secondary.server()).putPOJO("patterns", secondary.zones());
+    }
+    call.json(200, body);
+  }
+
+  /** A new key comes in the body, where no access log sees it. */
+  private Server server(Call call) throws IOException {
+    String given =
+        new String(call.bytes(MAX_KEY_BYTES), StandardCharsets.UTF_8).replace("\ufeff", "");
+    Optional<Name> named = call.parameter("key").map(Name::of);
+    TsigKey key = null;
+    if (named.isPresent() && !given.isBlank()) {
+      throw new Refusal(Refusal.Reason.INVALID, "give a key or the name of one, not both");
+    } else if (named.isPresent()) {
+      key =
+          access
+              .key(named.get())
+              .orElseThrow(
+                  () ->
+                      new Refusal(
+                          Refusal.Reason.NOT_FOUND,
+                          "the secrets file has no TSIG key of that name"));
+    } else if (!given.isBlank()) {
+      key = TsigKey.parse(given, Set.of(), List.of());
+    }
+    return Server.of(Addresses.parseServer(call.required("address")), key);
+  }
+}

@@ -1,0 +1,301 @@
+package interisland.node.admin;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.external.xfr.UpstreamCommand;
+import interisland.node.config.ZoneSource;
+import interisland.node.gateway.Island;
+import interisland.origin.serial.Rewind;
+import interisland.origin.update.Transaction;
+import interisland.origin.update.Updater;
+import interisland.origin.zones.Endings;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.origin.zones.OwnZones;
+import interisland.origin.zones.ZoneDifference;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import interisland.zone.Admission;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
+public final class ZoneRoutes implements RouteGroup {
+  static final int MAX_HISTORY = 1000;
+  private static final int DEFAULT_HISTORY = 10;
+  private static final int HISTORY_PAGE_BYTES = 256 << 10;
+  private static final int LOAD_ATTEMPTS = 3;
+
+  private record Loaded(Name zone, boolean changed, ChangeJson change) {}
+
+  private record History(Name zone, long serial, long kept, List<ChangeJson> changes) {}
+
+  private final Island island;
+  private final Views views;
+  private final Orders orders;
+  private final Updater updater;
+  private final SecureRandom random = new SecureRandom();
+
+  public ZoneRoutes(Island island, Views views) {
+    this.island = island;
+    this.views = views;
+    this.updater = new Updater(island.updates(), views);
+    this.orders = new Orders(island.state(), views);
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post("/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "format");
+    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
+    router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
+    router.post("/v1/admin/zones/remove", this::remove, "zone");
+    router.get("/v1/admin/zones/export", this::export, "zone");
+    router.post("/v1/admin/rewind", this::rewind, "patterns");
+    router.get("/v1/admin/history", this::history, "zone", "after", "limit");
+  }
+
+  private void add(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    long bound = boundOrUsual(call);
+    boolean keepSerial = call.flag("keep_serial");
+    requireRoom();
+    Zone zone = ZoneUpload.read(call, apex);
+    int own = Serials.of(requireNonNull(zone.soa()));
+    int first =
+        keepSerial
+            ? own
+            : orders.read(
+                () -> new Endings(island.state(), island.ledger()).firstSerial(apex, own));
+    if (first != own) {
+      Admission.checkUnsigned(
+          zone,
+          "clients may have seen it before, so sign it with serial %s or later, and use --keep-serial"
+              .formatted(Integer.toUnsignedString(first)));
+    }
+    int serial = upload(zone, bound, keepSerial);
+    call.json(
+        200,
+        Map.of(
+            "zone",
+            apex,
+            "serial",
+            Integer.toUnsignedLong(serial),
+            "raised",
+            serial != own,
+            "names",
+            zone.size()));
+  }
+
+  /** Returns the zone's serial. */
+  private int upload(Zone zone, long bound, boolean keepSerial) {
+    Name apex = zone.apex();
+    long upload = random.nextLong();
+    Iterator<byte[]> parts = CopyCodec.encode(zone);
+    boolean inBackground = island.state().format() > 1;
+    for (int index = 0; ; index++) {
+      byte[] part = parts.next();
+      boolean last = !parts.hasNext();
+      int serial =
+          orders.give(
+              inBackground
+                  ? new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial)
+                  : new OwnZoneCommand.Add(apex, upload, index, part, last, bound, keepSerial));
+      if (last && inBackground) {
+        awaitBuilding(apex);
+        return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial));
+      } else if (last) {
+        return serial;
+      }
+    }
+  }
+
+  /** Other nodes get half as long again as this one took, since their state loops would wait. */
+  private void awaitBuilding(Name apex) {
+    long start = System.nanoTime();
+    orders.read(() -> island.ownZones().built(apex)).join();
+    LockSupport.parkNanos((System.nanoTime() - start) / 2);
+  }
+
+  private void load(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    boolean force = call.flag("force");
+    boolean dryRun = call.flag("dry_run");
+    Zone file = ZoneUpload.read(call, apex);
+    for (int attempt = 1; ; attempt++) {
+      // The update that refused the last attempt may not be shown yet.
+      View view = Call.await(views.readAtLeast(views.latest().position()));
+      Zone held = OwnZones.require(view.zones(), apex, island.state().island());
+      if (!held.whole()) {
+        throw new Refusal(
+            Refusal.Reason.FORBIDDEN,
+            "the zone " + apex + " is filled name by name, and cannot be loaded");
+      }
+      Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
+      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
+      if (refusal != null
+          && refusal.reason() == Refusal.Reason.CONFLICT
+          && attempt < LOAD_ATTEMPTS) {
+        continue;
+      } else if (refusal != null) {
+        throw refusal;
+      }
+      Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
+      call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
+      return;
+    }
+  }
+
+  private @Nullable Refusal apply(Delta delta, Zone base) {
+    List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
+    var transaction = new Transaction(delta.apex(), delta.deletes(), adds, base.head().chain());
+    return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE).refusal();
+  }
+
+  private void set(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    var _ = orders.give(new OwnZoneCommand.SetBound(apex, bound(call)));
+    call.json(200, Map.of("zone", apex, "stale_after_s", bound(call) / 1000));
+  }
+
+  private void remove(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    int serial = orders.give(new OwnZoneCommand.Remove(apex));
+    call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
+  }
+
+  private void export(Call call) throws IOException {
+    Zone zone = shownWhole(Orders.zone(call));
+    Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
+    out.write(zone.soa() + "\n");
+    for (Name owner : zone.names()) {
+      for (Rr record : zone.at(owner)) {
+        out.write(record + "\n");
+      }
+    }
+    out.flush();
+  }
+
+  private Zone shownWhole(Name apex) {
+    Zone zone = Call.await(views.read()).zones().get(apex);
+    if (zone == null || !zone.whole() || zone.info().withheld()) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
+    }
+    return zone;
+  }
+
+  private void rewind(Call call) throws IOException {
+    List<ZonePattern> patterns = Orders.patterns(call);
+    SortedSet<Name> zones = new TreeSet<>(orders.give(new Rewind(patterns)));
+    zones.addAll(orders.give(new UpstreamCommand.Rewind(patterns)));
+    if (zones.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "no zone that matches " + patterns + " is held back here for its serial");
+    }
+    call.json(200, Map.of("zones", zones));
+  }
+
+  /** It ends at a fenced view, so that it shows no serial sooner than a lookup could. */
+  private void history(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    long limit = call.parameter("limit").isPresent() ? call.count("limit") : DEFAULT_HISTORY;
+    if (limit > MAX_HISTORY) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE, "one call shows at most " + MAX_HISTORY + " transactions");
+    }
+    Optional<Integer> after = call.parameter("after").map(Orders::serial);
+    Zone zone = shownWhole(apex);
+    Ledger ledger = island.ledger();
+    long head = zone.head().sequence();
+    long oldest = orders.read(() -> ledger.oldestSequence(apex));
+    long from =
+        after.isEmpty()
+            ? Math.max(oldest, head - limit)
+            : orders
+                .read(() -> ledger.sequenceOf(apex, after.get()))
+                .orElseThrow(
+                    () ->
+                        new Refusal(
+                            Refusal.Reason.NOT_FOUND,
+                            "serial "
+                                + Integer.toUnsignedString(after.get())
+                                + " of "
+                                + apex
+                                + " is not in the history kept here"));
+    long to = Math.min(head, from + limit);
+    List<ChangeJson> changes = new ArrayList<>();
+    while (from + changes.size() < to) {
+      long at = from + changes.size();
+      List<Step> page = orders.read(() -> ledger.history(apex, at, HISTORY_PAGE_BYTES));
+      if (page.isEmpty()) {
+        break;
+      }
+      page.stream().limit(to - at).forEach(step -> changes.add(change(apex, step)));
+    }
+    call.json(
+        200,
+        new History(
+            apex,
+            Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa()))),
+            head - oldest,
+            changes));
+  }
+
+  private ChangeJson change(Name apex, Step step) {
+    ChangeJson change = ChangeJson.of(step.delta());
+    for (int index = 0; index < step.pieces(); index++) {
+      int at = index;
+      Step piece =
+          orders
+              .read(() -> Optional.ofNullable(island.ledger().piece(apex, step.sequence(), at)))
+              .orElseThrow(
+                  () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));
+      change = change.with(piece.delta());
+    }
+    return change;
+  }
+
+  private void requireRoom() {
+    if (island.state().log().diskNearlyFull()) {
+      throw new Refusal(
+          Refusal.Reason.DISK_FULL,
+          "the disk is nearly full, so zones are not taken until space is freed");
+    }
+  }
+
+  static long boundOrUsual(Call call) {
+    return call.parameter("stale_after_s").isPresent()
+        ? bound(call)
+        : ZoneSource.DEFAULT_STALE_AFTER_MS;
+  }
+
+  private static long bound(Call call) {
+    return Math.min(Orders.number(call, "stale_after_s"), Long.MAX_VALUE / 1000) * 1000;
+  }
+}

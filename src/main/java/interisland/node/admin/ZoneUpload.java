@@ -1,0 +1,91 @@
+package interisland.node.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.serve.http.Call;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import interisland.zone.file.ZoneFiles;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/**
+ * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
+ */
+public final class ZoneUpload {
+  static final int MAX_TEXT_BYTES = 256 << 20;
+  static final int MAX_PART_BYTES = 2 << 20;
+
+  /** About 10 GB of records. */
+  static final int MAX_PARTS = 10_000;
+
+  private ZoneUpload() {}
+
+  /** Writes parts of whole records, each after its length, and then a zero. */
+  public static void write(Zone zone, OutputStream body) throws IOException {
+    DataOutputStream out = new DataOutputStream(body);
+    ByteWriter part = new ByteWriter();
+    requireNonNull(zone.soa()).write(part);
+    for (Name name : zone.names()) {
+      for (Rr record : zone.at(name)) {
+        if (part.size() > MAX_PART_BYTES / 2) {
+          flush(part, out);
+        }
+        record.write(part);
+      }
+    }
+    flush(part, out);
+    out.writeInt(0);
+  }
+
+  private static void flush(ByteWriter part, DataOutputStream out) throws IOException {
+    out.writeInt(part.size());
+    out.write(part.toBytes());
+    part.clear();
+  }
+
+  static Zone read(Call call, Name apex) throws IOException {
+    String format = call.parameter("format").orElse("text");
+    if (!format.equals("text") && !format.equals("records")) {
+      throw new Refusal(Refusal.Reason.INVALID, "'format' must be text or records");
+    }
+    if (format.equals("records")) {
+      call.hold(2L * MAX_PART_BYTES);
+      return readRecords(new DataInputStream(call.body()), apex);
+    }
+    Zone zone = ZoneFiles.parse(call.bytes(MAX_TEXT_BYTES), "body");
+    if (!zone.apex().equals(apex)) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "the body holds the zone " + zone.apex() + ", not " + apex);
+    }
+    return zone;
+  }
+
+  private static Zone readRecords(DataInputStream in, Name apex) throws IOException {
+    ZoneBuilder builder = ZoneBuilder.admitting(apex);
+    try {
+      for (int length = in.readInt(), count = 0; length != 0; length = in.readInt()) {
+        if (length < 0 || length > MAX_PART_BYTES || ++count > MAX_PARTS) {
+          throw new MalformedException("a part is too long, or one too many");
+        }
+        byte[] part = new byte[length];
+        in.readFully(part);
+        for (ByteReader records = new ByteReader(part); records.remaining() > 0; ) {
+          builder.add(Rr.read(records).canonical());
+        }
+      }
+    } catch (MalformedException | EOFException e) {
+      throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole zone: " + e);
+    }
+    return builder.finish();
+  }
+}

@@ -1,0 +1,59 @@
+package interisland.node.config;
+
+import interisland.base.health.Refusal;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** Socket addresses as files and command lines give them. */
+public final class Addresses {
+  private static final int DNS_PORT = 53;
+
+  private Addresses() {}
+
+  /**
+   * Parses {@code 192.0.2.1:53} or {@code [2001:db8::1]:53}. Host names are refused, as a name
+   * server must start without one.
+   */
+  public static InetSocketAddress parse(String text) {
+    int colon = text.lastIndexOf(':');
+    try {
+      String host = text.substring(0, Math.max(colon, 0));
+      int port = Integer.parseInt(text.substring(colon + 1));
+      if (port > 0 && host.contains(":") == host.startsWith("[")) {
+        return new InetSocketAddress(InetAddress.ofLiteral(host), port);
+      }
+    } catch (IllegalArgumentException e) {
+      throw notAnAddress(text);
+    }
+    throw notAnAddress(text);
+  }
+
+  /** The address of an ordinary DNS server, whose port is 53 unless it is given. */
+  public static InetSocketAddress parseServer(String text) {
+    try {
+      return new InetSocketAddress(InetAddress.ofLiteral(text), DNS_PORT);
+    } catch (IllegalArgumentException _) {
+      return parse(text);
+    }
+  }
+
+  public static String format(InetSocketAddress address) {
+    String host =
+        address.isUnresolved() ? address.getHostString() : address.getAddress().getHostAddress();
+    return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
+        + ":"
+        + address.getPort();
+  }
+
+  public static List<String> format(List<InetSocketAddress> addresses) {
+    return addresses.stream().map(Addresses::format).toList();
+  }
+
+  private static Refusal notAnAddress(String text) {
+    return new Refusal(
+        Refusal.Reason.INVALID,
+        "\"" + text + "\" is not an IP address and port, such as 192.0.2.1:53 or [2001:db8::1]:53");
+  }
+}

@@ -1,0 +1,100 @@
+package interisland.node.config;
+
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.access.TsigKey;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Secondary;
+import interisland.external.xfr.Server;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Reads the keys that name ordinary DNS servers, as the orders that an operator could give later.
+ */
+final class ExistingDns {
+  private ExistingDns() {}
+
+  static List<Command<?>> read(Section top, List<TsigKey> keys) {
+    List<Command<?>> orders = new ArrayList<>();
+    long bound = ZoneSource.staleAfter(top, ZoneSource.DEFAULT_STALE_AFTER_MS);
+    Set<Name> seen = new HashSet<>();
+    top.list("primaries", item -> item.table(primary -> sources(primary, keys, bound, seen)))
+        .forEach(
+            sources -> sources.forEach(source -> orders.add(new UpstreamCommand.Follow(source))));
+    top.list("secondaries", item -> item.table(secondary -> secondary(secondary, keys)))
+        .forEach(secondary -> orders.add(new UpstreamCommand.AddSecondary(secondary)));
+    top.list("resolvers", item -> item.table(resolver -> item.checked(wayOut(resolver, bound))))
+        .forEach(way -> orders.add(new OutsideCommand.Open(way)));
+    return orders;
+  }
+
+  private static List<Source> sources(
+      Section section, List<TsigKey> keys, long usualBound, Set<Name> seen) {
+    Server primary = server(section, keys);
+    long bound = ZoneSource.staleAfter(section, usualBound);
+    List<Source> sources = new ArrayList<>();
+    for (String kind : List.of("zones", "catalogs")) {
+      sources.addAll(
+          section.list(
+              kind,
+              item -> {
+                Name apex = item.parsed(Name::of);
+                if (!seen.add(apex)) {
+                  throw item.fault("names " + apex + " a second time");
+                }
+                return new Source(apex, primary, bound, kind.equals("catalogs"), null);
+              }));
+    }
+    if (sources.isEmpty()) {
+      throw section.fault("a primary needs 'zones' or 'catalogs'");
+    }
+    return sources;
+  }
+
+  private static Supplier<WayOut> wayOut(Section section, long usualBound) {
+    Name apex = section.key("zone").parsed(Name::of);
+    Server resolver = Server.of(section.key("address").address(), null);
+    long bound = ZoneSource.staleAfter(section, usualBound);
+    int minTtlS =
+        section
+            .optional("min_ttl_s")
+            .map(value -> value.count(1, WayOut.MAX_TTL_S))
+            .orElse(WayOut.DEFAULT_MIN_TTL_S);
+    int maxNames =
+        section
+            .optional("max_names")
+            .map(value -> value.count(1, WayOut.MOST_NAMES))
+            .orElse(WayOut.DEFAULT_MAX_NAMES);
+    List<Integer> types =
+        section
+            .optional("types")
+            .map(value -> value.list(item -> item.parsed(WayOut::type)))
+            .orElse(WayOut.DEFAULT_TYPES);
+    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types);
+  }
+
+  private static Secondary secondary(Section section, List<TsigKey> keys) {
+    return new Secondary(server(section, keys), Secrets.zones(section));
+  }
+
+  private static Server server(Section section, List<TsigKey> keys) {
+    return Server.of(
+        section.key("address").address(),
+        section.optional("key").map(value -> key(value, keys)).orElse(null));
+  }
+
+  private static TsigKey key(Section.Value value, List<TsigKey> keys) {
+    Name name = value.parsed(Name::of);
+    return keys.stream()
+        .filter(key -> key.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> value.fault("must be the name of a [[tsig]] key in the secrets file"));
+  }
+}

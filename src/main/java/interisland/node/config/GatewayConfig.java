@@ -1,0 +1,109 @@
+package interisland.node.config;
+
+import interisland.cluster.peer.PeerCredentials;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.Command;
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Access;
+import interisland.dns.access.Network;
+import interisland.replication.feed.FeedCommand;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a gateway has beyond what a relay has. Members, zones and subscriptions are read only at
+ * founding; afterwards the island's log holds them.
+ *
+ * @param peer where this node listens for its peers, on TCP and UDP
+ * @param replicate patterns of the remote zones that are pushed here whole
+ * @param orders what it says of hidden zones, primaries, secondaries and resolvers
+ * @param workers the number of threads that answer lookups over UDP
+ * @param ticketsPerAddress the most tickets that one address may have open, if not the default
+ * @param islandSecret the root of the keys of the read fence and of tickets
+ * @param peerTls the TLS key and certificate with which the island's nodes know each other
+ */
+public record GatewayConfig(
+    InetSocketAddress dns,
+    InetSocketAddress http,
+    Optional<Tls> httpTls,
+    InetSocketAddress peer,
+    List<Member> members,
+    List<ZoneSource> zones,
+    List<ZonePattern> replicate,
+    List<Command<?>> orders,
+    Access access,
+    int workers,
+    Optional<Integer> ticketsPerAddress,
+    byte[] islandSecret,
+    PeerCredentials peerTls) {
+  public static final int MAX_WORKERS = 256;
+
+  /** The PEM files of the HTTP server's certificate chain and private key. */
+  public record Tls(Path certificate, Path key) {}
+
+  static GatewayConfig read(Section top, String node, Secrets.Island secrets) {
+    Set<InetSocketAddress> addresses = new HashSet<>();
+    List<Member> members =
+        top.entries(
+            "members",
+            entry -> {
+              if (!addresses.add(entry.address())) {
+                throw entry.fault("has the same address as another member");
+              }
+              return new Member(Labels.ofEntry(entry), entry.text());
+            });
+    Labels.among(top.key("node"), members.stream().map(Member::name).toList(), "in [members]");
+    Member self = members.stream().filter(m -> m.name().equals(node)).findFirst().orElseThrow();
+    List<Network> networks =
+        top.optional("lookup_networks")
+            .map(value -> value.list(item -> item.parsed(Network::of)))
+            .orElse(Access.PRIVATE_NETWORKS);
+    return new GatewayConfig(
+        top.key("dns").address(),
+        top.key("http").address(),
+        top.optional("http_tls").map(value -> value.table(GatewayConfig::tls)),
+        top.optional("peer").map(Section.Value::address).orElse(Addresses.parse(self.address())),
+        members,
+        ZoneSource.readAll(top),
+        readReplicate(top).stream().map(ZonePattern::of).toList(),
+        orders(top, secrets),
+        top.key("secrets")
+            .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
+        top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
+        top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
+        secrets.secret(),
+        secrets.peerTls());
+  }
+
+  private static List<Command<?>> orders(Section top, Secrets.Island secrets) {
+    List<Command<?>> orders = new ArrayList<>(ExistingDns.read(top, secrets.tsigKeys()));
+    List<ZonePattern> hidden = top.list("hide", item -> item.parsed(ZonePattern::of));
+    if (!hidden.isEmpty()) {
+      orders.addFirst(new FeedCommand.Hide(hidden));
+    }
+    return List.copyOf(orders);
+  }
+
+  static List<String> readReplicate(Section section) {
+    return section.list("replicate", item -> item.parsed(ZonePattern::of).toString());
+  }
+
+  static Tls tls(Section section) {
+    return new Tls(section.key("certificate").path(), section.key("key").path());
+  }
+
+  /** One for each processor; four at most. */
+  private static int defaultWorkers() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
+  }
+
+  @Override
+  public String toString() {
+    return "the gateway at " + dns;
+  }
+}

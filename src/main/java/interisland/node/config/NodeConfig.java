@@ -1,0 +1,138 @@
+package interisland.node.config;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.time.LabClock;
+import interisland.base.time.MissionClock;
+import interisland.base.time.SystemClock;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.PartyKey;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * One process's file, with the secrets and the federation that it names.
+ *
+ * @param sources this file, and those two
+ * @param data the folder of its state, which may not exist yet
+ * @param link where it listens for bundles
+ * @param neighbours for each party that it has contacts with, its addresses, of which one at a time
+ *     is sent to
+ * @param spareShare the most of a contact's rate that spare repair may take
+ * @param http where it serves HTTP, which a relay need not do
+ * @param partyKeys the party's private keys, oldest first
+ * @param gateway absent for a relay
+ */
+public record NodeConfig(
+    Path file,
+    List<Path> sources,
+    Party party,
+    String node,
+    Path data,
+    InetSocketAddress link,
+    Map<String, List<InetSocketAddress>> neighbours,
+    double spareShare,
+    Optional<InetSocketAddress> http,
+    Federation federation,
+    List<PartyKey> partyKeys,
+    MissionClock clock,
+    Optional<GatewayConfig> gateway) {
+
+  public static NodeConfig read(Path file) {
+    return read(file, FederationFile::read);
+  }
+
+  /**
+   * As above, for a caller that reads many nodes' files and keeps the federation that they share.
+   */
+  public static NodeConfig read(Path file, Function<Path, Federation> federations) {
+    return Section.read(file, top -> read(top, federations));
+  }
+
+  private static NodeConfig read(Section top, Function<Path, Federation> federations) {
+    Federation federation = federations.apply(top.key("federation").path());
+    Map<String, Party> parties = new TreeMap<>();
+    federation.parties().forEach(party -> parties.put(party.name(), party));
+    Party party =
+        requireNonNull(
+            parties.get(
+                Labels.among(top.key("party"), parties.keySet(), "in the federation file")));
+    if (party.kind() == Party.Kind.AGENT) {
+      throw top.key("party").fault(party.name() + " is another implementation's agent");
+    }
+    String node = top.key("node").parsed(Labels::check);
+    Secrets secrets = Secrets.read(top.key("secrets").path());
+    // A formed island keeps its keys in its state, where a rotation may have replaced these.
+    boolean formed = party.kind() == Party.Kind.ISLAND && Files.isDirectory(top.key("data").path());
+    if (!formed
+        && secrets.partyKeys().stream()
+            .noneMatch(key -> party.keys().contains(key.publicKey().text()))) {
+      throw top.key("secrets")
+          .fault(
+              "none of its party_keys is listed for " + party.name() + " in the federation file");
+    }
+    Optional<GatewayConfig> gateway = Optional.empty();
+    if (party.kind() == Party.Kind.ISLAND) {
+      Secrets.Island island =
+          secrets.island().orElseThrow(() -> top.key("secrets").fault("has no island_secret"));
+      gateway = Optional.of(GatewayConfig.read(top, node, island));
+    }
+    return new NodeConfig(
+        top.file().toAbsolutePath(),
+        List.of(top.file(), top.key("federation").path(), top.key("secrets").path()),
+        party,
+        node,
+        top.key("data").path(),
+        top.key("link").address(),
+        neighbours(top),
+        top.optional("spare_share").map(value -> value.number(0, 1)).orElse(1.0),
+        top.optional("http").map(Section.Value::address),
+        federation,
+        secrets.partyKeys(),
+        top.optional("lab_clock").map(NodeConfig::labClock).orElse(new SystemClock()),
+        gateway);
+  }
+
+  /** Names are not checked against the file's parties, as the log may have added more since. */
+  private static Map<String, List<InetSocketAddress>> neighbours(Section top) {
+    Map<String, List<InetSocketAddress>> neighbours = new TreeMap<>();
+    top.entries(
+            "neighbours",
+            entry -> Map.entry(Labels.ofEntry(entry), entry.list(Section.Value::address)))
+        .forEach(entry -> neighbours.put(entry.getKey(), entry.getValue()));
+    return Collections.unmodifiableMap(neighbours);
+  }
+
+  private static MissionClock labClock(Section.Value value) {
+    try {
+      return LabClock.open(value.path());
+    } catch (IOException e) {
+      throw value.fault("cannot be opened: " + e);
+    }
+  }
+
+  /** The parties that the plan has this one send to, but that it has no address for. */
+  public List<String> unaddressedNeighbours() {
+    return federation.contacts().stream()
+        .filter(contact -> contact.from().equals(party.name()))
+        .map(Contact::to)
+        .distinct()
+        .filter(name -> neighbours.getOrDefault(name, List.of()).isEmpty())
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return "the config of " + node;
+  }
+}

@@ -1,0 +1,245 @@
+package interisland.node.gateway;
+
+import interisland.base.time.IslandClock;
+import interisland.base.time.Loop;
+import interisland.cluster.fence.Fence;
+import interisland.cluster.fence.FenceNetwork;
+import interisland.cluster.peer.PeerNetwork;
+import interisland.cluster.raft.CheckpointPolicy;
+import interisland.cluster.raft.ClusterNode;
+import interisland.cluster.raft.Environment;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.IslandState;
+import interisland.cluster.state.View;
+import interisland.dns.access.Access;
+import interisland.dns.access.SignedRequests;
+import interisland.dtn.link.ConvergenceLayer;
+import interisland.external.resolver.Fetchers;
+import interisland.external.xfr.Dialer;
+import interisland.external.xfr.DnsClient;
+import interisland.external.xfr.Notifier;
+import interisland.external.xfr.Refresher;
+import interisland.federation.trust.Curves;
+import interisland.origin.transfer.KeyedExchange;
+import interisland.origin.transfer.Transfers;
+import interisland.origin.update.Updater;
+import interisland.serve.dns.RequestDispatcher;
+import interisland.ticket.BatchingIssuer;
+import interisland.ticket.Journal;
+import interisland.ticket.TicketIssuer;
+import interisland.ticket.TicketReader;
+import interisland.zone.ZoneTables;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One gateway with no socket, thread or clock of its own, so that a process and a simulation run
+ * the same one. The owner delivers what arrives to the peer network, the fence and the transport.
+ */
+public final class Gateway {
+  /**
+   * Who this node is.
+   *
+   * @param seeds the members through whom a node with an empty folder finds its island
+   * @param secret shared by the island's nodes; it keys the read fence and the IDs of tickets
+   */
+  public record Identity(
+      String island, Member self, List<Member> seeds, byte[] secret, Access access) {}
+
+  /** What the gateway borrows, beyond what its log does. */
+  public record Ports(
+      Loop fenceLoop,
+      FenceNetwork fenceNetwork,
+      Loop linkLoop,
+      ConvergenceLayer wire,
+      Loop exchangeLoop,
+      Loop ticketLoop,
+      PeerNetwork journalNetwork,
+      Executor background,
+      Clock wallClock,
+      Curves curves) {}
+
+  private final Identity identity;
+  private final Environment around;
+  private final Ports ports;
+  private final ClusterNode cluster;
+  private final Fence fence;
+  private final Island island;
+  private final Updater updater;
+  private final Journal journal;
+  private final TicketIssuer desk;
+  private final TicketReader counter;
+  private final RequestDispatcher answerer;
+  private final Refresher refresher;
+
+  /** The state loop owns it. */
+  private byte[] secret;
+
+  public Gateway(
+      Identity identity, Environment machine, Ports ports, CheckpointPolicy checkpoints) {
+    this.identity = identity;
+    IslandClock clock = new IslandClock(machine.clock(), machine.state());
+    around = machine.withClock(clock);
+    this.ports = ports;
+    secret = identity.secret();
+    cluster = new ClusterNode(identity.self(), identity.seeds(), around, checkpoints);
+    fence = new Fence(identity.self().name(), ports.fenceLoop(), ports.fenceNetwork(), fork());
+    var borrowed =
+        new IslandState.Surroundings(
+            around.state(), ports.background(), around.clock(), around.alarms());
+    IslandState state =
+        new IslandState(
+            identity.island(),
+            cluster.store(),
+            new ZoneTables(),
+            cluster,
+            borrowed,
+            fence::publish);
+    state.timekeeper().drive(identity.self().name(), clock);
+    island = Island.assemble(state, ports.curves());
+    updater = new Updater(island.updates(), fence);
+    var journalPorts =
+        new Journal.Ports(
+            identity.self(),
+            ports.ticketLoop(),
+            around.disk(),
+            ports.journalNetwork(),
+            around.random().nextLong());
+    journal = new Journal(island.tickets(), state::view, journalPorts);
+    desk = new BatchingIssuer(island.tickets(), journal, fence);
+    cluster.gatherBeforeFreshCheckpoints(island.tickets()::drainJournals);
+    island.tickets().useSecret(secret);
+    counter = new TicketReader(island.tickets(), fence);
+    Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
+    refresher = new Refresher(state, island.upstream());
+    SignedRequests exchange =
+        new KeyedExchange(
+            identity.access(),
+            updater::update,
+            transfers,
+            refresher,
+            ports.exchangeLoop(),
+            ports.wallClock());
+    answerer =
+        new RequestDispatcher(
+            fence,
+            ports.fenceLoop(),
+            identity.access(),
+            desk,
+            exchange,
+            around.clock(),
+            island.partials().usage());
+  }
+
+  /** Returns at once. The gateway refuses lookups until it has joined its island. */
+  @SuppressWarnings("FutureReturnValueIgnored") // joining never fails; it only takes longer
+  public void start() {
+    IslandState state = island.state();
+    island.post().start(ports.wire(), ports.linkLoop(), fork());
+    journal.start();
+    cluster.start(state, this::settledVoters);
+    cluster
+        .joined()
+        .thenRun(
+            () ->
+                around
+                    .state()
+                    .execute(
+                        () -> {
+                          joinFence();
+                          state.start();
+                          island.partials().start();
+                        }));
+  }
+
+  /**
+   * From now on, only gateways with this secret count in its read fence, or can work out the IDs of
+   * its new tickets. Any thread may call.
+   */
+  public void useSecret(byte[] next) {
+    around
+        .state()
+        .execute(
+            () -> {
+              boolean changed = !Arrays.equals(secret, next);
+              secret = next;
+              island.tickets().useSecret(next);
+              if (changed && cluster.joined().isDone()) {
+                joinFence();
+              }
+            });
+  }
+
+  /** The voters that both the fence and the tickets' journals count; none while they differ. */
+  private CompletableFuture<List<Member>> settledVoters() {
+    return fence
+        .read()
+        .thenApply(View::voters)
+        .thenApply(voters -> island.tickets().journalsFollow(voters) ? voters : List.of());
+  }
+
+  private void joinFence() {
+    fence.join(secret, identity.island() + " " + island.state().epoch());
+  }
+
+  /** Lets the gateway reach the primaries, secondaries and resolvers that its operator names. */
+  @SuppressWarnings("FutureReturnValueIgnored") // joining never fails; it only takes longer
+  public void callOut(Dialer dialer) {
+    DnsClient client = new DnsClient(dialer, ports.wallClock());
+    cluster
+        .joined()
+        .thenRunAsync(
+            () -> {
+              refresher.start(client);
+              new Notifier(island.state(), island.upstream(), fence, client)
+                  .start(island.ledger(), island.feeds());
+              new Fetchers(island.state(), island.outside(), client).start();
+            },
+            around.state());
+  }
+
+  /** A generator for one loop's use alone. */
+  private RandomGenerator fork() {
+    return around.random() instanceof SecureRandom shared
+        ? shared
+        : new SplittableRandom(around.random().nextLong());
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public ClusterNode cluster() {
+    return cluster;
+  }
+
+  public Fence fence() {
+    return fence;
+  }
+
+  public Island island() {
+    return island;
+  }
+
+  public Updater updater() {
+    return updater;
+  }
+
+  public TicketIssuer desk() {
+    return desk;
+  }
+
+  public TicketReader counter() {
+    return counter;
+  }
+
+  public RequestDispatcher answerer() {
+    return answerer;
+  }
+}

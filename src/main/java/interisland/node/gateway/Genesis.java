@@ -1,0 +1,178 @@
+package interisland.node.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.codec.Sha256;
+import interisland.base.health.Refusal;
+import interisland.base.store.Disk;
+import interisland.cluster.raft.Founding;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedMachine;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import interisland.federation.trust.Curves;
+import interisland.federation.trust.PartyKey;
+import interisland.origin.zones.Endings;
+import interisland.replication.feed.Feeds;
+import interisland.zone.Admission;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What an island starts from. Every founding node needs an equal one.
+ *
+ * @param epoch the mission time of the founding
+ * @param replicate the remote zones to be pushed here whole
+ * @param secret the root of the ticket IDs
+ * @param orders an operator's first commands
+ * @param leap 0 for a new island. For one that has run before, how far its serials move on
+ */
+public record Genesis(
+    String island,
+    long epoch,
+    List<Member> voters,
+    Federation federation,
+    List<PartyKey> keys,
+    List<OwnZone> zones,
+    List<ZonePattern> replicate,
+    byte[] secret,
+    long ticketsPerAddress,
+    List<Command<?>> orders,
+    int leap) {
+  /** A new island that starts with no orders. */
+  public Genesis(
+      String island,
+      long epoch,
+      List<Member> voters,
+      Federation federation,
+      List<PartyKey> keys,
+      List<OwnZone> zones,
+      List<ZonePattern> replicate,
+      byte[] secret,
+      long ticketsPerAddress) {
+    this(
+        island,
+        epoch,
+        voters,
+        federation,
+        keys,
+        zones,
+        replicate,
+        secret,
+        ticketsPerAddress,
+        List.of(),
+        0);
+  }
+
+  /** A zone that the island is the origin of. */
+  public record OwnZone(Zone built, long staleAfterMs) {}
+
+  /**
+   * Writes a node's first checkpoint, and returns its folder.
+   *
+   * @param seededWith every island of a lab whose replicas start current, all with this epoch; or
+   *     none
+   */
+  public Path found(Disk disk, Curves curves, List<Genesis> seededWith) {
+    checkZones();
+    return Founding.found(
+        disk,
+        voters,
+        (store, folder) -> {
+          Island made = Offline.island(island, store, curves, epoch);
+          made.state().found(epoch, epoch);
+          made.directory().found(federation, keys);
+          made.tickets().found(secret, ticketsPerAddress);
+          if (leap != 0) {
+            zones.forEach(
+                zone ->
+                    Admission.checkUnsigned(
+                        zone.built(),
+                        "form the island without it, sign it with a serial above any that was served, and use `zone add --keep-serial`"));
+          }
+          zones.forEach(
+              zone ->
+                  made.ledger()
+                      .create(
+                          leap == 0
+                              ? zone.built()
+                              : Restoration.withSerial(
+                                  zone.built(), Restoration.serial(zone.built()) + leap),
+                          new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+                          epoch));
+          if (seededWith.isEmpty()) {
+            made.feeds().found(replicate);
+          } else {
+            seed(made.feeds(), seededWith);
+          }
+          if (leap != 0) {
+            made.feeds().restored();
+            new Endings(made.state(), made.ledger()).leap(leap);
+          }
+          orders.forEach(made.state()::applyAtFounding);
+          made.state().finishEntry();
+          made.state().checkpoint(folder).run();
+          return digest(made.state().zones().snapshot());
+        });
+  }
+
+  private void checkZones() {
+    Set<Name> seen = new HashSet<>();
+    for (OwnZone zone : zones) {
+      Name apex = zone.built().apex();
+      if (!seen.add(apex)) {
+        throw new Refusal(Refusal.Reason.INVALID, island + " has the zone " + apex + " twice");
+      }
+      federation.requireOrigin(apex, island);
+    }
+  }
+
+  private static void seed(Feeds feeds, List<Genesis> islands) {
+    Map<String, List<ZonePattern>> patterns = new TreeMap<>();
+    List<Feeds.SeedZone> all = new ArrayList<>();
+    for (Genesis each : islands) {
+      patterns.put(each.island, each.replicate);
+      each.zones.forEach(
+          zone ->
+              all.add(
+                  new Feeds.SeedZone(
+                      each.island, zone.built().apex(), zone.staleAfterMs(), zone::built)));
+    }
+    feeds.seed(patterns, all);
+  }
+
+  private byte[] digest(Zones founded) {
+    ByteWriter input =
+        new ByteWriter()
+            .text(island)
+            .u64(epoch)
+            .sized(Cbor.encode(federation))
+            .sized(secret)
+            .u64(ticketsPerAddress)
+            .u8(ReplicatedMachine.NEWEST_FORMAT);
+    if (leap != 0) {
+      input.u32(leap);
+    }
+    keys.forEach(key -> input.text(key.privateText()));
+    orders.forEach(order -> input.sized(Cbor.encode(order)));
+    replicate.forEach(pattern -> input.text(pattern.toString()));
+    zones.forEach(
+        zone ->
+            input
+                .sized(requireNonNull(founded.get(zone.built().apex())).head().chain())
+                .u64(zone.staleAfterMs()));
+    return Sha256.of(input.toBytes());
+  }
+}

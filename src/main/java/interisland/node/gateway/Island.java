@@ -1,0 +1,60 @@
+package interisland.node.gateway;
+
+import interisland.cluster.state.IslandState;
+import interisland.dtn.directory.Directory;
+import interisland.dtn.stream.StreamTransport;
+import interisland.external.resolver.Outside;
+import interisland.external.xfr.Upstream;
+import interisland.federation.trust.Curves;
+import interisland.origin.serial.SerialGuard;
+import interisland.origin.update.UpdateSubject;
+import interisland.origin.zones.OwnZones;
+import interisland.replication.feed.Feeds;
+import interisland.replication.partial.Partials;
+import interisland.ticket.Tickets;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.StoredLedger;
+
+/** The subjects of an island's replicated state, joined to each other. The state loop owns them. */
+public record Island(
+    IslandState state,
+    Directory directory,
+    Ledger ledger,
+    UpdateSubject updates,
+    StreamTransport post,
+    Feeds feeds,
+    Partials partials,
+    Tickets tickets,
+    Upstream upstream,
+    Outside outside,
+    OwnZones ownZones) {
+
+  /** Subjects are added in the order in which they must reload and finish a log entry. */
+  static Island assemble(IslandState state, Curves curves) {
+    Directory directory = state.add(new Directory(state, curves));
+    StoredLedger ledger = new StoredLedger(state.store(), state.zones());
+    state.keep(() -> {}, ledger::reload);
+    StreamTransport post =
+        state.add(
+            new StreamTransport(
+                state, directory::federation, directory::routes, directory::keyring));
+    Feeds feeds = new Feeds(state, ledger, post, directory);
+    Upstream upstream =
+        state.add(new Upstream(state, ledger, directory::federation, feeds::infoChanged));
+    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
+    state.add(feeds);
+    directory.connect(post.notices());
+    OwnZones ownZones =
+        state.add(
+            new OwnZones(
+                state, ledger, directory::federation, feeds::infoChanged, upstream::follows));
+    Partials partials = state.add(new Partials(state, ledger, post, feeds));
+    Tickets tickets = state.add(new Tickets(state, ledger, partials));
+    Outside outside =
+        state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
+    state.add(new SerialGuard(state, feeds::released));
+    return new Island(
+        state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside,
+        ownZones);
+  }
+}

@@ -1,0 +1,2 @@
+/** A whole gateway, put together from its parts, with no sockets or threads. */
+package interisland.node.gateway;

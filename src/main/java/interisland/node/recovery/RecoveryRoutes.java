@@ -1,0 +1,123 @@
+package interisland.node.recovery;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.ClusterNode;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.PinnedCheckpoint;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.IslandState;
+import interisland.dns.access.Grant;
+import interisland.dns.access.Right;
+import interisland.node.config.Addresses;
+import interisland.node.config.Labels;
+import interisland.node.gateway.Gateway;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** The operator's calls that change an island's members and back it up. */
+public final class RecoveryRoutes implements RouteGroup {
+  public static final String MEMBERS = "/v1/admin/members";
+  public static final String BACKUP = "/v1/admin/backup";
+
+  /** For a checkpoint to be written or fetched. A lost majority fails much sooner. */
+  public static final Duration PATIENCE = Duration.ofMinutes(30);
+
+  /** Each backup under way keeps a checkpoint on disk, and a processor busy. */
+  private static final int MAX_BACKUPS = 2;
+
+  /** An order to remove a member, to add one, or both. */
+  public record Change(@Nullable String remove, @Nullable Member add) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
+
+  private final Gateway gateway;
+  private final Semaphore backups = new Semaphore(MAX_BACKUPS);
+
+  public RecoveryRoutes(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
+  }
+
+  private void members(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Map<String, Object> reply = new LinkedHashMap<>();
+    reply.put("node", gateway.identity().self().name());
+    reply.put("serving", gateway.cluster().role() != ReplicatedLog.Role.CATCHING_UP);
+    reply.put("cluster", gateway.cluster().status());
+    call.json(200, reply);
+  }
+
+  private void change(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    JsonNode order = call.read(JsonNode.class);
+    String leaving = order.path("remove").stringValue(null);
+    Member joining = order.hasNonNull("add") ? member(order.path("add")) : null;
+    ClusterNode cluster = gateway.cluster();
+    if (gateway.identity().self().name().equals(leaving) && cluster.status().voters().size() > 1) {
+      // A node that has been removed hears nothing more, so it could not report the outcome.
+      throw new Refusal(Refusal.Reason.CONFLICT, "give the order to a node that stays");
+    }
+    CompletableFuture<List<Member>> done;
+    if (joining != null) {
+      done = leaving == null ? cluster.add(joining) : cluster.replace(leaving, joining);
+    } else if (leaving != null) {
+      done = cluster.remove(leaving);
+    } else {
+      throw new Refusal(Refusal.Reason.INVALID, "give 'add', 'remove' or both");
+    }
+    call.json(200, Map.of("members", Call.await(done, PATIENCE)));
+  }
+
+  private static Member member(JsonNode fields) {
+    String address = fields.path("address").stringValue("");
+    Addresses.parse(address);
+    return new Member(Labels.check(fields.path("name").stringValue("")), address);
+  }
+
+  private void backUp(Call call) throws IOException {
+    Grant grant = call.grant();
+    grant.require(Right.ADMIN);
+    if (!backups.tryAcquire()) {
+      throw new Refusal(Refusal.Reason.TOO_MANY, MAX_BACKUPS + " backups are under way already");
+    }
+    try {
+      IslandState state = gateway.island().state();
+      long now = state.clock().now();
+      try (PinnedCheckpoint pinned = pin()) {
+        BackupFile.Label label =
+            BackupFile.label(
+                state.island(), state.epoch(), pinned.position(), now, pinned.folder());
+        LOG.info("'{}' takes a backup at position {}", grant.holder(), pinned.position());
+        BackupFile.write(label, pinned.folder(), call.stream("application/zip"));
+      }
+    } finally {
+      backups.release();
+    }
+  }
+
+  private PinnedCheckpoint pin() {
+    CompletableFuture<PinnedCheckpoint> pinning = gateway.cluster().pinCheckpoint();
+    try {
+      return Call.await(pinning, PATIENCE);
+    } catch (Refusal gaveUp) {
+      var _ = pinning.thenAccept(PinnedCheckpoint::close);
+      throw gaveUp;
+    }
+  }
+}

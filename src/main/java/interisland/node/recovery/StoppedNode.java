@@ -1,0 +1,116 @@
+package interisland.node.recovery;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
+import interisland.cluster.raft.Founding;
+import interisland.cluster.raft.Member;
+import interisland.dns.Name;
+import interisland.federation.trust.Curves;
+import interisland.node.config.NodeConfig;
+import interisland.node.gateway.Restoration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's data folder while its node is not running, and what an operator can do to it. */
+public final class StoppedNode implements AutoCloseable {
+  /**
+   * The operator's choices for a new epoch.
+   *
+   * @param epoch what the first node printed; null on that node
+   * @param afterEpoch an epoch that the new one must pass, whatever the time; or 0
+   * @param leap in place of {@link Restoration#leapAfter}
+   */
+  public record Choices(
+      @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
+
+  /** A new epoch, and what it changed. */
+  public record Renewal(long epoch, Restoration.Outcome outcome) {}
+
+  private final NodeConfig config;
+  private final List<Member> members;
+  private final RocksDisk disk;
+
+  /** Locks the folder, and refuses one that is in use. */
+  public StoppedNode(NodeConfig config) {
+    this.config = config;
+    members =
+        config
+            .gateway()
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        Refusal.Reason.INVALID, config.node() + " is a relay, not a gateway"))
+            .members();
+    disk = new RocksDisk(config.data());
+  }
+
+  public boolean holdsState() {
+    return Founding.holdsState(disk);
+  }
+
+  /** Takes the operator's word that the folder, though moved or copied, is the node's latest. */
+  public void vouch() {
+    Founding.trust(disk);
+  }
+
+  /** Has the node give up one entry of its log. */
+  public void skip(long position) {
+    Founding.skip(disk, position);
+  }
+
+  /** Founds this node of a new cluster of its config's members. What it held is set aside. */
+  public Renewal restore(Path backup, Choices choices) throws IOException {
+    Path unpacked = disk.root().resolve("restoring");
+    Folders.delete(unpacked);
+    try {
+      BackupFile.Label label = BackupFile.unpack(backup, unpacked);
+      return renew(unpacked, label.takenAt(), members, choices);
+    } finally {
+      Folders.delete(unpacked);
+    }
+  }
+
+  /** Reads all that the folder holds, and leaves the node as it was. */
+  public Restoration.Salvaged salvage() {
+    return Restoration.salvage(config.party().name(), disk, Curves.REAL);
+  }
+
+  /** Makes this node the only member of a new cluster. */
+  public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
+    List<Member> self = members.stream().filter(each -> each.name().equals(config.node())).toList();
+    return renew(salvaged.checkpoint(), salvaged.time(), self, choices);
+  }
+
+  private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
+    long now = config.clock().now();
+    long epoch = choices.epoch() == null ? now : choices.epoch();
+    if (epoch < asOf) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the new epoch would begin at %s, before the state's own time, %s; check the clock"
+              .formatted(Instant.ofEpochMilli(epoch), Instant.ofEpochMilli(asOf)));
+    }
+    // No later epoch could follow one that lies far ahead, and replicas would wait for it.
+    if (epoch > now + Duration.ofHours(1).toMillis()) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          "the epoch " + epoch + " is in the future; give the one that the first node printed");
+    }
+    int leap = choices.leap() == null ? Restoration.leapAfter(epoch - asOf) : choices.leap();
+    long later = Math.max(epoch, choices.afterEpoch() + 1);
+    Restoration restoration =
+        new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
+    return new Renewal(later, restoration.found(disk, checkpoint, Curves.REAL));
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+}

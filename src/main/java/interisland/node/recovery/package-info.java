@@ -1,0 +1,2 @@
+/** The operator's recovery: changes of members, backups, restores and salvage. */
+package interisland.node.recovery;

@@ -1,0 +1,50 @@
+package interisland.origin.serial;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Zone;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last version that an island showed at an apex. It is stored only while the apex shows none.
+ */
+public record LastShown(String origin, long epoch, long sequence, int serial) {
+  public static @Nullable LastShown read(Store store, Name apex) {
+    byte[] row = store.get(key(apex));
+    return row == null ? null : Cbor.decode(row, LastShown.class);
+  }
+
+  static void forget(Store store, Name apex) {
+    if (store.get(key(apex)) != null) {
+      store.delete(key(apex));
+    }
+  }
+
+  /** Null if the zone shows nothing. */
+  static @Nullable LastShown of(@Nullable Zone zone) {
+    Rr soa = zone == null || zone.info().withheld() ? null : zone.soa();
+    return zone == null || soa == null
+        ? null
+        : new LastShown(
+            zone.info().origin(), zone.head().epoch(), zone.head().sequence(), Serials.of(soa));
+  }
+
+  void write(Store store, Name apex) {
+    store.put(key(apex), Cbor.encode(this));
+  }
+
+  /** Whether the zone's origin made it after this version, and so has answered for its serial. */
+  boolean leadsTo(Zone zone) {
+    return origin.equals(zone.info().origin())
+        && epoch == zone.head().epoch()
+        && sequence < zone.head().sequence();
+  }
+
+  private static byte[] key(Name apex) {
+    return Keyspace.SHOWN.key(0).raw(apex.wire()).toBytes();
+  }
+}

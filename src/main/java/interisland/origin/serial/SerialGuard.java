@@ -1,0 +1,175 @@
+package interisland.origin.serial;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bars a replica whose serial is older than the last that this island showed at its apex (P2),
+ * whichever origin, epoch or side of a fork that came from. It compares each view with the one
+ * before, so add it to the state after every subject that changes zones. The state loop owns it.
+ */
+public final class SerialGuard implements StateModule<Rewind> {
+  private static final String ALARM = "older-serial";
+
+  private final Replica replica;
+  private final Consumer<Name> released;
+  private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
+  private final Set<String> alarmsDue = new TreeSet<>();
+  private Set<Name> changed = new HashSet<>();
+
+  /** The zones as the last log entry left them. */
+  private Zones before;
+
+  /** {@code released} hears of each barred or own zone that is shown again. */
+  public SerialGuard(Replica replica, Consumer<Name> released) {
+    this.replica = replica;
+    this.released = released;
+    before = replica.zones().snapshot();
+    replica.zones().onChange(apex -> changed.add(apex));
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.SHOWN;
+  }
+
+  @Override
+  public Class<Rewind> commands() {
+    return Rewind.class;
+  }
+
+  @Override
+  public Object apply(Rewind rewind) {
+    List<Name> freed =
+        barredByOrigin.values().stream()
+            .flatMap(Set::stream)
+            .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))
+            .toList();
+    freed.forEach(apex -> LastShown.forget(replica.store(), apex));
+    changed.addAll(freed);
+    return freed;
+  }
+
+  @Override
+  public void reload() {
+    before = replica.zones().snapshot();
+    changed = new HashSet<>();
+    alarmsDue.addAll(barredByOrigin.keySet());
+    barredByOrigin.clear();
+    before.all().forEach(zone -> index(zone, true));
+    showAlarms();
+  }
+
+  @Override
+  public void finishEntry() {
+    Zones now = replica.zones().snapshot();
+    if (!changed.isEmpty()) {
+      List<Name> shownAgain = new ArrayList<>();
+      for (Name apex : changed) {
+        if (judge(apex, before.get(apex), now.get(apex))) {
+          shownAgain.add(apex);
+        }
+      }
+      Set<Name> judged = changed;
+      changed = new HashSet<>();
+      now = replica.zones().snapshot();
+      for (Name apex : judged) {
+        index(before.get(apex), false);
+        index(now.get(apex), true);
+      }
+      changed.clear();
+      // Nodes may have heard of the changes in different orders.
+      shownAgain.stream().sorted().forEach(released);
+      showAlarms();
+    }
+    before = now;
+  }
+
+  /** Returns whether the zone is shown again, and nobody else will say so. */
+  private boolean judge(Name apex, @Nullable Zone old, @Nullable Zone zone) {
+    LastShown justNow = LastShown.of(old);
+    LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
+    boolean barred = zone != null && last != null && mustBar(zone, last);
+    boolean unbarred = zone != null && zone.info().barred() && !barred;
+    if (zone != null && zone.info().barred() != barred) {
+      replica.zones().bar(apex, barred);
+    }
+    if (zone == null || zone.soa() == null || zone.info().behind() || barred) {
+      if (justNow != null) {
+        justNow.write(replica.store(), apex);
+      }
+      return false;
+    }
+    if (justNow == null) {
+      LastShown.forget(replica.store(), apex);
+    }
+    return unbarred || (old != null && old.info().withheld() && isOwn(zone));
+  }
+
+  /** An own zone is never barred: it is given a later serial, or is not taken. */
+  private boolean mustBar(Zone zone, LastShown last) {
+    Rr soa = zone.soa();
+    if (soa == null || isOwn(zone) || Serials.isAtLeast(Serials.of(soa), last.serial())) {
+      return false;
+    }
+    return zone.info().barred() || !(zone.info().behind() || last.leadsTo(zone));
+  }
+
+  private boolean isOwn(Zone zone) {
+    return zone.info().origin().equals(replica.island());
+  }
+
+  private void index(@Nullable Zone zone, boolean present) {
+    if (zone != null && zone.info().barred()) {
+      Set<Name> zones = barredByOrigin.computeIfAbsent(zone.info().origin(), _ -> new TreeSet<>());
+      var _ = present ? zones.add(zone.apex()) : zones.remove(zone.apex());
+      alarmsDue.add(zone.info().origin());
+    }
+  }
+
+  private void showAlarms() {
+    barredByOrigin.values().removeIf(Set::isEmpty);
+    for (String origin : alarmsDue) {
+      NavigableSet<Name> zones = barredByOrigin.get(origin);
+      if (zones == null) {
+        replica.alarms().clear(ALARM, origin);
+      } else {
+        replica.alarms().raise(ALARM, origin, cause(origin, zones));
+      }
+    }
+    alarmsDue.clear();
+  }
+
+  private String cause(String origin, NavigableSet<Name> zones) {
+    Name apex = zones.first();
+    Rr soa = requireNonNull(requireNonNull(replica.zones().snapshot().get(apex)).soa());
+    return ("%s%s is at serial %s, but this island has shown %s, so its names miss."
+            + " Raise the serial at %s, or accept it with `interisland rewind %1$s`")
+        .formatted(
+            apex,
+            zones.size() > 1 ? " (one of " + zones.size() + " zones)" : "",
+            Integer.toUnsignedString(Serials.of(soa)),
+            Integer.toUnsignedString(
+                requireNonNull(LastShown.read(replica.store(), apex)).serial()),
+            origin);
+  }
+}

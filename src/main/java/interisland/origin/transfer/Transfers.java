@@ -1,0 +1,261 @@
+package interisland.origin.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.SOARecord;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/** Serves AXFR and IXFR of any zone held whole, each from the one view that the fence gave it. */
+public final class Transfers {
+  static final int MAX_AT_ONCE = 64;
+
+  /** How much history one task of the state loop reads. */
+  private static final int PIECE_BYTES = 128 << 10;
+
+  private final Views views;
+  private final Ledger ledger;
+  private final Executor stateLoop;
+  private final Executor background;
+  private final Semaphore places = new Semaphore(MAX_AT_ONCE);
+
+  public Transfers(Views views, Ledger ledger, Executor stateLoop, Executor background) {
+    this.views = views;
+    this.ledger = ledger;
+    this.stateLoop = stateLoop;
+    this.background = background;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
+  CompletableFuture<?> serve(KeyedRequest request) {
+    OptionalInt serial = clientSerial(request);
+    if (!places.tryAcquire()) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY, MAX_AT_ONCE + " transfers are under way; ask again");
+    }
+    return views
+        .read()
+        .thenComposeAsync(
+            view -> serve(request, wholeZone(view, request.apex()), serial), background)
+        .handle(
+            (_, failure) ->
+                failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure))
+        .thenCompose(sent -> sent)
+        .whenComplete((_, _) -> places.release());
+  }
+
+  private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {
+    if (serial.isEmpty()) {
+      return send(request, zone, everything(zone));
+    }
+    int theirs = serial.getAsInt();
+    if (theirs == Serials.of(soa(zone)) || !request.replies().streams()) {
+      return sendSoa(request, zone);
+    }
+    return CompletableFuture.supplyAsync(() -> sequenceOf(zone, theirs), stateLoop)
+        .thenComposeAsync(from -> catchUp(request, zone, theirs, from), background);
+  }
+
+  private CompletableFuture<?> catchUp(
+      KeyedRequest request, Zone zone, int serial, OptionalLong from) {
+    if (from.isPresent()) {
+      return send(request, zone, new History(zone, from.getAsLong()));
+    }
+    return Serials.isNewer(serial, Serials.of(soa(zone)))
+        ? sendSoa(request, zone)
+        : send(request, zone, everything(zone));
+  }
+
+  private CompletableFuture<?> send(KeyedRequest request, Zone zone, Transfer.Source source) {
+    return new Transfer(request, soa(zone), source, background).start();
+  }
+
+  private static CompletableFuture<?> sendSoa(KeyedRequest request, Zone zone) {
+    TransferPacker packer = new TransferPacker(request);
+    packer.add(soa(zone));
+    return request.send(packer.take());
+  }
+
+  /** The serial that an IXFR starts from. Empty for an AXFR. */
+  private static OptionalInt clientSerial(KeyedRequest request) {
+    if (request.message().getQuestion().getType() == Type.AXFR) {
+      if (!request.replies().streams()) {
+        throw new Refusal(Refusal.Reason.INVALID, "AXFR needs TCP");
+      }
+      return OptionalInt.empty();
+    }
+    List<org.xbill.DNS.Record> authority = request.message().getSection(Section.AUTHORITY);
+    if (authority.size() == 1
+        && authority.getFirst() instanceof SOARecord soa
+        && Name.of(soa.getName()).equals(request.apex())) {
+      return OptionalInt.of((int) soa.getSerial());
+    }
+    throw new Refusal(Refusal.Reason.INVALID, "IXFR needs the zone's SOA in the authority section");
+  }
+
+  private static Zone wholeZone(View view, Name apex) {
+    Zone zone = view.zones().get(apex);
+    if (zone == null || !zone.whole()) {
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "this island does not hold " + apex + " whole");
+    }
+    if (zone.info().withheld()) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, apex + " is still catching up with its origin");
+    }
+    return zone;
+  }
+
+  private static Rr soa(Zone zone) {
+    return Objects.requireNonNull(zone.soa());
+  }
+
+  private static Transfer.Source everything(Zone zone) {
+    Iterator<Name> names = zone.names().iterator();
+    return () -> {
+      List<Rr> records = new ArrayList<>();
+      for (int bytes = 0; bytes < PIECE_BYTES && names.hasNext(); ) {
+        for (Rr record : zone.at(names.next())) {
+          records.add(record);
+          bytes += record.owner().length() + record.data().length;
+        }
+      }
+      return CompletableFuture.completedFuture(
+          records.isEmpty() ? Optional.empty() : Optional.of(records.iterator()));
+    };
+  }
+
+  /** Where a serial lies in the history that leads to this version. On the state loop. */
+  private OptionalLong sequenceOf(Zone zone, int serial) {
+    if (!isInHistory(zone)) {
+      return OptionalLong.empty();
+    }
+    OptionalLong found = ledger.sequenceOf(zone.apex(), serial);
+    boolean usable =
+        found.isPresent()
+            && found.getAsLong() >= ledger.oldestSequence(zone.apex())
+            && found.getAsLong() < zone.head().sequence();
+    return usable ? found : OptionalLong.empty();
+  }
+
+  /**
+   * False if the zone has since been removed or replaced, or its history dropped. On the state
+   * loop.
+   */
+  private boolean isInHistory(Zone zone) {
+    Zone now = views.latest().zones().get(zone.apex());
+    long sequence = zone.head().sequence();
+    return now != null
+        && now.whole()
+        && sequence <= now.head().sequence()
+        && sequence >= ledger.oldestSequence(zone.apex())
+        && ledger.headAt(zone.apex(), sequence).equals(zone.head());
+  }
+
+  /** Every step from a sequence up to a version, none merged. */
+  private final class History implements Transfer.Source {
+    private final Zone zone;
+    private long reached;
+
+    /** The next step if it has pieces. They are read twice: for deletions, then for additions. */
+    private @Nullable Step large;
+
+    private int piecesRead;
+
+    History(Zone zone, long from) {
+      this.zone = zone;
+      this.reached = from;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Iterator<Rr>>> next() {
+      if (reached == zone.head().sequence()) {
+        return CompletableFuture.supplyAsync(this::end, stateLoop);
+      }
+      Step step = large;
+      if (step != null) {
+        return CompletableFuture.supplyAsync(() -> readPiece(step), stateLoop)
+            .thenApplyAsync(piece -> records(step, piece.delta()), background);
+      }
+      return CompletableFuture.supplyAsync(this::read, stateLoop)
+          .thenApplyAsync(this::records, background);
+    }
+
+    private List<Step> read() {
+      List<Step> steps = ledger.history(zone.apex(), reached, PIECE_BYTES);
+      require(!steps.isEmpty() && steps.getFirst().sequence() == reached + 1);
+      return steps;
+    }
+
+    private Step readPiece(Step step) {
+      Step piece = ledger.piece(zone.apex(), step.sequence(), piecesRead % step.pieces());
+      require(piece != null);
+      return requireNonNull(piece);
+    }
+
+    /** The closing SOA makes the client commit, so it goes only if the history stayed the same. */
+    private Optional<Iterator<Rr>> end() {
+      require(isInHistory(zone));
+      return Optional.empty();
+    }
+
+    private static void require(boolean unbroken) {
+      if (!unbroken) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT, "the history was dropped during the transfer; ask again");
+      }
+    }
+
+    private Optional<Iterator<Rr>> records(Step step, Delta piece) {
+      piecesRead++;
+      List<Rr> records =
+          new ArrayList<>(piecesRead <= step.pieces() ? piece.deletes() : piece.adds());
+      if (piecesRead == step.pieces()) {
+        records.add(step.soa());
+      } else if (piecesRead == 2 * step.pieces()) {
+        large = null;
+        reached = step.sequence();
+      }
+      return Optional.of(records.iterator());
+    }
+
+    private Optional<Iterator<Rr>> records(List<Step> steps) {
+      if (steps.getFirst().pieces() > 0) {
+        large = steps.getFirst();
+        piecesRead = 0;
+        return Optional.of(List.of(large.soaBefore()).iterator());
+      }
+      List<Rr> records = new ArrayList<>();
+      for (Step step : steps) {
+        if (step.sequence() <= zone.head().sequence()) {
+          Delta delta = step.delta();
+          records.add(step.soaBefore());
+          records.addAll(delta.deletes());
+          records.add(delta.soa());
+          records.addAll(delta.adds());
+          reached = step.sequence();
+        }
+      }
+      return Optional.of(records.iterator());
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package interisland.origin.update;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Admission;
+import interisland.zone.ZoneRules;
+import interisland.zone.journal.Draft;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** One transaction's loose edits, gathered over a draft and then applied as an exact delta. */
+final class Change {
+  private static final Comparator<Rr> BY_DATA =
+      Comparator.comparingInt(Rr::type).thenComparing(Rr::data, Arrays::compareUnsigned);
+
+  /** One name's records as they now stand, sorted. */
+  private static final class Owned {
+    final List<Rr> before;
+    final List<Rr> records;
+
+    /** The last TTL given to each type, kept once a set's records disagree. */
+    @Nullable Map<Integer, Integer> ttls;
+
+    private @Nullable Map<byte[], Rr> spellings;
+
+    Owned(List<Rr> before) {
+      this.before = before;
+      records = new ArrayList<>(before);
+    }
+
+    /** How each PTR's target was last spelt, by its lower-case form. */
+    Map<byte[], Rr> spellings() {
+      if (spellings == null) {
+        spellings = new TreeMap<>(Arrays::compareUnsigned);
+        for (Rr record : records) {
+          if (record.type() == Type.PTR) {
+            spellings.put(record.folded().data(), record);
+          }
+        }
+      }
+      return spellings;
+    }
+  }
+
+  private final Draft draft;
+  private final boolean strict;
+  private final Name apex;
+  private final Map<Name, Owned> owners = new LinkedHashMap<>();
+  private @Nullable Map<Name, Integer> vanishing;
+  private Rr soa;
+
+  /** The island's format settles the rules, so that all its nodes reach the same result. */
+  Change(Draft draft, int format) {
+    this.draft = draft;
+    strict = format >= 2;
+    soa = draft.soa();
+    apex = soa.owner();
+  }
+
+  Rr soa() {
+    return soa;
+  }
+
+  /** Takes an SOA's fields. Its serial stands only if it is newer than the zone's. */
+  void setSoa(Rr next) {
+    ZoneRules.checkSoa(apex, next);
+    int serial = Serials.of(draft.soa());
+    soa = Serials.isNewer(Serials.of(next), serial) ? next : Serials.with(next, serial);
+  }
+
+  /** The name's records but the SOA, sorted by type. The caller may remove some. */
+  List<Rr> at(Name owner) {
+    return owned(owner).records;
+  }
+
+  void delete(Rr record) {
+    List<Rr> records = at(record.owner());
+    int index = Collections.binarySearch(records, record, BY_DATA);
+    if (index < 0 && strict && record.type() == Type.PTR) {
+      Rr spelt = owned(record.owner()).spellings().get(record.folded().data());
+      index = spelt == null ? index : Collections.binarySearch(records, spelt, BY_DATA);
+    }
+    if (index >= 0) {
+      records.remove(index);
+    }
+  }
+
+  void add(Rr record) {
+    Owned owned = owned(record.owner());
+    if (strict && record.type() == Type.PTR) {
+      Rr spelt = owned.spellings().put(record.folded().data(), record);
+      int old = spelt == null ? -1 : Collections.binarySearch(owned.records, spelt, BY_DATA);
+      if (old >= 0) {
+        owned.records.remove(old);
+      }
+    }
+    List<Rr> records = owned.records;
+    int found = Collections.binarySearch(records, record, BY_DATA);
+    int index = found < 0 ? ~found : found;
+    if (found < 0) {
+      records.add(index, record);
+    } else {
+      records.set(index, record);
+    }
+    if (owned.ttls == null
+        && (clashes(records, index - 1, record) || clashes(records, index + 1, record))) {
+      owned.ttls = new HashMap<>();
+    }
+    if (owned.ttls != null && !ZoneRules.isSignature(record.type())) {
+      owned.ttls.put(record.type(), record.ttl());
+    }
+  }
+
+  /** Adds the transaction to the draft, unless it changes nothing. */
+  void apply() {
+    Delta delta = exact();
+    int serial = Serials.of(draft.soa());
+    if (!delta.deletes().isEmpty()
+        || !delta.adds().isEmpty()
+        || !soa.equals(draft.soa())
+        || draft.pieces() > 0) {
+      if (strict) {
+        Signatures.check(draft, soa, delta, this::standing);
+      }
+      Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
+      draft.apply(new Delta(next, delta.deletes(), delta.adds()));
+    }
+  }
+
+  /** Adds the edits to the draft as a piece of a larger transaction. */
+  void applyAsPiece() {
+    Delta delta = exact();
+    draft.applyPiece(delta.deletes(), delta.adds());
+  }
+
+  private Delta exact() {
+    List<Rr> deletes = new ArrayList<>();
+    List<Rr> adds = new ArrayList<>();
+    owners.forEach(
+        (owner, owned) -> {
+          int first = adds.size();
+          Delta.compare(owned.before, settled(owned), deletes, adds);
+          if (strict && adds.size() > first) {
+            admit(owner, owned, adds.subList(first, adds.size()));
+          }
+        });
+    return new Delta(soa, deletes, adds);
+  }
+
+  private void admit(Name owner, Owned owned, List<Rr> added) {
+    Admission.check(apex, owner, added, owned.records);
+    if (Admission.has(added, Type.DNAME) && draft.children(owner) > vanishingChildren(owner)) {
+      throw Admission.namesBelowDname(owner);
+    }
+    for (Name above = owner; owned.before.isEmpty() && !above.equals(apex); ) {
+      above = above.parent();
+      Owned changed = owners.get(above);
+      if (changed == null
+          ? draft.owns(above, Type.DNAME)
+          : Admission.has(changed.records, Type.DNAME)) {
+        throw Admission.namesBelowDname(above);
+      }
+    }
+  }
+
+  /** How many of the names just below this one cease to exist. */
+  private int vanishingChildren(Name parent) {
+    if (vanishing == null) {
+      vanishing = new HashMap<>();
+      Set<Name> gone = new HashSet<>();
+      for (Map.Entry<Name, Owned> entry : owners.entrySet()) {
+        for (Name name = entry.getKey();
+            !entry.getValue().before.isEmpty()
+                && !name.equals(apex)
+                && standing(name).isEmpty()
+                && draft.children(name) == vanishing.getOrDefault(name, 0)
+                && gone.add(name);
+            name = name.parent()) {
+          vanishing.merge(name.parent(), 1, Integer::sum);
+        }
+      }
+    }
+    return vanishing.getOrDefault(parent, 0);
+  }
+
+  private List<Rr> standing(Name owner) {
+    Owned owned = owners.get(owner);
+    return owned == null ? draft.at(owner) : owned.records;
+  }
+
+  private Owned owned(Name owner) {
+    if (!owner.isWithin(apex)) {
+      throw new Refusal(Refusal.Reason.INVALID, owner + " is outside the zone " + apex);
+    }
+    return owners.computeIfAbsent(owner, _ -> new Owned(draft.at(owner)));
+  }
+
+  private static boolean clashes(List<Rr> records, int index, Rr record) {
+    return index >= 0
+        && index < records.size()
+        && records.get(index).type() == record.type()
+        && records.get(index).ttl() != record.ttl();
+  }
+
+  private static List<Rr> settled(Owned owned) {
+    Map<Integer, Integer> ttls = owned.ttls;
+    if (ttls != null) {
+      owned.records.replaceAll(
+          record ->
+              new Rr(
+                  record.owner(),
+                  record.type(),
+                  ttls.getOrDefault(record.type(), record.ttl()),
+                  record.data()));
+    }
+    return owned.records;
+  }
+}

@@ -1,0 +1,92 @@
+package interisland.origin.update;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Replica;
+import interisland.dns.Rr;
+import interisland.zone.Zone;
+import interisland.zone.journal.Pieces;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** Takes one large transaction through {@link Staging}, a command at a time, on the state loop. */
+final class LargeUpload {
+  private static final long POLL_MS = 50;
+
+  private final Replica replica;
+  private final CompletableFuture<Object> result = new CompletableFuture<>();
+
+  /** Transactions that share no name. The last has only the SOAs. */
+  private final List<Transaction> parts = new ArrayList<>();
+
+  /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
+  LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent) {
+    this.replica = replica;
+    Map<Boolean, List<Rr>> soas =
+        whole.adds().stream()
+            .collect(Collectors.partitioningBy(record -> record.type() == Type.SOA));
+    for (Pieces.Part part : Pieces.cut(whole.deletes(), requireNonNull(soas.get(false)), recent)) {
+      parts.add(new Transaction(whole.zone(), part.deletes(), part.adds(), whole.base()));
+    }
+    parts.add(
+        new Transaction(whole.zone(), List.of(), requireNonNull(soas.get(true)), whole.base()));
+  }
+
+  /** Gives an {@link Applied}. */
+  CompletableFuture<Object> start() {
+    begin();
+    return result;
+  }
+
+  private void begin() {
+    propose(
+        new UpdateCommand.Begin(parts.getFirst().zone()),
+        id -> {
+          if (id.isEmpty()) {
+            replica.loop().schedule(POLL_MS, this::begin);
+          } else {
+            send((Long) id.getFirst(), 0);
+          }
+        });
+  }
+
+  private void send(long id, int index) {
+    ByteWriter part = new ByteWriter(Pieces.BYTES);
+    parts.get(index).write(part);
+    propose(
+        new UpdateCommand.Part(id, index, index == parts.size() - 1, part.toBytes()),
+        outcome -> {
+          if (outcome.getFirst() instanceof Integer next) {
+            send(id, next);
+          } else {
+            result.complete(outcome.getFirst());
+          }
+        });
+  }
+
+  private void propose(UpdateCommand command, Consumer<List<Object>> next) {
+    if (replica.log().diskNearlyFull()) {
+      result.completeExceptionally(RequestQueue.diskFull());
+      return;
+    }
+    var _ =
+        replica
+            .propose(command)
+            .whenCompleteAsync(
+                (value, failure) -> {
+                  if (failure == null) {
+                    next.accept(value);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                },
+                replica.loop());
+  }
+}

@@ -1,0 +1,157 @@
+package interisland.origin.update;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers requests into commands, with few in the log at once, so that updates share the cost of a
+ * commit and never crowd out other commands. Any thread may call.
+ */
+final class RequestQueue {
+  /** About 2,000 edits, which hold the state loop for some milliseconds. */
+  private static final int COMMAND_BYTES = 96 << 10;
+
+  /** What each zone adds to the work of a command, in bytes of edits. */
+  private static final int ZONE_BYTES = 100;
+
+  static final int MAX_WAITING = 100_000;
+  private static final int MAX_IN_FLIGHT = 2;
+  private static final long HOLD_MS = 50;
+
+  private record Waiting(
+      byte[] request, long weight, Set<Name> zones, CompletableFuture<Object> result) {}
+
+  private final Replica replica;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  /** Requests that wait for a large transaction in one of their zones, and those behind them. */
+  private final Deque<Waiting> held = new ArrayDeque<>();
+
+  private final Set<Name> heldZones = new HashSet<>();
+  private final Supplier<@Nullable Name> busyZone;
+  private int inFlight;
+
+  RequestQueue(Replica replica, Supplier<@Nullable Name> busyZone) {
+    this.busyZone = busyZone;
+    this.replica = replica;
+  }
+
+  /**
+   * Whether requests of this {@link interisland.zone.journal.Weigher weight}, to so many zones, are
+   * enough for one command.
+   */
+  static boolean fillsCommand(long bytes, int zones) {
+    return bytes + (long) zones * ZONE_BYTES >= COMMAND_BYTES;
+  }
+
+  static Refusal diskFull() {
+    return new Refusal(
+        Refusal.Reason.DISK_FULL,
+        "the disk is nearly full, so updates are refused until space is freed");
+  }
+
+  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones) {
+    if (replica.log().diskNearlyFull()) {
+      return CompletableFuture.failedFuture(diskFull());
+    }
+    CompletableFuture<Object> result = new CompletableFuture<>();
+    synchronized (this) {
+      if (waiting.size() + held.size() >= MAX_WAITING) {
+        return CompletableFuture.failedFuture(
+            new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
+      }
+      waiting.add(new Waiting(request, weight, zones, result));
+    }
+    proposeMore();
+    return result;
+  }
+
+  private void proposeMore() {
+    List<Waiting> batch = new ArrayList<>();
+    CompletableFuture<List<Object>> proposal;
+    // Proposing under the lock keeps a client's pipelined updates in order.
+    synchronized (this) {
+      if (inFlight == MAX_IN_FLIGHT || waiting.isEmpty()) {
+        return;
+      }
+      Set<Name> zones = new HashSet<>();
+      for (long bytes = 0; !fillsCommand(bytes, zones.size()) && !waiting.isEmpty(); ) {
+        Waiting next = waiting.remove();
+        if (!hold(next)) {
+          batch.add(next);
+          bytes += next.weight();
+          zones.addAll(next.zones());
+        }
+      }
+      if (batch.isEmpty()) {
+        return;
+      }
+      inFlight++;
+      proposal =
+          replica.propose(
+              new UpdateCommand.Requests(batch.stream().map(Waiting::request).toList()));
+    }
+    // Always by way of the loop, so that a run of instant refusals does not recurse.
+    var _ =
+        proposal.whenCompleteAsync(
+            (results, failure) -> end(batch, results, failure), replica.loop());
+  }
+
+  private boolean hold(Waiting request) {
+    Name busy = busyZone.get();
+    if ((busy == null || !request.zones().contains(busy))
+        && Collections.disjoint(heldZones, request.zones())) {
+      return false;
+    }
+    if (held.isEmpty()) {
+      replica.loop().schedule(HOLD_MS, this::release);
+    }
+    held.add(request);
+    heldZones.addAll(request.zones());
+    return true;
+  }
+
+  private void release() {
+    synchronized (this) {
+      // A node that has lost its island would never see the transaction end.
+      if (replica.log().role() == ReplicatedLog.Role.CATCHING_UP) {
+        Refusal refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+        List<Waiting> refused = List.copyOf(held);
+        replica
+            .loop()
+            .execute(() -> refused.forEach(each -> each.result().completeExceptionally(refusal)));
+      } else {
+        held.reversed().forEach(waiting::addFirst);
+      }
+      held.clear();
+      heldZones.clear();
+    }
+    proposeMore();
+  }
+
+  private void end(List<Waiting> batch, List<Object> results, @Nullable Throwable failure) {
+    synchronized (this) {
+      inFlight--;
+    }
+    proposeMore();
+    for (int i = 0; i < batch.size(); i++) {
+      if (failure == null) {
+        batch.get(i).result().complete(results.get(i));
+      } else {
+        batch.get(i).result().completeExceptionally(failure);
+      }
+    }
+  }
+}

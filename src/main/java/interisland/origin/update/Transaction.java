@@ -1,0 +1,78 @@
+package interisland.origin.update;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Admission;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.Pieces;
+import java.util.Arrays;
+import java.util.List;
+import org.xbill.DNS.Type;
+
+/**
+ * One atomic change to a zone: the deletions, then the additions. It need not be exact. Deleting an
+ * absent record or adding a present one does nothing, a deletion ignores the TTL, and an addition
+ * gives its TTL to its whole set.
+ *
+ * @param base if not empty, the chain hash of the only version that it may be applied to
+ */
+public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] base) {
+  private static final byte[] ANY_BASE = {};
+
+  public Transaction(Name zone, List<Rr> deletes, List<Rr> adds) {
+    this(zone, deletes, adds, ANY_BASE);
+  }
+
+  static Transaction read(ByteReader in) {
+    return new Transaction(Name.fromWire(in.sized()), Rr.readList(in), Rr.readList(in), in.sized());
+  }
+
+  /** Its size, as {@link Pieces#bytes} counts. */
+  long bytes() {
+    return Pieces.bytes(deletes, adds);
+  }
+
+  /**
+   * Refuses, before it is proposed, an addition that is wrong by itself. At format 1 some nodes
+   * compare PTRs byte by byte, so those lose their case.
+   */
+  Transaction admitted(int format) {
+    adds.forEach(record -> Admission.check(zone, record));
+    return format >= 2 ? this : new Transaction(zone, folded(deletes), folded(adds), base);
+  }
+
+  private static List<Rr> folded(List<Rr> records) {
+    return records.stream().map(Rr::folded).toList();
+  }
+
+  /** Gathers its edits, which are yet to be applied. */
+  Change over(Draft draft, int format) {
+    if (base.length > 0 && !Arrays.equals(base, draft.head().chain())) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the zone "
+              + zone
+              + " was updated after this change was worked out; nothing was changed");
+    }
+    Change change = new Change(draft, format);
+    deletes.forEach(change::delete);
+    for (Rr record : adds) {
+      if (record.type() == Type.SOA) {
+        change.setSoa(record);
+      } else {
+        change.add(record);
+      }
+    }
+    return change;
+  }
+
+  void write(ByteWriter out) {
+    out.sized(zone.wire());
+    Rr.writeList(out, deletes);
+    Rr.writeList(out, adds);
+    out.sized(base);
+  }
+}

@@ -1,0 +1,34 @@
+package interisland.origin.update;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import java.util.List;
+
+/** What the log carries for updates. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface UpdateCommand extends Command<List<Object>> {
+  /**
+   * Independent requests, with a result for each. One that starts with {@link #TRANSACTIONS} holds
+   * {@link Transaction}s to its end and gives {@link Applied}; one that starts with {@link
+   * #DYNAMIC} holds a {@link DynamicUpdate} and gives its rcode.
+   */
+  record Requests(List<byte[]> requests) implements UpdateCommand {
+    static final int TRANSACTIONS = 1;
+    static final int DYNAMIC = 2;
+  }
+
+  /**
+   * Opens the way for one large transaction. Gives its ID, or nothing while another has the way.
+   */
+  record Begin(Name zone) implements UpdateCommand {}
+
+  /**
+   * A {@link Transaction} with some of its names, or the last part, which commits it. Gives the
+   * index of the part that is wanted next, or {@link Applied} once it is committed or refused.
+   */
+  record Part(long id, int index, boolean last, byte[] bytes) implements UpdateCommand {}
+
+  /** The leader's: drops it, unless it has been heard of since. */
+  record Abandon(long id, long steps) implements UpdateCommand {}
+}

@@ -1,0 +1,145 @@
+package interisland.origin.update;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.origin.update.UpdateCommand.Requests;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Applies clients' updates through the ledger. The state loop owns it. */
+public final class UpdateSubject implements StateModule<UpdateCommand> {
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Predicate<Name> followsPrimary;
+  private final Staging staging;
+
+  /** The predicate says which zones are copies from another server. It reads replicated state. */
+  public UpdateSubject(Replica replica, Ledger ledger, Predicate<Name> followsPrimary) {
+    this.replica = replica;
+    this.ledger = ledger;
+    this.followsPrimary = followsPrimary;
+    staging = new Staging(replica, ledger, this::checkUpdatable);
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Staging staging() {
+    return staging;
+  }
+
+  @Override
+  public void reload() {
+    staging.reload();
+  }
+
+  @Override
+  public void lead() {
+    staging.lead();
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.UPDATE;
+  }
+
+  @Override
+  public Class<UpdateCommand> commands() {
+    return UpdateCommand.class;
+  }
+
+  @Override
+  public Object apply(UpdateCommand command) {
+    return replica.format() == 1 ? run(command) : ledger.bounded(() -> run(command));
+  }
+
+  private Object run(UpdateCommand command) {
+    return switch (command) {
+      case Requests requests -> apply(requests.requests());
+      case UpdateCommand.Begin begin -> staging.begin(begin.zone());
+      case UpdateCommand.Part part -> List.of(staging.add(part));
+      case UpdateCommand.Abandon abandon -> {
+        staging.abandon(abandon.id(), abandon.steps());
+        yield List.of();
+      }
+    };
+  }
+
+  private List<Object> apply(List<byte[]> requests) {
+    Map<Name, Draft> drafts = new LinkedHashMap<>();
+    List<Object> results = new ArrayList<>();
+    for (byte[] request : requests) {
+      ByteReader in = new ByteReader(request);
+      results.add(
+          in.u8() == Requests.DYNAMIC
+              ? dynamic(DynamicUpdate.read(in), drafts)
+              : transactions(in, drafts));
+    }
+    drafts.values().forEach(ledger::commit);
+    return results;
+  }
+
+  private Applied transactions(ByteReader in, Map<Name, Draft> drafts) {
+    Map<Name, Integer> serials = new LinkedHashMap<>();
+    int count = 0;
+    try {
+      for (; in.remaining() > 0; count++) {
+        Transaction transaction = Transaction.read(in);
+        Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
+        transaction.over(draft, replica.format()).apply();
+        serials.put(transaction.zone(), Serials.of(draft.soa()));
+      }
+      return new Applied(count, serials, null);
+    } catch (Refusal refusal) {
+      return new Applied(count, serials, refusal);
+    }
+  }
+
+  /** The rcode, or a refusal whose reason the client is to be told. */
+  private Object dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
+    try {
+      return update.applyTo(drafts.computeIfAbsent(update.zone(), this::draft), replica.format());
+    } catch (Refusal refusal) {
+      return refusal;
+    }
+  }
+
+  private Draft draft(Name apex) {
+    checkUpdatable(apex);
+    return ledger.draft(apex);
+  }
+
+  private void checkUpdatable(Name apex) {
+    Zones zones = replica.zones().snapshot();
+    Zone zone = zones.get(apex);
+    if (zone == null) {
+      Zone enclosing = zones.enclosing(apex);
+      String hint = enclosing == null ? "" : "; that name is in the zone " + enclosing.apex();
+      throw new Refusal(Refusal.Reason.NOT_FOUND, "there is no zone " + apex + " here" + hint);
+    }
+    String origin = zone.info().origin();
+    if (!origin.equals(replica.island())) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " belongs to the island " + origin + "; update it there");
+    }
+    if (followsPrimary.test(apex)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " is copied from another server; update it there");
+    }
+  }
+}

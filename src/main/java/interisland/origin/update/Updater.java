@@ -1,0 +1,230 @@
+package interisland.origin.update;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.origin.update.UpdateCommand.Requests;
+import interisland.zone.Zone;
+import interisland.zone.journal.Pieces;
+import interisland.zone.journal.Weigher;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+
+/**
+ * Where updates enter a node. Any thread may call, having checked the client's rights. A future
+ * ends only once its changes are durable on a majority and every later lookup shows them.
+ */
+public final class Updater {
+  /** The heap that an edit takes, parsed and sorted, on the one node that a client hands it to. */
+  private static final long HEAP_BYTES_AN_EDIT = 300;
+
+  /** Leaves room for other calls' data, and for the node's own. */
+  private static final long HEAP_BYTES_A_BYTE = 5;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** Starts one request, which gives an {@link Applied}. */
+  private interface Request extends Supplier<CompletableFuture<Object>> {}
+
+  private record Showing(long position, CompletableFuture<Long> shown) {}
+
+  private final Replica replica;
+  private final RequestQueue queue;
+  private final Views views;
+  private volatile @Nullable Showing showing;
+
+  public Updater(UpdateSubject subject, Views views) {
+    this.replica = subject.replica();
+    this.queue = new RequestQueue(replica, subject.staging()::busyZone);
+    this.views = views;
+  }
+
+  /** Applies any number of transactions in order, and stops at the first that is refused. */
+  public CompletableFuture<Applied> apply(List<Transaction> transactions) {
+    Deque<Request> requests = new ArrayDeque<>();
+    ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
+    Set<Name> zones = new HashSet<>();
+    Weigher weigher = new Weigher();
+    long weight = 0;
+    Refusal stop = null;
+    for (Transaction given : transactions) {
+      Transaction transaction;
+      try {
+        transaction = given.admitted(replica.format());
+      } catch (Refusal refusal) {
+        stop = refusal;
+        break;
+      }
+      Zone recent = recent(transaction.zone());
+      boolean large = transaction.bytes() > Pieces.BYTES;
+      long own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
+      large |=
+          own > Pieces.BYTES
+              && Pieces.cut(transaction.deletes(), transaction.adds(), recent).size() > 1;
+      if (large || RequestQueue.fillsCommand(weight, zones.size())) {
+        close(batch, weight, zones, requests);
+        weight = 0;
+      }
+      if (large) {
+        requests.add(large(transaction));
+      } else {
+        int before = batch.size();
+        transaction.write(batch);
+        weight += own - transaction.bytes() + batch.size() - before;
+        zones.add(transaction.zone());
+      }
+    }
+    close(batch, weight, zones, requests);
+    if (stop != null) {
+      CompletableFuture<Object> refused = CompletableFuture.failedFuture(stop);
+      requests.add(() -> refused);
+    }
+    CompletableFuture<Applied> saved = new CompletableFuture<>();
+    applyRest(requests, new ArrayList<>(), saved);
+    return saved.thenCompose(this::shown);
+  }
+
+  private void close(ByteWriter batch, long weight, Set<Name> zones, Deque<Request> requests) {
+    if (!zones.isEmpty()) {
+      byte[] request = batch.toBytes();
+      Set<Name> touched = Set.copyOf(zones);
+      requests.add(() -> queue.submit(request, weight, touched));
+      batch.clear();
+      batch.u8(Requests.TRANSACTIONS);
+      zones.clear();
+    }
+  }
+
+  /**
+   * Refuses a transaction that this node could not hold while it cuts it up. Other nodes hold only
+   * a piece at a time. A reader calls this as one grows.
+   */
+  public static void requireRoom(long edits, long bytes) {
+    Pieces.checkTransaction(edits, bytes);
+    if (edits * HEAP_BYTES_AN_EDIT + bytes * HEAP_BYTES_A_BYTE > HEAP_BYTES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE,
+          "a transaction of %d edits is too large for this node's heap of %d MiB; split it"
+              .formatted(edits, HEAP_BYTES >> 20));
+    }
+  }
+
+  private Request large(Transaction transaction) {
+    try {
+      requireRoom(
+          (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
+      return new LargeUpload(replica, transaction, recent(transaction.zone()))::start;
+    } catch (Refusal refusal) {
+      return () -> CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  /**
+   * Applies an RFC 2136 request and gives its rcode. Fails with a refusal if the zone may not take
+   * it, the disk is nearly full, too many updates wait, or the island has no majority.
+   */
+  public CompletableFuture<Integer> update(Message message) {
+    int rcode = DynamicUpdate.checkZoneSection(message);
+    if (rcode != Rcode.NOERROR) {
+      return CompletableFuture.completedFuture(rcode);
+    }
+    ByteWriter out = new ByteWriter().u8(Requests.DYNAMIC);
+    DynamicUpdate update;
+    try {
+      update = DynamicUpdate.of(message).admitted(replica.format());
+    } catch (Refusal refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    long weight = update.weight(recent(update.zone()));
+    if (weight > DynamicUpdate.MAX_WEIGHT) {
+      return CompletableFuture.completedFuture(Rcode.REFUSED);
+    }
+    update.write(out);
+    // A failed prerequisite reveals the zone's state too, so it also waits.
+    return queue
+        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()))
+        .thenCompose(result -> visible().thenApply(_ -> result))
+        .thenApply(
+            result -> {
+              if (result instanceof Refusal refusal) {
+                throw refusal;
+              }
+              return (Integer) result;
+            });
+  }
+
+  /** A request goes only after the one before it succeeded, so none can follow a refusal. */
+  private void applyRest(
+      Deque<Request> requests, List<Applied> done, CompletableFuture<Applied> saved) {
+    if (requests.isEmpty() || (!done.isEmpty() && done.getLast().refusal() != null)) {
+      saved.complete(Applied.sum(done));
+      return;
+    }
+    var _ =
+        requests
+            .remove()
+            .get()
+            .whenComplete(
+                (result, failure) -> {
+                  done.add(
+                      failure == null ? (Applied) result : Applied.NONE.refused(refusal(failure)));
+                  applyRest(requests, done, saved);
+                });
+  }
+
+  private CompletableFuture<Applied> shown(Applied applied) {
+    if (applied.count() == 0) {
+      return CompletableFuture.completedFuture(applied);
+    }
+    return visible()
+        .handle(
+            (_, failure) ->
+                failure == null || applied.refusal() != null
+                    ? applied
+                    : applied.refused(
+                        new Refusal(
+                            Refusal.Reason.UNAVAILABLE,
+                            "all were saved, but lookups may not show them yet: "
+                                + refusal(failure).getMessage())));
+  }
+
+  /** Null also on a node that has no view yet, where the log refuses the update. */
+  private @Nullable Zone recent(Name apex) {
+    try {
+      return views.latest().zones().get(apex);
+    } catch (Refusal starting) {
+      return null;
+    }
+  }
+
+  /** Once any read has shown a position, every later one does, so updates share a read. */
+  private CompletableFuture<Long> visible() {
+    long position = views.latest().position();
+    Showing last = showing;
+    if (last == null || last.position() != position || last.shown().isCompletedExceptionally()) {
+      last = new Showing(position, views.readAtLeast(position).thenApply(View::position));
+      showing = last;
+    }
+    return last.shown();
+  }
+
+  private static Refusal refusal(Throwable failure) {
+    Throwable cause = Failures.cause(failure);
+    return cause instanceof Refusal refusal
+        ? refusal
+        : new Refusal(Refusal.Reason.UNAVAILABLE, "the outcome is unknown: " + cause);
+  }
+}

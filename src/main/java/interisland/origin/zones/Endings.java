@@ -1,0 +1,134 @@
+package interisland.origin.zones;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.origin.serial.LastShown;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.journal.Ledger;
+import java.util.Arrays;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each removed zone of this island ended, whether it came from a file, a primary or a
+ * resolver. If its apex comes back by any of those ways, it goes on from there. The state loop owns
+ * it.
+ */
+public final class Endings {
+  private static final byte[] LEAPS = Keyspace.OWN_ZONES.key(OwnZones.LEAPS).toBytes();
+
+  /**
+   * The last version that a zone had.
+   *
+   * @param leapt the sum of the island's leaps that this serial is known to be past
+   */
+  private record Ending(
+      int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
+
+  /** What {@link Endings#firstSerial} reads of the state. */
+  record Numbering(OptionalInt last, int leap) {
+    int firstSerial(int proposed) {
+      int shown = last.orElse(proposed - 1);
+      return (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+    }
+  }
+
+  private final Replica replica;
+  private final Ledger ledger;
+
+  public Endings(Replica replica, Ledger ledger) {
+    this.replica = replica;
+    this.ledger = ledger;
+  }
+
+  /** The last serial at an apex that now has no zone, be it of an own zone or of a replica. */
+  public OptionalInt lastSerial(Name apex) {
+    Ending ending = of(apex);
+    LastShown shown = LastShown.read(replica.store(), apex);
+    if (shown != null && (ending == null || !shown.origin().equals(replica.island()))) {
+      return OptionalInt.of(shown.serial());
+    }
+    return ending == null ? OptionalInt.empty() : OptionalInt.of(ending.serial);
+  }
+
+  /** Whether these records are known not to be those that the apex last had. */
+  public boolean differs(Zone built) {
+    Ending ending = of(built.apex());
+    return ending != null
+        && ending.digest != null
+        && ending.serial == Serials.of(requireNonNull(built.soa()))
+        && !Arrays.equals(ending.digest, Ledger.Copy.of(built).digest());
+  }
+
+  /**
+   * The serial for a zone that this island numbers itself: the one proposed, unless a later one was
+   * shown, or may have been in a time that the island has no record of.
+   */
+  public int firstSerial(Name apex, int proposed) {
+    return numbering(apex).firstSerial(proposed);
+  }
+
+  Numbering numbering(Name apex) {
+    Ending ending = of(apex);
+    long owed = leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
+    return new Numbering(lastSerial(apex), (int) Math.min(owed, Serials.MAX_LEAP));
+  }
+
+  /** Other islands hold back a sequence below one that they have shown. */
+  public long firstSequence(Name apex) {
+    Ending ending = of(apex);
+    return ending == null ? 0 : ending.sequence + 1;
+  }
+
+  /** At a restore or a rebuilding: any zone may have been here, and have got this far on. */
+  public void leap(int leap) {
+    replica.store().put(LEAPS, Cbor.encode(leaps() + leap));
+  }
+
+  /** Removes an own zone. */
+  public void end(Zone zone) {
+    Ending ending =
+        new Ending(
+            Serials.of(requireNonNull(zone.soa())),
+            zone.head().sequence(),
+            zone.head().digest(),
+            zone.info().behind() ? 0 : leaps());
+    replica.store().put(key(zone.apex()), Cbor.encode(ending));
+    ledger.remove(zone.apex());
+  }
+
+  /** Adds an own zone. */
+  public void begin(Zone built, ZoneInfo info) {
+    begin(Ledger.Copy.of(built), info);
+  }
+
+  void begin(Ledger.Copy copy, ZoneInfo info) {
+    Zone built = copy.built();
+    long sequence = firstSequence(built.apex());
+    ledger.install(copy, info, new Head(replica.epoch(), sequence, new byte[0], copy.digest()));
+    if (sequence > 0) {
+      replica.store().delete(key(built.apex()));
+    }
+  }
+
+  private long leaps() {
+    byte[] row = replica.store().get(LEAPS);
+    return row == null ? 0 : Cbor.decode(row, Long.class);
+  }
+
+  private @Nullable Ending of(Name apex) {
+    byte[] row = replica.store().get(key(apex));
+    return row == null ? null : Cbor.decode(row, Ending.class);
+  }
+
+  private static byte[] key(Name apex) {
+    return OwnZones.key(OwnZones.REMOVED, apex).toBytes();
+  }
+}

@@ -1,0 +1,321 @@
+package interisland.origin.zones;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.federation.Federation;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Adds and removes the zones that an island is the origin of. The state loop owns it. */
+public final class OwnZones implements StateModule<OwnZoneCommand> {
+  public static final long MIN_STALE_AFTER_MS = 1000;
+  public static final long MAX_STALE_AFTER_MS = Duration.ofDays(36_500).toMillis();
+
+  private static final int UPLOADS = 0;
+  private static final int PARTS = 1;
+  static final int REMOVED = 2;
+  static final int LEAPS = 3;
+
+  /** About five minutes. */
+  private static final int TURNS_A_LOOK = 3000;
+
+  private record Upload(long id, int parts) {}
+
+  /** The records of an upload so far. It can be made again from the stored parts. */
+  private record Building(Upload upload, boolean whole, ZoneAssembly assembly) {}
+
+  private final Replica replica;
+  private final Endings endings;
+  private final Supplier<Federation> federation;
+  private final Consumer<Name> infoChanged;
+  private final Predicate<Name> followsPrimary;
+  private final Map<Name, Building> buildings = new HashMap<>();
+  private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
+  private long turns;
+
+  public OwnZones(
+      Replica replica,
+      Ledger ledger,
+      Supplier<Federation> federation,
+      Consumer<Name> infoChanged,
+      Predicate<Name> followsPrimary) {
+    this.followsPrimary = followsPrimary;
+    this.replica = replica;
+    endings = new Endings(replica, ledger);
+    this.federation = federation;
+    this.infoChanged = infoChanged;
+  }
+
+  /** The zone, if it is this island's own. Any thread may call. */
+  public static Zone require(Zones zones, Name apex, String island) {
+    Zone zone = zones.get(apex);
+    if (zone == null) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "there is no zone " + apex + " here; `interisland zone add` adds one");
+    }
+    if (!zone.info().origin().equals(island)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone "
+              + apex
+              + " belongs to the island "
+              + zone.info().origin()
+              + "; change it there");
+    }
+    return zone;
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.OWN_ZONES;
+  }
+
+  @Override
+  public Class<OwnZoneCommand> commands() {
+    return OwnZoneCommand.class;
+  }
+
+  @Override
+  public Object apply(OwnZoneCommand command) {
+    return switch (command) {
+      case OwnZoneCommand.Add add -> add(add);
+      case OwnZoneCommand.Part part -> add(part);
+      case OwnZoneCommand.Install install -> install(install);
+      case OwnZoneCommand.Abandon abandon -> abandon(abandon);
+      case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
+      case OwnZoneCommand.Remove(Name apex) -> remove(apex);
+    };
+  }
+
+  @Override
+  public void reload() {
+    buildings.clear();
+  }
+
+  /** Abandons each upload that has not grown between two looks. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // the next look tries again
+  public void lead() {
+    if (++turns % TURNS_A_LOOK != 0 || replica.format() < 2) {
+      return;
+    }
+    Set<OwnZoneCommand.Abandon> before = lastSeen;
+    lastSeen = new LinkedHashSet<>();
+    byte[] table = Keyspace.OWN_ZONES.key(UPLOADS).toBytes();
+    replica
+        .store()
+        .scanPrefix(
+            table,
+            (key, row) -> {
+              ByteReader in = new ByteReader(key);
+              in.raw(table.length);
+              Upload upload = Cbor.decode(row, Upload.class);
+              return lastSeen.add(
+                  new OwnZoneCommand.Abandon(
+                      Name.fromWire(in.sized()), upload.id(), upload.parts()));
+            });
+    lastSeen.stream().filter(before::contains).forEach(replica::propose);
+  }
+
+  private int abandon(OwnZoneCommand.Abandon order) {
+    Upload upload = new Upload(order.upload(), order.parts());
+    if (upload.equals(read(UPLOADS, order.apex(), Upload.class))) {
+      dropUpload(order.apex());
+    }
+    return 0;
+  }
+
+  private void dropUpload(Name apex) {
+    buildings.remove(apex);
+    for (int table : new int[] {UPLOADS, PARTS}) {
+      replica.store().deletePrefix(key(table, apex).toBytes());
+    }
+  }
+
+  /** Ends once this node has built an upload whose last part it has applied. */
+  public CompletableFuture<?> built(Name apex) {
+    Building known = buildings.get(apex);
+    return known != null && known.whole()
+        ? known.assembly().ended()
+        : CompletableFuture.completedFuture(true);
+  }
+
+  private int add(OwnZoneCommand.Add add) {
+    checkBound(add.staleAfterMs());
+    OwnZoneCommand.Part part =
+        new OwnZoneCommand.Part(
+            add.apex(),
+            add.upload(),
+            add.index(),
+            add.part(),
+            add.last(),
+            Boolean.TRUE.equals(add.keepSerial()));
+    ZoneAssembly assembly = take(part);
+    if (add.last()) {
+      return create(assembly.result(), add.staleAfterMs());
+    }
+    assembly.check();
+    keep(part, assembly);
+    return 0;
+  }
+
+  private int add(OwnZoneCommand.Part part) {
+    ZoneAssembly assembly = take(part);
+    keep(part, assembly);
+    replica.background().execute(assembly::help);
+    return 0;
+  }
+
+  private int install(OwnZoneCommand.Install install) {
+    checkBound(install.staleAfterMs());
+    Upload upload = new Upload(install.upload(), install.parts());
+    checkFollows(install.apex(), upload);
+    if (upload.parts() == 0) {
+      throw new Refusal(Refusal.Reason.INVALID, "an upload needs at least one part");
+    }
+    return create(
+        assemblyAt(install.apex(), upload, true, install.keepSerial()).result(),
+        install.staleAfterMs());
+  }
+
+  /** Gives the assembly of all the parts up to and including this one. */
+  private ZoneAssembly take(OwnZoneCommand.Part part) {
+    Upload before = new Upload(part.upload(), part.index());
+    checkFollows(part.apex(), before);
+    if (part.index() == 0) {
+      replica.store().deletePrefix(key(PARTS, part.apex()).toBytes());
+    }
+    ZoneAssembly assembly = assemblyAt(part.apex(), before, false, part.keepSerial());
+    assembly.add(part.part(), part.last());
+    return assembly;
+  }
+
+  private void keep(OwnZoneCommand.Part part, ZoneAssembly assembly) {
+    Upload after = new Upload(part.upload(), part.index() + 1);
+    replica.store().put(key(PARTS, part.apex()).u32(part.index()).toBytes(), part.part());
+    replica.store().put(key(UPLOADS, part.apex()).toBytes(), Cbor.encode(after));
+    buildings.put(part.apex(), new Building(after, part.last(), assembly));
+  }
+
+  private void checkFollows(Name apex, Upload before) {
+    federation.get().requireOrigin(apex, replica.island());
+    if (followsPrimary.test(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, "the zone " + apex + " is copied from another server");
+    }
+    if (replica.zones().snapshot().get(apex) != null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the zone " + apex + " is already here; `interisland zone load` changes it");
+    }
+    if (before.parts() > 0 && !before.equals(read(UPLOADS, apex, Upload.class))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "this upload of " + apex + " paused too long, or another has begun");
+    }
+  }
+
+  private ZoneAssembly assemblyAt(Name apex, Upload upload, boolean whole, boolean keepSerial) {
+    // A zone that comes back must not show a serial older than its last.
+    Endings.Numbering numbering = keepSerial ? null : endings.numbering(apex);
+    Building known = buildings.remove(apex);
+    if (known != null
+        && known.upload().equals(upload)
+        && known.whole() == whole
+        && Objects.equals(known.assembly().numbering(), numbering)) {
+      return known.assembly();
+    }
+    ZoneAssembly assembly = new ZoneAssembly(replica.zones().newBuilder(apex), numbering);
+    for (int index = 0; index < upload.parts(); index++) {
+      assembly.add(
+          requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())),
+          whole && index == upload.parts() - 1);
+    }
+    return assembly;
+  }
+
+  private int create(Ledger.Copy copy, long staleAfterMs) {
+    Zone built = copy.built();
+    Name apex = built.apex();
+    ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
+    endings.begin(copy, info);
+    dropUpload(apex);
+    return serial(built);
+  }
+
+  private int setBound(Name apex, long staleAfterMs) {
+    checkBound(staleAfterMs);
+    Zone zone = own(apex);
+    ZoneInfo info = zone.info();
+    replica
+        .zones()
+        .setInfo(
+            apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.behind()));
+    infoChanged.accept(apex);
+    return serial(zone);
+  }
+
+  private int remove(Name apex) {
+    Zone zone = editable(apex);
+    endings.end(zone);
+    return serial(zone);
+  }
+
+  private Zone own(Name apex) {
+    return require(replica.zones().snapshot(), apex, replica.island());
+  }
+
+  private Zone editable(Name apex) {
+    Zone zone = own(apex);
+    // Only what another server vouches for has an age at its own origin.
+    if (!zone.whole() || zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " is copied from another server, so it cannot be removed this way");
+    }
+    return zone;
+  }
+
+  public static void checkBound(long staleAfterMs) {
+    if (staleAfterMs < MIN_STALE_AFTER_MS || staleAfterMs > MAX_STALE_AFTER_MS) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "a staleness bound must be from 1 second to 100 years");
+    }
+  }
+
+  private static int serial(Zone zone) {
+    return Serials.of(requireNonNull(zone.soa()));
+  }
+
+  private <T> @Nullable T read(int table, Name apex, Class<T> type) {
+    byte[] row = replica.store().get(key(table, apex).toBytes());
+    return row == null ? null : Cbor.decode(row, type);
+  }
+
+  static ByteWriter key(int table, Name apex) {
+    return Keyspace.OWN_ZONES.key(table).sized(apex.wire());
+  }
+}

@@ -1,0 +1,64 @@
+package interisland.origin.zones;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Works out the one transaction that makes a zone equal to an edited file. Any thread may call. */
+public final class ZoneDifference {
+  private ZoneDifference() {}
+
+  /**
+   * Empty if nothing would change. The file's serial stands if it is newer than the zone's, and
+   * otherwise the zone's rises by one.
+   *
+   * @param force whether to take a file whose serial is older, and so may lack later updates
+   */
+  public static Optional<Delta> between(Zone held, Zone file, boolean force) {
+    List<Rr> deletes = new ArrayList<>();
+    List<Rr> adds = new ArrayList<>();
+    long shared = 0;
+    for (Name name : file.names()) {
+      List<Rr> before = held.at(name);
+      List<Rr> after = file.at(name);
+      shared += before.isEmpty() ? 0 : 1;
+      Delta.compare(before, after, deletes, adds);
+    }
+    if (shared < held.size()) {
+      for (Name name : held.names()) {
+        if (file.at(name).isEmpty()) {
+          deletes.addAll(held.at(name));
+        }
+      }
+    }
+    Rr soa = requireNonNull(file.soa());
+    int serial = Serials.of(requireNonNull(held.soa()));
+    if (Serials.isNewer(Serials.of(soa), serial)) {
+      return Optional.of(new Delta(soa, deletes, adds));
+    }
+    if (deletes.isEmpty() && adds.isEmpty() && Serials.with(soa, serial).equals(held.soa())) {
+      return Optional.empty();
+    }
+    if (Serials.of(soa) != serial && !force) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("the file has serial %s, but %s is at %s, so the file may lack later updates. It would delete %d records and add %d."
+                  + " Give it a serial from %3$s up, or use --force")
+              .formatted(
+                  Integer.toUnsignedString(Serials.of(soa)),
+                  held.apex(),
+                  Integer.toUnsignedString(serial),
+                  deletes.size(),
+                  adds.size()));
+    }
+    return Optional.of(new Delta(Serials.with(soa, serial + 1), deletes, adds));
+  }
+}

@@ -1,2 +1,0 @@
-/** Messages between the nodes of one island, over mutual TLS. */
-package interisland.peer;

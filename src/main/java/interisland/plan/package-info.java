@@ -1,2 +1,0 @@
-/** The contact plan, and routing over it. */
-package interisland.plan;

@@ -1,2 +1,0 @@
-/** The operator's recovery: changes of members, backups, restores and salvage. */
-package interisland.recovery;

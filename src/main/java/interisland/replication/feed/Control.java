@@ -1,0 +1,182 @@
+package interisland.replication.feed;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.zone.Head;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A message that steers a session between a subscriber and its upstream. */
+record Control(String origin, long session, Body body) {
+  static final int MAX_POSITIONS = 4000;
+
+  static final int MAX_CONFIRMATIONS = 20_000;
+  private static final int OPEN = 0;
+  private static final int WIDEN = 1;
+  private static final int ACKNOWLEDGE = 2;
+  private static final int CLOSE = 3;
+  private static final int FORKED = 4;
+  private static final int UNKNOWN = 5;
+  private static final int AWAIT = 6;
+
+  /** What is said. */
+  sealed interface Body {}
+
+  /**
+   * Starts a session, in place of any other, from the list and the zones that are held.
+   *
+   * @param more whether another opening follows, with more positions
+   */
+  record Open(
+      List<ZonePattern> patterns,
+      long epoch,
+      long beat,
+      byte[] root,
+      List<Position> positions,
+      boolean more)
+      implements Body {}
+
+  /** Gives the session's patterns again, with more among them. */
+  record Widen(List<ZonePattern> patterns) implements Body {}
+
+  record Acknowledge(List<Progress> zones) implements Body {}
+
+  /** A parked message waits until this many messages of the lane have come. */
+  record Await(SessionStream lane, long messages) implements Body {}
+
+  /**
+   * Stops the messages.
+   *
+   * @param keepHistory until a second close, as the next upstream may lack it
+   */
+  record Close(boolean keepHistory) implements Body {}
+
+  /** From the upstream: these zones' positions are not in its history. */
+  record Forked(List<Long> ids) implements Body {}
+
+  /** From the upstream: it has no such session, or never sent the messages that are awaited. */
+  record Unknown() implements Body {}
+
+  /**
+   * Where a subscriber is in a zone.
+   *
+   * @param check the start of the hash of its head, to find a fork
+   * @param refill whether it wants a full copy all the same
+   */
+  record Position(long id, long sequence, int check, boolean refill) {
+    static int check(long id, Head head) {
+      return ByteBuffer.wrap(Seal.headLeaf(id, head)).getInt();
+    }
+  }
+
+  /**
+   * How far a zone is durable at the subscriber and at each island behind it.
+   *
+   * @param copyFrom asks for a sealed copy at this sequence or later, to pass on; or -1
+   */
+  record Progress(long id, SortedMap<String, Long> confirmed, long copyFrom) {}
+
+  byte[] encode() {
+    ByteWriter table = new ByteWriter();
+    Packing.Gaps ids = new Packing.Gaps();
+    switch (body) {
+      case Open open -> {
+        write(table.u8(OPEN), open.patterns());
+        table.varint(open.epoch() + 1).varint(open.beat()).sized(open.root());
+        table.varint(open.positions().size());
+        for (Position position : open.positions()) {
+          ids.write(table, position.id());
+          table.varint(position.sequence()).u32(position.check()).u8(position.refill() ? 1 : 0);
+        }
+        table.u8(open.more() ? 1 : 0);
+      }
+      case Widen widen -> write(table.u8(WIDEN), widen.patterns());
+      case Acknowledge acknowledge -> {
+        table.u8(ACKNOWLEDGE).varint(acknowledge.zones().size());
+        for (Progress zone : acknowledge.zones()) {
+          ids.write(table, zone.id());
+          table.varint(zone.confirmed().size());
+          zone.confirmed().forEach((island, sequence) -> table.text(island).varint(sequence));
+          table.varint(zone.copyFrom() + 1);
+        }
+      }
+      case Forked forked -> {
+        table.u8(FORKED).varint(forked.ids().size());
+        forked.ids().forEach(id -> ids.write(table, id));
+      }
+      case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
+      case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
+      case Unknown _ -> table.u8(UNKNOWN);
+    }
+    ByteWriter out = new ByteWriter().u8(FeedEnvelope.FORMAT).text(origin).varint(session);
+    Packing.write(out, table);
+    return out.toBytes();
+  }
+
+  static Control decode(byte[] message) {
+    ByteReader in = FeedEnvelope.open(message);
+    return new Control(in.text(), in.varint(), body(Packing.read(in)));
+  }
+
+  private static Body body(ByteReader in) {
+    Packing.Gaps ids = new Packing.Gaps();
+    return switch (in.u8()) {
+      case OPEN ->
+          new Open(
+              patterns(in),
+              in.varint() - 1,
+              number(in),
+              in.sized(),
+              Packing.list(
+                  in,
+                  MAX_POSITIONS,
+                  () -> new Position(ids.read(in), number(in), in.u32(), in.u8() == 1)),
+              in.u8() == 1);
+      case WIDEN -> new Widen(patterns(in));
+      case ACKNOWLEDGE ->
+          new Acknowledge(
+              Packing.list(
+                  in,
+                  MAX_CONFIRMATIONS,
+                  () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
+      case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case AWAIT ->
+          new Await(
+              in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
+              in.varint());
+      case CLOSE -> new Close(in.u8() == 1);
+      case UNKNOWN -> new Unknown();
+      default -> throw new MalformedException("a feed control message of an unknown kind");
+    };
+  }
+
+  private static void write(ByteWriter out, List<ZonePattern> patterns) {
+    out.varint(patterns.size());
+    patterns.forEach(pattern -> out.sized(pattern.name().wire()));
+  }
+
+  private static List<ZonePattern> patterns(ByteReader in) {
+    return Packing.list(in, Choice.MAX_PATTERNS, () -> new ZonePattern(Name.fromWire(in.sized())));
+  }
+
+  private static SortedMap<String, Long> confirmed(ByteReader in) {
+    SortedMap<String, Long> confirmed = new TreeMap<>();
+    for (int left = in.count(MAX_CONFIRMATIONS); left > 0; left--) {
+      confirmed.put(in.text(), number(in));
+    }
+    return confirmed;
+  }
+
+  private static long number(ByteReader in) {
+    long number = in.varint();
+    if (number < 0 || number > Catalog.MAX_NUMBER) {
+      throw new MalformedException("a sequence is out of range");
+    }
+    return number;
+  }
+}

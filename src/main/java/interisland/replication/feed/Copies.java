@@ -1,0 +1,130 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.codec.Sha256;
+import interisland.base.store.Store;
+import interisland.zone.Head;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Full copies in the store: those still arriving, and sealed ones kept for subscribers. Only the
+ * origin can seal a copy, so a forwarder passes on the very parts that it received.
+ */
+final class Copies {
+  static final long MAX_COPY_BYTES = 8L << 30;
+
+  /** Stored parts, with a hash chained over them. */
+  record Parts(long folder, int count, long bytes, byte[] hash) {}
+
+  record Kept(Parts parts, Head head, long confirmedAt, Seals.Place place) {}
+
+  private final Store store;
+  private final String origin;
+  private final Seals seals;
+  private final StoredMap<Parts> staged;
+  private final StoredMap<Kept> kept;
+
+  Copies(Store store, String origin, Seals seals) {
+    this.store = store;
+    this.origin = origin;
+    this.seals = seals;
+    staged = new StoredMap<>(store, FeedTable.STAGINGS.key(origin), Parts.class);
+    kept = new StoredMap<>(store, FeedTable.COPIES.key(origin), Kept.class);
+  }
+
+  /** The hash of some parts and one more. That of no parts is empty. */
+  static byte[] hashWith(byte[] hash, byte[] part) {
+    return Sha256.of(new ByteWriter().sized(hash).toBytes(), part);
+  }
+
+  /** The staged parts that a part with this index follows. The first starts afresh. */
+  Parts before(long id, int index, LongSupplier newFolder) {
+    if (index == 0) {
+      return new Parts(newFolder.getAsLong(), 0, 0, new byte[0]);
+    }
+    Parts parts = staged.get(id);
+    if (parts == null || parts.count() != index || parts.bytes() > MAX_COPY_BYTES) {
+      throw new MalformedException("a part of a full copy is out of order, or one too many");
+    }
+    return parts;
+  }
+
+  Parts stage(long id, Parts before, byte[] part) {
+    if (before.count() == 0) {
+      dropStaged(id);
+    }
+    store.put(key(before.folder(), before.count()), part);
+    Parts parts =
+        new Parts(
+            before.folder(),
+            before.count() + 1,
+            before.bytes() + part.length,
+            hashWith(before.hash(), part));
+    staged.put(id, parts);
+    return parts;
+  }
+
+  byte[] part(Parts parts, int index) {
+    return requireNonNull(store.get(key(parts.folder(), index)));
+  }
+
+  /** Keeps the staged parts, in place of any older copy. */
+  void keep(long id, Head head, long confirmedAt, Seals.Place place) {
+    dropKept(id);
+    kept.put(id, new Kept(requireNonNull(staged.remove(id)), head, confirmedAt, place));
+  }
+
+  @Nullable Kept kept(long id) {
+    return kept.get(id);
+  }
+
+  void dropKept(long id) {
+    Kept old = kept.remove(id);
+    if (old != null) {
+      delete(old.parts());
+      seals.drop(old.place());
+    }
+  }
+
+  /** Returns the zones that had one. */
+  List<Long> dropAllKept() {
+    List<Long> ids = List.copyOf(kept.keys());
+    ids.forEach(this::dropKept);
+    return ids;
+  }
+
+  void dropStaged(long id) {
+    Parts old = staged.remove(id);
+    if (old != null) {
+      delete(old);
+    }
+  }
+
+  void dropAllStaged() {
+    staged.keys().forEach(this::dropStaged);
+  }
+
+  long stagedBytes() {
+    return staged.rows().values().stream().mapToLong(Parts::bytes).sum();
+  }
+
+  void flush() {
+    staged.flush();
+    kept.flush();
+  }
+
+  private void delete(Parts parts) {
+    for (int index = 0; index < parts.count(); index++) {
+      store.delete(key(parts.folder(), index));
+    }
+  }
+
+  private byte[] key(long folder, int index) {
+    return FeedTable.PARTS.key(origin).u64(folder).u32(index).toBytes();
+  }
+}

@@ -1,0 +1,188 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's making of sealed full copies of our own zones. It encodes in the background and
+ * commits a part at a time, so that any node can then send the copy, to any number of subscribers.
+ * One large zone and one batch of small ones are under way at once. The state loop owns it.
+ */
+final class CopyMaker {
+  private static final int SMALL_ZONE_NAMES = 2000;
+  private static final int NAMES_A_BATCH = 8000;
+  private static final int ZONES_A_BATCH = 256;
+
+  /** The last parts under one seal stop at this size, as few names may hold much data. */
+  private static final int ENDS_BYTES = 256_000;
+
+  private record Ended(FeedMessage.CopyEnd end, byte[] leaf) {}
+
+  /** One zone's encoding, which one background task at a time advances. */
+  private static final class Encoding {
+    private final long id;
+    private final Zone zone;
+    private final long confirmedAt;
+    private @Nullable Iterator<byte[]> parts;
+    private byte[] hash = new byte[0];
+    private int index;
+
+    Encoding(long id, Zone zone, long confirmedAt) {
+      this.id = id;
+      this.zone = zone;
+      this.confirmedAt = confirmedAt;
+    }
+
+    FeedMessage.Part next() {
+      parts = parts == null ? CopyCodec.encode(zone) : parts;
+      byte[] part = parts.next();
+      hash = Copies.hashWith(hash, part);
+      return new FeedMessage.Part(id, index++, part);
+    }
+
+    boolean isDone() {
+      return parts != null && !parts.hasNext();
+    }
+
+    Ended end(FeedMessage.Part last) {
+      Head head = Ledger.Copy.briefHead(zone);
+      return new Ended(
+          new FeedMessage.CopyEnd(last, head, confirmedAt, false),
+          Seal.copyLeaf(id, head, confirmedAt, hash));
+    }
+  }
+
+  private final Context context;
+  private final Supplier<@Nullable Feed> ownFeed;
+  private final SortedSet<Long> small = new TreeSet<>();
+  private final SortedSet<Long> large = new TreeSet<>();
+  private final Set<Long> underWay = new HashSet<>();
+  private boolean smallBusy;
+  private boolean largeBusy;
+
+  CopyMaker(Context context, Supplier<@Nullable Feed> ownFeed) {
+    this.context = context;
+    this.ownFeed = ownFeed;
+  }
+
+  void request(long id) {
+    if (!underWay.contains(id) && !large.contains(id)) {
+      small.add(id);
+    }
+  }
+
+  void lead() {
+    Feed own = ownFeed.get();
+    if (own == null) {
+      return;
+    }
+    if (!smallBusy) {
+      List<Encoding> batch = new ArrayList<>();
+      for (long names = 0;
+          !small.isEmpty() && names < NAMES_A_BATCH && batch.size() < ZONES_A_BATCH; ) {
+        Encoding encoding = begin(own, small.removeFirst());
+        if (encoding != null && encoding.zone.size() > SMALL_ZONE_NAMES) {
+          large.add(encoding.id);
+        } else if (encoding != null) {
+          batch.add(encoding);
+          names += encoding.zone.size();
+        }
+      }
+      smallBusy = start(own, batch, () -> smallBusy = false);
+    }
+    while (!largeBusy && !large.isEmpty()) {
+      Encoding encoding = begin(own, large.removeFirst());
+      largeBusy = encoding != null && start(own, List.of(encoding), () -> largeBusy = false);
+    }
+  }
+
+  private @Nullable Encoding begin(Feed own, long id) {
+    Zone zone = own.held(id);
+    if (zone == null
+        || own.served().stream()
+            .noneMatch(
+                subscriber -> Serving.lacksCopy(own, zone, id, subscriber.cursors.get(id)))) {
+      return null;
+    }
+    return new Encoding(
+        id, zone, requireNonNull(own.catalog.get(id)).trueAt(own.state.beat.time()));
+  }
+
+  private boolean start(Feed own, List<Encoding> batch, Runnable idle) {
+    if (batch.isEmpty()) {
+      return false;
+    }
+    List<Long> ids = batch.stream().map(encoding -> encoding.id).toList();
+    underWay.addAll(ids);
+    step(
+        own.epoch(),
+        new ArrayDeque<>(batch),
+        new ArrayList<>(),
+        applied -> {
+          ids.forEach(underWay::remove);
+          // Any that are still owed, whatever became of these copies, are made again.
+          small.addAll(ids);
+          idle.run();
+          if (applied) {
+            lead();
+          }
+        });
+    return true;
+  }
+
+  private void step(long epoch, Deque<Encoding> left, List<Ended> ended, Consumer<Boolean> done) {
+    context.inBackground(
+        () -> nextMessage(epoch, left, ended).encode(),
+        message ->
+            context.propose(
+                new FeedCommand.Spool(message),
+                applied -> {
+                  if (applied
+                      && !left.isEmpty()
+                      && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
+                    step(epoch, left, ended, done);
+                  } else {
+                    done.accept(
+                        applied && context.replica().log().role() == ReplicatedLog.Role.LEADER);
+                  }
+                }));
+  }
+
+  private FeedMessage nextMessage(long epoch, Deque<Encoding> left, List<Ended> ended) {
+    while (!left.isEmpty() && bytes(ended) < ENDS_BYTES) {
+      FeedMessage.Part part = left.getFirst().next();
+      if (!left.getFirst().isDone()) {
+        return part;
+      }
+      ended.add(left.removeFirst().end(part));
+    }
+    FeedMessage.Sealed<Ended> sealed = Proofs.sign(context, epoch, ended, Ended::leaf);
+    SortedMap<Integer, FeedMessage.CopyEnd> ends = new TreeMap<>();
+    sealed.items().forEach((leaf, each) -> ends.put(leaf, each.end()));
+    ended.clear();
+    return new FeedMessage.CopyEnds(List.of(new FeedMessage.Sealed<>(sealed.seal(), ends)));
+  }
+
+  private static long bytes(List<Ended> ended) {
+    return ended.stream().mapToLong(each -> each.end().last().bytes().length).sum();
+  }
+}

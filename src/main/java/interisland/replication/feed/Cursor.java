@@ -1,0 +1,83 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Where one subscriber stands in one zone.
+ *
+ * @param bulkMessages the bulk messages that the zone's next quick message must follow, or 0
+ * @param needsAfter history is kept from this sequence
+ * @param confirmed the durable sequence of the subscriber, and of each island behind it
+ * @param forked whether its history is another than ours, so that nothing can be sent
+ */
+record Cursor(
+    Spot spot,
+    @JsonProperty("bulkLetters") long bulkMessages,
+    long needsAfter,
+    SortedMap<String, Long> confirmed,
+    boolean forked) {
+  static final long NONE = -1;
+
+  /**
+   * What has been handed to the transport.
+   *
+   * @param sent the last sequence, or NONE until a full copy has gone
+   * @param copyFrom the least sequence of the full copy that is owed, or NONE
+   * @param folder the kept copy that is being sent
+   * @param part the next of its parts
+   * @param piece the next piece of the transaction after {@code sent}
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Spot(
+      long sent,
+      long copyFrom,
+      long folder,
+      int part,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int piece) {
+    static Spot at(long sequence) {
+      return new Spot(sequence, NONE, 0, 0, 0);
+    }
+
+    static Spot awaitingCopy(long leastSequence) {
+      return new Spot(NONE, leastSequence, 0, 0, 0);
+    }
+
+    boolean owesCopy() {
+      return copyFrom != NONE;
+    }
+
+    Spot withSent(long sequence) {
+      return new Spot(sequence, copyFrom, folder, part, 0);
+    }
+
+    Spot withCopyFrom(long sequence) {
+      return new Spot(sent, sequence, folder, part, piece);
+    }
+
+    Spot withPart(long copy, int next) {
+      return new Spot(sent, copyFrom, copy, next, piece);
+    }
+
+    Spot afterPiece() {
+      return new Spot(sent, copyFrom, folder, part, piece + 1);
+    }
+  }
+
+  static Cursor stoppedAtFork(Cursor old) {
+    return new Cursor(Spot.at(NONE), 0, old.needsAfter, new TreeMap<>(), true);
+  }
+
+  /** An acknowledgement of more than was sent releases no more than was sent. */
+  long keptFrom() {
+    return spot.sent() == NONE ? needsAfter : Math.min(needsAfter, spot.sent());
+  }
+
+  Cursor with(Spot next) {
+    return new Cursor(next, bulkMessages, needsAfter, confirmed, forked);
+  }
+}

@@ -1,0 +1,221 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that an island keeps about one origin, which may be itself: the zone list, the session with
+ * its upstream, and its own subscribers. The state loop owns it.
+ */
+final class Feed {
+  /** The small facts. They are saved whole at each checkpoint. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    SignedHeartbeat beat = SignedHeartbeat.NONE;
+
+    /** Counts the heartbeats taken here. */
+    long version;
+
+    /** The source of numbers for seals, folders and generations. */
+    long counter;
+
+    long lastZoneId;
+
+    /** The origin's keys as last seen. A kept copy's seal is by one of them. */
+    List<String> keys = List.of();
+
+    /** Our own zones that may differ from their listings. */
+    SortedSet<Long> unlisted = new TreeSet<>();
+
+    /** What is held whole: our own patterns and our subscribers'. */
+    List<ZonePattern> wanted = List.of();
+
+    @Nullable String upstream;
+    long session;
+    boolean open;
+    boolean widened;
+
+    /** Whether a heartbeat has come in this session. */
+    boolean beating;
+
+    /** Whether to go round the plan's upstream, which could not serve us, to the origin itself. */
+    boolean direct;
+
+    /** Sessions that only keep our history, until we are current by way of another. */
+    SortedMap<String, Long> formerSessions = new TreeMap<>();
+
+    long openedAt;
+    long heardAt;
+    long reportedAt;
+
+    @JsonProperty("lettersReceived")
+    long[] messagesReceived = new long[2];
+
+    @JsonProperty("lettersComplete")
+    long[] messagesComplete = new long[2];
+
+    @JsonProperty("lettersApplied")
+    long[] messagesApplied = new long[2];
+
+    long parkedBytes;
+
+    SortedSet<Long> unreported = new TreeSet<>();
+    SortedSet<Long> copiesAsked = new TreeSet<>();
+    SortedSet<Long> refills = new TreeSet<>();
+    SortedSet<Long> forked = new TreeSet<>();
+    long offeredEpoch = SignedHeartbeat.NO_EPOCH;
+    long adoptedEpoch = SignedHeartbeat.NO_EPOCH;
+
+    /** Why the last session was given up, until a message applies again. */
+    @Nullable String rejection;
+
+    /** How many sessions have ended at a transaction in a row. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int failures;
+
+    /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
+    long restoredAt;
+
+    boolean unconfirmed;
+  }
+
+  final String origin;
+  final boolean own;
+  final State state;
+  final Catalog catalog;
+  final StoredMap<Holding> holdings;
+  final Seals seals;
+  final Copies copies;
+  final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
+
+  /** Zones to settle before the log entry ends. */
+  final SortedSet<Long> touched = new TreeSet<>();
+
+  /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
+  long progress;
+
+  private final Context context;
+  private Choice wanted;
+
+  Feed(Context context, String origin, State state) {
+    this.context = context;
+    this.origin = origin;
+    this.state = state;
+    own = origin.equals(context.island());
+    Store store = context.store();
+    catalog = new Catalog(store, origin);
+    holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
+    seals = new Seals(store, origin);
+    copies = new Copies(store, origin, seals);
+    wanted = new Choice(state.wanted);
+    byte[] prefix = FeedTable.SUBSCRIBERS.key(origin).toBytes();
+    store.scanPrefix(
+        prefix,
+        (key, value) -> {
+          String island = new ByteReader(Arrays.copyOfRange(key, prefix.length, key.length)).text();
+          subscribers.put(
+              island,
+              new FeedSubscriber(
+                  store, origin, island, Cbor.decode(value, FeedSubscriber.State.class)));
+          return true;
+        });
+  }
+
+  long nextNumber() {
+    return ++state.counter;
+  }
+
+  long epoch() {
+    return state.beat.epoch();
+  }
+
+  boolean listed() {
+    return epoch() != SignedHeartbeat.NO_EPOCH;
+  }
+
+  boolean wants(Name apex) {
+    return wanted.matches(apex);
+  }
+
+  void want(Choice choice) {
+    wanted = choice;
+    state.wanted = choice.patterns();
+  }
+
+  /** The zone, if it is listed and held whole on the listed history. */
+  @Nullable Zone held(long id) {
+    Listing listing = catalog.get(id);
+    Zone zone =
+        listing == null || (!own && holdings.get(id) == null) ? null : context.zone(listing.apex());
+    return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
+  }
+
+  /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */
+  List<FeedSubscriber> served() {
+    return subscribers.values().stream()
+        .filter(subscriber -> listed() && subscriber.state.epoch == epoch())
+        .toList();
+  }
+
+  /** Gives up the session with the upstream. The leader opens another from what is then held. */
+  void endSession() {
+    state.open = false;
+    if (state.parkedBytes > 0) {
+      context.store().deletePrefix(FeedTable.PARKED.key(origin).toBytes());
+    }
+    state.parkedBytes = 0;
+    state.messagesReceived = new long[2];
+    state.messagesComplete = new long[2];
+    state.messagesApplied = new long[2];
+    copies.dropAllStaged();
+  }
+
+  /**
+   * Gives up a session whose upstream cannot be followed. A forwarder is gone round for a while.
+   */
+  void abandonSession() {
+    state.direct |= !origin.equals(state.upstream);
+    endSession();
+  }
+
+  void dropSubscriber(String island) {
+    FeedSubscriber subscriber = subscribers.remove(island);
+    if (subscriber != null) {
+      touched.addAll(subscriber.cursors.keys());
+      subscriber.cursors.clear();
+      subscriber.cursors.flush();
+      context.store().delete(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes());
+    }
+  }
+
+  void flush() {
+    context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(state));
+    catalog.flush();
+    holdings.flush();
+    seals.flush();
+    copies.flush();
+    subscribers.forEach(
+        (island, subscriber) -> {
+          context
+              .store()
+              .put(
+                  FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(),
+                  Cbor.encode(subscriber.state));
+          subscriber.cursors.flush();
+        });
+  }
+}

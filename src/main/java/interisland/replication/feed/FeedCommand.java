@@ -1,0 +1,74 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * The commands of {@link Feeds}. The public ones are an operator's. Each gives true if it changed
+ * anything.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface FeedCommand extends Command<Boolean> {
+  /** Has these zones pushed here whole, and any that the patterns choose later. */
+  record Subscribe(List<ZonePattern> patterns) implements FeedCommand {}
+
+  /** Withdraws patterns. Zones that nobody here or behind us wants become partial replicas. */
+  record Unsubscribe(List<ZonePattern> patterns) implements FeedCommand {}
+
+  /** Keeps our zones that these patterns choose, now or later, from other islands. Format 2. */
+  record Hide(List<ZonePattern> patterns) implements FeedCommand {}
+
+  /** Withdraws patterns that were hidden. Format 2. */
+  record Publish(List<ZonePattern> patterns) implements FeedCommand {}
+
+  /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
+  record Dismiss(String island) implements FeedCommand {}
+
+  /** Takes an origin's new epoch, or its side of a forked history, in place of what is held. */
+  record Adopt(String origin) implements FeedCommand {}
+
+  /** Has a fresh full copy of a zone sent. The zone is served meanwhile. */
+  record Refill(Name apex) implements FeedCommand {}
+
+  /** After a restore, shows an origin's zones as they are held, and stale. Format 2. */
+  record ServeStale(String origin) implements FeedCommand {}
+
+  /** The leader's: makes a heartbeat of our own zones. */
+  record Heartbeat() implements FeedCommand {}
+
+  /** The leader's: tells an origin's upstream whatever is due. */
+  record Report(String origin) implements FeedCommand {}
+
+  /** The leader's: applies a parked message. */
+  record Resume(String origin, SessionStream lane) implements FeedCommand {}
+
+  /** The leader's: tells the subscribers from before a restore that their sessions are gone. */
+  record Disown() implements FeedCommand {}
+
+  /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
+  record Spool(byte[] message) implements FeedCommand {}
+
+  /** The leader's: posts a message, if the session is still where it was planned from. */
+  record Send(
+      String origin,
+      String to,
+      long generation,
+      long listFrom,
+      long listTo,
+      SessionStream lane,
+      List<Move> moves,
+      byte[] message)
+      implements FeedCommand {}
+
+  /** The leader's: posts a message to other subscribers too, by generation, if it fits them all. */
+  record SendAlike(Send send, SortedMap<String, Long> others) implements FeedCommand {}
+
+  /** What a message does to one cursor. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Move(long id, Cursor.Spot from, Cursor.Spot to) {}
+}

@@ -1,0 +1,165 @@
+package interisland.replication.feed;
+
+import interisland.dns.ZonePattern;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The state that feeds start from, written offline before an island's log runs. */
+final class FeedFounding {
+  private final Context context;
+  private final Registry registry;
+  private final Serving serving;
+  private final Replicas replicas;
+  private final Reporter reporter;
+
+  FeedFounding(
+      Context context, Registry registry, Serving serving, Replicas replicas, Reporter reporter) {
+    this.context = context;
+    this.registry = registry;
+    this.serving = serving;
+    this.replicas = replicas;
+    this.reporter = reporter;
+  }
+
+  /** Every island works out the same sessions from the same facts, so no message is needed. */
+  void seed(Map<String, List<ZonePattern>> patterns, List<Feeds.SeedZone> zones) {
+    FeedTopology topology = registry.topology();
+    Map<String, SortedMap<String, List<ZonePattern>>> subscribers = subscribers(patterns);
+    subscribers.keySet().forEach(registry::follow);
+    Map<String, List<Feeds.SeedZone>> byOrigin =
+        zones.stream().collect(Collectors.groupingBy(Feeds.SeedZone::origin));
+    for (Feed feed : registry.all()) {
+      SortedMap<String, List<ZonePattern>> behind =
+          subscribers.getOrDefault(feed.origin, new TreeMap<>());
+      if (!feed.own) {
+        List<ZonePattern> wanted = new ArrayList<>(feed.state.wanted);
+        behind.values().forEach(wanted::addAll);
+        feed.want(new Choice(wanted));
+        fill(feed, byOrigin.getOrDefault(feed.origin, List.of()));
+        reporter.begin(feed, topology.upstream(feed.origin));
+      }
+      behind.forEach(
+          (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
+    }
+  }
+
+  /**
+   * By origin, the islands whose upstream we are, with all that they and those behind them want.
+   */
+  private Map<String, SortedMap<String, List<ZonePattern>>> subscribers(
+      Map<String, List<ZonePattern>> patterns) {
+    FeedTopology topology = registry.topology();
+
+    Map<String, Map<String, List<ZonePattern>>> wanted = new TreeMap<>();
+    patterns.forEach(
+        (island, chosen) ->
+            topology
+                .byOrigin(chosen)
+                .forEach(
+                    (origin, relevant) ->
+                        wanted
+                            .computeIfAbsent(origin, _ -> new TreeMap<>())
+                            .put(island, relevant)));
+
+    // One origin at a time, since each has its own tree and few trees are kept.
+    Map<String, SortedMap<String, List<ZonePattern>>> result = new TreeMap<>();
+    wanted.forEach(
+        (origin, islands) ->
+            islands.forEach(
+                (island, relevant) -> {
+                  for (String at = island; !at.equals(origin); ) {
+                    String next = topology.upstream(origin, at);
+                    if (next.equals(context.island())) {
+                      result
+                          .computeIfAbsent(origin, key -> new TreeMap<>())
+                          .computeIfAbsent(at, key -> new ArrayList<>())
+                          .addAll(relevant);
+                    }
+                    at = next;
+                  }
+                }));
+    return result;
+  }
+
+  /** Lists the zones as their origin's first heartbeat does, and creates those that are wanted. */
+  private void fill(Feed feed, List<Feeds.SeedZone> zones) {
+    long epoch = context.replica().epoch();
+    List<Feeds.SeedZone> sorted =
+        zones.stream().sorted(Comparator.comparing(Feeds.SeedZone::apex)).toList();
+    List<Listing> listings = new ArrayList<>();
+    for (Feeds.SeedZone zone : sorted) {
+      Listing.Shape shape = new Listing.Shape(zone.apex(), epoch, zone.staleAfterMs(), true);
+      listings.add(new Listing(listings.size() + 1L, shape, 0, ZoneInfo.WITH_ORIGIN));
+    }
+    Catalog.Change change = new Catalog.Change(listings, List.of());
+    long now = context.replica().time();
+    replicas.take(
+        feed,
+        new SignedHeartbeat(epoch, 1, now, feed.catalog.rootAfter(change), new byte[0]),
+        change);
+    context.editor().setConfirmedAt(feed.origin, now);
+    for (int i = 0; i < sorted.size(); i++) {
+      Feeds.SeedZone zone = sorted.get(i);
+      if (replicas.takes(feed, zone.apex())) {
+        context
+            .ledger()
+            .create(
+                zone.built().get(),
+                new ZoneInfo(feed.origin, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+                epoch);
+        feed.holdings.put(listings.get(i).id(), new Holding(0, List.of(), 0));
+      }
+    }
+  }
+
+  private static Control.Open opening(Feed feed, Choice choice) {
+    List<Control.Position> positions = new ArrayList<>();
+    for (Listing listing : feed.catalog.all()) {
+      Zone zone = feed.held(listing.id());
+      if (zone != null && choice.matches(listing.apex())) {
+        positions.add(
+            new Control.Position(
+                listing.id(),
+                zone.head().sequence(),
+                Control.Position.check(listing.id(), zone.head()),
+                false));
+      }
+    }
+    SignedHeartbeat beat = feed.state.beat;
+    return new Control.Open(
+        choice.patterns(), beat.epoch(), beat.number(), beat.root(), positions, false);
+  }
+
+  /** Ends every session, and withholds every whole replica until it is known to be current. */
+  void restored() {
+    long now = context.replica().time();
+    registry.settings.restoredAt = now;
+    for (Feed feed : registry.all()) {
+      for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
+        registry.settings.orphans.add(
+            new Registry.Orphan(subscriber.island, feed.origin, subscriber.state.session));
+        feed.dropSubscriber(subscriber.island);
+      }
+      if (!feed.own) {
+        feed.endSession();
+        // Sessions after the backup had numbers that it does not know.
+        feed.state.session = Math.max(feed.state.session, now);
+        feed.state.restoredAt = now;
+        feed.state.unconfirmed = true;
+        for (Listing listing : feed.catalog.all()) {
+          Zone zone = context.zone(listing.apex());
+          if (zone != null && zone.whole() && zone.info().origin().equals(feed.origin)) {
+            context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
+          }
+        }
+      }
+    }
+  }
+}

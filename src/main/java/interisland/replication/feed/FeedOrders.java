@@ -1,0 +1,142 @@
+package interisland.replication.feed;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.zone.Zone;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** An operator's commands. Each changes the state, or throws a refusal that says what to do. */
+final class FeedOrders {
+  record Held(Feed feed, Listing listing) {}
+
+  private final Context context;
+  private final Supplier<Registry> registry;
+
+  FeedOrders(Context context, Supplier<Registry> registry) {
+    this.context = context;
+    this.registry = registry;
+  }
+
+  boolean subscribe(List<ZonePattern> patterns) {
+    for (ZonePattern pattern : patterns) {
+      Set<String> origins = registry.get().topology().byOrigin(List.of(pattern)).keySet();
+      if (origins.stream().allMatch(context.island()::equals)) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND, pattern + " lies under no other island's suffix");
+      }
+    }
+    List<ZonePattern> before = registry.get().settings.patterns;
+    registry.get().choose(Stream.concat(before.stream(), patterns.stream()).toList());
+    return !before.equals(registry.get().settings.patterns);
+  }
+
+  void unsubscribe(List<ZonePattern> patterns) {
+    List<ZonePattern> before = registry.get().settings.patterns;
+    for (ZonePattern pattern : patterns) {
+      if (!before.contains(pattern)) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND,
+            pattern + " is not among the subscriptions, which are " + before);
+      }
+    }
+    registry.get().choose(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
+  }
+
+  /** Returns the patterns that were hidden before, as {@link #publish} does. */
+  List<ZonePattern> hide(List<ZonePattern> patterns) {
+    for (ZonePattern pattern : patterns) {
+      if (!registry.get().topology().byOrigin(List.of(pattern)).containsKey(context.island())) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND, pattern + " lies under no suffix of this island");
+      }
+    }
+    List<ZonePattern> before = registry.get().settings.hidden;
+    registry.get().hide(Stream.concat(before.stream(), patterns.stream()).toList());
+    return before;
+  }
+
+  List<ZonePattern> publish(List<ZonePattern> patterns) {
+    List<ZonePattern> before = registry.get().settings.hidden;
+    for (ZonePattern pattern : patterns) {
+      if (!before.contains(pattern)) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND,
+            pattern + " is not among the hidden patterns, which are " + before);
+      }
+    }
+    registry.get().hide(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
+    return before;
+  }
+
+  void dismiss(String island) {
+    List<Feed> feeds =
+        registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
+    if (feeds.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          island + " takes no feed from this island: dismiss it at its upstream");
+    }
+    for (Feed feed : feeds) {
+      feed.dropSubscriber(island);
+      registry.get().changed(feed.origin);
+    }
+  }
+
+  void adopt(String origin) {
+    Feed feed = registry.get().find(origin);
+    if (feed == null
+        || (feed.state.offeredEpoch == SignedHeartbeat.NO_EPOCH && feed.state.forked.isEmpty())) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "no new epoch or forked history of " + origin + " has been seen here");
+    }
+    boolean news = feed.state.adoptedEpoch != feed.state.offeredEpoch;
+    feed.state.adoptedEpoch = feed.state.offeredEpoch;
+    restart(feed, feed.state.refills.addAll(feed.state.forked) || news);
+  }
+
+  void refill(Name apex) {
+    Held held = held(apex);
+    Feed feed = held.feed();
+    if (feed.own) {
+      throw new Refusal(Refusal.Reason.INVALID, apex + " is this island's own zone");
+    }
+    if (feed.state.forked.contains(held.listing().id())) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the history of " + apex + " has forked: adopt " + feed.origin + " to replace it");
+    }
+    restart(feed, feed.state.refills.add(held.listing().id()));
+  }
+
+  Feed unconfirmed(String origin) {
+    Feed feed = registry.get().find(origin);
+    if (feed == null || feed.own || !feed.state.unconfirmed || !feed.listed()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
+    }
+    return feed;
+  }
+
+  Held held(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.get().find(zone.info().origin());
+    Listing listing = feed == null ? null : feed.catalog.get(apex);
+    if (feed != null && listing != null && feed.held(listing.id()) != null) {
+      return new Held(feed, listing);
+    }
+    throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
+  }
+
+  /** An order that is only repeated must not throw away the round trip that is under way. */
+  private static void restart(Feed feed, boolean news) {
+    feed.state.rejection = null;
+    if (news) {
+      feed.endSession();
+    }
+  }
+}

@@ -1,0 +1,424 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.zone.Zone;
+import interisland.zone.delta.DeltaCodec;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's choice of what to send each subscriber next, made only when the link can take it:
+ * the zone list, then transactions, then full copies. The state loop owns it.
+ */
+final class FeedSender {
+  /** History bytes a segment: some 4,000 edits, which a receiver applies within about 15 ms. */
+  static final int SEGMENT_BYTES = 320_000;
+
+  /** What a zone adds to the receiver's work, in history bytes. */
+  private static final int ZONE_BYTES = 500;
+
+  private static final int USUAL_COMPRESSION = 16;
+  private static final int SMALL_COPY_BYTES = 32_000;
+  private static final int SMALL_COPIES_BYTES = 96_000;
+  private static final int MAX_SMALL_COPIES = 256;
+
+  /** Bounds the work of one command, which writes the message to each one's outbox. */
+  private static final int MAX_ALIKE = 64;
+
+  /**
+   * How long a subscriber that has been sent everything waits for more. A message costs a
+   * signature, and log entries at each island, and a stream of changes would otherwise make one for
+   * each.
+   */
+  private static final long REST_MS = 250;
+
+  private record Alike(Pipeline.Plan plan, List<FeedSubscriber> subscribers) {}
+
+  private record Stretch(
+      long id, Cursor.Spot from, List<Step> steps, Seals.@Nullable Place place, byte[] leaf) {}
+
+  private final Context context;
+  private final CopyMaker copyMaker;
+  private final Crowding crowding;
+  private final FeedAgenda agenda;
+  private final Supplier<Feed> own;
+
+  /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
+  private final Set<Pipeline> resting = new HashSet<>();
+
+  FeedSender(
+      Context context,
+      Supplier<Feed> own,
+      CopyMaker copyMaker,
+      Crowding crowding,
+      FeedAgenda agenda) {
+    this.agenda = agenda;
+    this.own = own;
+    this.crowding = crowding;
+    this.context = context;
+    this.copyMaker = copyMaker;
+  }
+
+  /** Plans a message for each subscriber, round after round. Those due the same share one. */
+  void pump(Feed feed) {
+    List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
+    waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+    // The others wait for a message or an order, which wakes the feed.
+    waiting.stream()
+        .filter(subscriber -> feed.listed() && subscriber.state.epoch == feed.epoch())
+        .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
+    while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
+      Round round = new Round(context.post(), List.copyOf(waiting));
+      waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
+      // Those that need the zone list first would otherwise stay a message behind the rest.
+      List<FeedSubscriber> unlisted =
+          waiting.stream().filter(each -> lacksList(feed, each)).toList();
+      Map<List<Object>, Alike> messages = new LinkedHashMap<>();
+      for (FeedSubscriber subscriber : unlisted.isEmpty() ? List.copyOf(waiting) : unlisted) {
+        Pipeline.Plan plan = plan(feed, subscriber, round.hasRoom(subscriber, SessionStream.BULK));
+        if (plan == null) {
+          waiting.remove(subscriber);
+        } else {
+          messages
+              .computeIfAbsent(
+                  plan.likeness(subscriber.pipeline.listSent(subscriber)),
+                  _ -> new Alike(plan, new ArrayList<>()))
+              .subscribers()
+              .add(subscriber);
+        }
+      }
+      for (Alike alike : messages.values()) {
+        alike.subscribers().stream()
+            .gather(Gatherers.windowFixed(MAX_ALIKE))
+            .forEach(
+                some ->
+                    new PlannedMessage(context, alike.plan(), some, () -> pump(feed)).start(feed));
+      }
+      waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+    }
+  }
+
+  private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {
+    if (subscriber.due.isEmpty()) {
+      subscriber.pipeline.nextZone = 0; // so that all who were current get the same next segment
+    }
+    return !subscriber.state.suspended
+        && !subscriber.state.opening
+        && (!subscriber.due.isEmpty() || lacksList(feed, subscriber))
+        && !crowding.canWait(feed, subscriber);
+  }
+
+  private static boolean lacksList(Feed feed, FeedSubscriber subscriber) {
+    return subscriber.pipeline.listSent(subscriber) != feed.state.version;
+  }
+
+  private Pipeline.@Nullable Plan plan(Feed feed, FeedSubscriber subscriber, boolean bulkDrained) {
+    FeedSubscriber.State state = subscriber.state;
+    SignedHeartbeat beat = feed.state.beat;
+    long listSent = subscriber.pipeline.listSent(subscriber);
+    boolean signed = feed.own || beat.signature().length > 0;
+    if (state.epoch != feed.epoch()) {
+      // One signed list tells it of the new epoch. The rest waits for its operator.
+      return signed && listSent == Cursor.NONE && (feed.own || state.epoch < feed.epoch())
+          ? bulletin(feed, listSent)
+          : null;
+    }
+    if (listSent != feed.state.version) {
+      // A subscriber that has heard more than we have, by another way, waits for us.
+      return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
+          ? bulletin(feed, listSent)
+          : null;
+    }
+    if (beat.number() < state.beat || resting.contains(subscriber.pipeline)) {
+      return null;
+    }
+    List<Long> owedCopies = new ArrayList<>();
+    Map<Long, Cursor.Spot> planned = subscriber.pipeline.spots();
+    Pipeline.Plan plan = segment(feed, subscriber, planned, owedCopies, bulkDrained);
+    return plan != null ? plan : copies(feed, subscriber, planned, owedCopies, bulkDrained);
+  }
+
+  private Pipeline.Plan bulletin(Feed feed, long listSent) {
+    List<FeedMessage.Entry> entries = new ArrayList<>();
+    for (Catalog.Row row : feed.catalog.changedAfter(listSent)) {
+      Listing listing = row.listing();
+      entries.add(
+          new FeedMessage.Entry(
+              listing.id(),
+              row.shapeVersion() > listSent ? listing.shape() : null,
+              listing.sequence(),
+              listing.confirmedAt()));
+    }
+    boolean complete = listSent == Cursor.NONE;
+    List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
+    SignedHeartbeat beat = feed.state.beat;
+    return new Pipeline.Plan(
+        SessionStream.QUICK,
+        feed.state.version,
+        List.of(),
+        entries.size(),
+        () -> {
+          byte[] signature =
+              feed.own ? context.sign(beat.statement(feed.origin)) : beat.signature();
+          return new FeedMessage.Bulletin(
+              new SignedHeartbeat(beat.epoch(), beat.number(), beat.time(), beat.root(), signature),
+              complete,
+              entries,
+              delisted);
+        });
+  }
+
+  /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */
+  private Pipeline.@Nullable Plan segment(
+      Feed feed,
+      FeedSubscriber subscriber,
+      Map<Long, Cursor.Spot> planned,
+      List<Long> owedCopies,
+      boolean bulkDrained) {
+    Pipeline pipeline = subscriber.pipeline;
+    List<Stretch> stretches = new ArrayList<>();
+    long room = SEGMENT_BYTES;
+    boolean toHeads = true;
+    int left = subscriber.due.size();
+    for (; left > 0 && room > ZONE_BYTES && owedCopies.size() < MAX_SMALL_COPIES; left--) {
+      Long next = subscriber.due.ceiling(pipeline.nextZone);
+      long id = next == null ? subscriber.due.first() : next;
+      pipeline.nextZone = id + 1;
+      Cursor cursor = subscriber.cursors.get(id);
+      Zone zone = feed.held(id);
+      if (cursor == null || cursor.forked() || zone == null) {
+        subscriber.due.remove(id);
+        continue;
+      }
+      Cursor.Spot spot = planned.getOrDefault(id, cursor.spot());
+      boolean copyReady = spot.owesCopy() && Serving.copyFor(feed, zone, id, spot) != null;
+      if (copyReady) {
+        owedCopies.add(id);
+      } else if (spot.owesCopy() && feed.own) {
+        copyMaker.request(id);
+      }
+      if (spot.sent() == Cursor.NONE || spot.sent() >= zone.head().sequence()) {
+        if (!copyReady) {
+          subscriber.due.remove(id);
+        }
+        continue;
+      }
+      // Behind queued bulk, this zone's transactions would hold up the whole quick lane.
+      if (pipeline.hasBulk(id) || (cursor.bulkMessages() > 0 && !bulkDrained)) {
+        continue;
+      }
+      if (spot.sent() < context.ledger().oldestSequence(zone.apex())) {
+        continue; // only a planned spot can be, and its message is set right when it commits
+      }
+      Stretch stretch = stretch(feed, zone, id, spot, (int) room);
+      long bytes = stretch.steps().stream().mapToLong(Step::weight).sum();
+      boolean large = stretch.steps().getFirst().pieces() > 0;
+      if ((large || bytes > room) && !stretches.isEmpty()) {
+        pipeline.nextZone = id;
+        break;
+      }
+      if (spot.piece() < stretch.steps().getFirst().pieces()) {
+        return piece(feed, zone, id, spot);
+      }
+      if (large) {
+        return write(feed, List.of(stretch));
+      }
+      stretches.add(stretch);
+      room -= bytes + ZONE_BYTES;
+      toHeads &= stretch.steps().getLast().sequence() == zone.head().sequence();
+    }
+    if (stretches.isEmpty()) {
+      return null;
+    }
+    if (feed.own && toHeads && left == 0 && owedCopies.isEmpty()) {
+      rest(pipeline);
+    }
+    return write(feed, stretches);
+  }
+
+  /** All rests end together, so that those who are current go on sharing their messages. */
+  private void rest(Pipeline pipeline) {
+    if (resting.isEmpty()) {
+      context
+          .replica()
+          .loop()
+          .schedule(
+              REST_MS,
+              () -> {
+                resting.clear();
+                pump(own.get());
+              });
+    }
+    resting.add(pipeline);
+  }
+
+  /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */
+  private Stretch stretch(Feed feed, Zone zone, long id, Cursor.Spot spot, int room) {
+    Ledger ledger = context.ledger();
+    List<Step> steps = new ArrayList<>(ledger.history(zone.apex(), spot.sent(), room));
+    long last = steps.getLast().sequence();
+    if (feed.own) {
+      return new Stretch(
+          id, spot, steps, null, Seal.headLeaf(id, ledger.headAt(zone.apex(), last)));
+    }
+    Seals.Mark mark = feed.seals.markNear(id, spot.sent(), last);
+    while (steps.getLast().sequence() < mark.sequence()) {
+      steps.addAll(ledger.history(zone.apex(), steps.getLast().sequence(), SEGMENT_BYTES / 8));
+    }
+    return new Stretch(
+        id,
+        spot,
+        steps.subList(0, (int) (mark.sequence() - spot.sent())),
+        mark.place(),
+        new byte[0]);
+  }
+
+  /** In the bulk lane, a relay would hold it back behind the very segments that wait for it. */
+  private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot) {
+    Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
+    return new Pipeline.Plan(
+        SessionStream.QUICK,
+        feed.state.version,
+        List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
+        piece.stored().length / USUAL_COMPRESSION,
+        () -> new FeedMessage.Piece(id, spot.piece(), DeltaCodec.encode(List.of(piece))));
+  }
+
+  private static long bytes(Stretch stretch) {
+    return stretch.steps().stream().mapToLong(step -> step.stored().length).sum();
+  }
+
+  private Pipeline.Plan write(Feed feed, List<Stretch> stretches) {
+    List<FeedCommand.Move> moves = new ArrayList<>();
+    Proofs<Stretch> proofs = new Proofs<>(feed.seals);
+    for (Stretch stretch : stretches) {
+      moves.add(
+          new FeedCommand.Move(
+              stretch.id(),
+              stretch.from(),
+              stretch.from().withSent(stretch.steps().getLast().sequence())));
+      if (stretch.place() != null) {
+        proofs.add(stretch.place(), stretch);
+      }
+    }
+    long epoch = feed.epoch();
+    long bytes = stretches.stream().mapToLong(FeedSender::bytes).sum() / USUAL_COMPRESSION;
+    return new Pipeline.Plan(
+        SessionStream.QUICK,
+        feed.state.version,
+        moves,
+        bytes,
+        () -> {
+          List<Step> steps = new ArrayList<>();
+          List<FeedMessage.Sealed<FeedMessage.Run>> groups = new ArrayList<>();
+          for (FeedMessage.Sealed<Stretch> group :
+              feed.own
+                  ? List.of(Proofs.sign(context, epoch, stretches, Stretch::leaf))
+                  : proofs.narrow()) {
+            SortedMap<Integer, FeedMessage.Run> runs = new TreeMap<>();
+            group
+                .items()
+                .forEach(
+                    (leaf, stretch) -> {
+                      runs.put(leaf, new FeedMessage.Run(stretch.id(), stretch.steps().size()));
+                      steps.addAll(stretch.steps());
+                    });
+            groups.add(new FeedMessage.Sealed<>(group.seal(), runs));
+          }
+          SortedMap<Integer, byte[]> leaves = new TreeMap<>();
+          stretches.forEach(stretch -> leaves.put(leaves.size(), stretch.leaf()));
+          byte[] check =
+              feed.own ? groups.getFirst().seal().check(feed.origin, epoch, leaves) : new byte[0];
+          FeedMessage.Segment segment =
+              new FeedMessage.Segment(groups, DeltaCodec.encode(steps), check);
+          return steps.getFirst().pieces() > 0 ? new FeedMessage.LastStep(segment) : segment;
+        });
+  }
+
+  /** Small copies together, or else the next part of the large one that is nearest its end. */
+  private Pipeline.@Nullable Plan copies(
+      Feed feed,
+      FeedSubscriber subscriber,
+      Map<Long, Cursor.Spot> planned,
+      List<Long> owed,
+      boolean bulkDrained) {
+    List<FeedCommand.Move> moves = new ArrayList<>();
+    Proofs<FeedMessage.CopyEnd> proofs = new Proofs<>(feed.seals);
+    long bytes = 0;
+    long large = Cursor.NONE;
+    long leastLeft = Long.MAX_VALUE;
+    for (long id : owed) {
+      Copies.Kept kept = requireNonNull(feed.copies.kept(id));
+      Cursor.Spot spot =
+          planned.getOrDefault(id, requireNonNull(subscriber.cursors.get(id)).spot());
+      Copies.Parts parts = kept.parts();
+      if (parts.count() > 1 || parts.bytes() > SMALL_COPY_BYTES) {
+        long left = parts.bytes() * (parts.count() - nextPart(kept, spot)) / parts.count();
+        if (left < leastLeft) {
+          leastLeft = left;
+          large = id;
+        }
+      } else if (bytes < SMALL_COPIES_BYTES) {
+        bytes += parts.bytes();
+        moves.add(end(feed, id, kept, spot, proofs));
+      }
+    }
+    if (!moves.isEmpty()) {
+      return new Pipeline.Plan(
+          SessionStream.QUICK,
+          feed.state.version,
+          moves,
+          bytes,
+          () -> new FeedMessage.CopyEnds(proofs.narrow()));
+    }
+    if (large == Cursor.NONE || !bulkDrained) {
+      return null;
+    }
+    Copies.Kept kept = requireNonNull(feed.copies.kept(large));
+    Cursor.Spot spot =
+        planned.getOrDefault(large, requireNonNull(subscriber.cursors.get(large)).spot());
+    int index = nextPart(kept, spot);
+    bytes = kept.parts().bytes() / kept.parts().count();
+    if (index == kept.parts().count() - 1) {
+      moves.add(end(feed, large, kept, spot, proofs));
+      return new Pipeline.Plan(
+          SessionStream.BULK,
+          feed.state.version,
+          moves,
+          bytes,
+          () -> new FeedMessage.CopyEnds(proofs.narrow()));
+    }
+    FeedMessage.Part part =
+        new FeedMessage.Part(large, index, feed.copies.part(kept.parts(), index));
+    moves.add(new FeedCommand.Move(large, spot, spot.withPart(kept.parts().folder(), index + 1)));
+    return new Pipeline.Plan(SessionStream.BULK, feed.state.version, moves, bytes, () -> part);
+  }
+
+  private static int nextPart(Copies.Kept kept, Cursor.Spot spot) {
+    return spot.folder() == kept.parts().folder() ? spot.part() : 0;
+  }
+
+  private static FeedCommand.Move end(
+      Feed feed, long id, Copies.Kept kept, Cursor.Spot spot, Proofs<FeedMessage.CopyEnd> proofs) {
+    int index = kept.parts().count() - 1;
+    boolean install = spot.sent() == Cursor.NONE;
+    FeedMessage.Part last = new FeedMessage.Part(id, index, feed.copies.part(kept.parts(), index));
+    proofs.add(
+        kept.place(), new FeedMessage.CopyEnd(last, kept.head(), kept.confirmedAt(), install));
+    return new FeedCommand.Move(
+        id, spot, Cursor.Spot.at(install ? kept.head().sequence() : spot.sent()));
+  }
+}

@@ -1,0 +1,73 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** An island that takes one origin's feed from us. The state loop owns it. */
+final class FeedSubscriber {
+  /** The session. It is saved whole at each checkpoint. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    long session;
+
+    /** Changes whenever a message planned earlier may no longer fit. */
+    long generation;
+
+    List<ZonePattern> patterns = List.of();
+
+    /** The epoch and heartbeat that it had at the opening. We send nothing older. */
+    long epoch = SignedHeartbeat.NO_EPOCH;
+
+    /** {@link Cursor#NONE} if it had no list. */
+    long beat;
+
+    /** The version of our zone list that it has been sent, or NONE. */
+    long listSent = Cursor.NONE;
+
+    @JsonProperty("lettersSent")
+    long[] messagesSent = new long[2];
+
+    long heardAt;
+
+    /** Whether more of its positions are on their way. */
+    boolean opening;
+
+    /** Whether it has left this session, which only keeps its history now. */
+    boolean suspended;
+  }
+
+  final String island;
+  final State state;
+  final StoredMap<Cursor> cursors;
+
+  /** Zones that may have something to send. It is a hint for the leader, and not replicated. */
+  final NavigableSet<Long> due = new TreeSet<>();
+
+  /** What the leader has planned for it and not yet committed. */
+  final Pipeline pipeline = new Pipeline();
+
+  private Choice choice;
+
+  FeedSubscriber(Store store, String origin, String island, State state) {
+    this.island = island;
+    this.state = state;
+    cursors = new StoredMap<>(store, FeedTable.CURSORS.key(origin).text(island), Cursor.class);
+    choice = new Choice(state.patterns);
+    due.addAll(cursors.keys());
+  }
+
+  boolean wants(Name apex) {
+    return choice.matches(apex);
+  }
+
+  void choose(List<ZonePattern> patterns) {
+    choice = new Choice(patterns);
+    state.patterns = choice.patterns();
+  }
+}

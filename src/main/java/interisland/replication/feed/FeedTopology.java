@@ -1,0 +1,124 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.plan.Routes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What follows from the federation for one island: whose each name is, which island is next towards
+ * each origin, and how far away that origin is. None of it depends on the time, so it is stable
+ * while contacts roll. The state loop owns it.
+ */
+final class FeedTopology {
+  private record Reach(long lightMs, String party) {}
+
+  final Federation federation;
+  private final Routes routes;
+  private final String self;
+  private final SortedMap<Name, String> suffixes = new TreeMap<>();
+  private final Map<Name, String> owners;
+  private final Set<String> islands = new HashSet<>();
+  private final Map<String, String> upstreams = new HashMap<>();
+  private final Map<String, Long> lightMs = new HashMap<>();
+
+  FeedTopology(Federation federation, Routes routes, String self) {
+    this.federation = federation;
+    this.routes = routes;
+    this.self = self;
+    for (Party party : federation.parties()) {
+      if (party.kind() == Party.Kind.ISLAND) {
+        islands.add(party.name());
+        party.suffixes().forEach(suffix -> suffixes.putIfAbsent(suffix, party.name()));
+      }
+    }
+    owners = new HashMap<>(suffixes);
+    Map<String, List<Contact>> contactsTo =
+        federation.contacts().stream().collect(Collectors.groupingBy(Contact::to));
+    PriorityQueue<Reach> queue = new PriorityQueue<>(Comparator.comparingLong(Reach::lightMs));
+    queue.add(new Reach(0, self));
+    while (!queue.isEmpty()) {
+      Reach reach = queue.remove();
+      if (lightMs.putIfAbsent(reach.party(), reach.lightMs()) == null) {
+        for (Contact contact : contactsTo.getOrDefault(reach.party(), List.of())) {
+          queue.add(
+              new Reach(
+                  reach.lightMs() + Math.min(contact.delayMs(), contact.endDelayMs()),
+                  contact.from()));
+        }
+      }
+    }
+  }
+
+  boolean isIsland(String name) {
+    return islands.contains(name);
+  }
+
+  SortedMap<Name, String> suffixes() {
+    return suffixes;
+  }
+
+  /** The island with the longest suffix at or above the name. */
+  @Nullable String owner(Name name) {
+    for (Name suffix = name; ; suffix = suffix.parent()) {
+      String island = owners.get(suffix);
+      if (island != null || suffix.isRoot()) {
+        return island;
+      }
+    }
+  }
+
+  /** The patterns by each island that may have a zone that they choose. */
+  SortedMap<String, List<ZonePattern>> byOrigin(List<ZonePattern> patterns) {
+    SortedMap<String, List<ZonePattern>> result = new TreeMap<>();
+    for (ZonePattern pattern : patterns) {
+      SortedSet<String> origins = new TreeSet<>();
+      String owner = owner(pattern.base());
+      if (owner != null) {
+        origins.add(owner);
+      }
+      if (pattern.name().isWildcard()) {
+        suffixes.forEach(
+            (suffix, island) -> {
+              if (suffix.isWithin(pattern.base())) {
+                origins.add(island);
+              }
+            });
+      }
+      origins.forEach(
+          origin -> result.computeIfAbsent(origin, key -> new ArrayList<>()).add(pattern));
+    }
+    return result;
+  }
+
+  /** Our next island towards an origin. */
+  String upstream(String origin) {
+    return upstreams.computeIfAbsent(origin, _ -> upstream(origin, self));
+  }
+
+  /** An island's next towards an origin; the origin itself if the plan shows no way. */
+  String upstream(String origin, String island) {
+    return routes.upstream(origin, island, this::isIsland).orElse(origin);
+  }
+
+  /** The least time in which anything from the origin can get here. */
+  long lightMs(String origin) {
+    return lightMs.getOrDefault(origin, 0L);
+  }
+}

@@ -1,0 +1,333 @@
+package interisland.replication.feed;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Directory;
+import interisland.dtn.stream.Transport;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whole zones between islands. This island publishes its own zones, follows other origins, and
+ * serves what it holds to the islands behind it. The state loop owns it. Add it to the state after
+ * every subject that changes zones or the directory, so that it finishes each entry after them.
+ */
+public final class Feeds implements StateModule<FeedCommand> {
+  /**
+   * Hears, while a command is applied, of changes to other islands' zones that are no transactions.
+   */
+  public interface Listener {
+    /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
+    default void zoneChanged(Name apex) {}
+
+    /** One of our own zones was hidden or published. */
+    default void hidingChanged(Name apex) {}
+
+    /** The origin's zone list has come, and its claims say so. */
+    default void listed(String origin) {}
+  }
+
+  /**
+   * A zone of a seeded lab.
+   *
+   * @param built called only if this island holds the zone whole
+   */
+  public record SeedZone(String origin, Name apex, long staleAfterMs, Supplier<Zone> built) {}
+
+  private static final long ALARM_PAUSE_MS = 1000;
+  private static final int CHECKS_A_MEASURE = 30;
+  private static final int MEASURED_A_CHECK = 100;
+
+  private final Context context;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Serving serving;
+  private final Replicas replicas;
+  private final Publisher publisher;
+  private final FeedReceiver receiver;
+  private final Inbox inbox;
+  private final Reporter reporter;
+  private final Sessions sessions;
+  private final FeedOrders orders;
+  private final Leader leader;
+  private final Inspector inspector;
+  private @Nullable Registry loaded;
+  private long checksToMeasure = CHECKS_A_MEASURE;
+
+  public Feeds(Replica replica, Ledger ledger, Transport post, Directory directory) {
+    context = new Context(replica, ledger, post, directory);
+    serving = new Serving(context, () -> registry().topology());
+    replicas = new Replicas(context, serving, () -> registry().topology(), new Broadcast());
+    publisher = new Publisher(context, replicas, this::isHidden);
+    receiver = new FeedReceiver(context, replicas);
+    inbox = new Inbox(context, receiver);
+    reporter = new Reporter(context, serving, inbox, () -> registry().topology());
+    sessions = new Sessions(context, this::registry, serving, replicas, inbox);
+    orders = new FeedOrders(context, () -> registry());
+    leader = new Leader(context, this::registry, reporter, inbox);
+    inspector = new Inspector(context, serving);
+    post.listen(Transport.Channel.CONTROL, sessions);
+    for (SessionStream lane : SessionStream.values()) {
+      post.listen(lane.channel, sessions.reader(lane));
+    }
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Ledger.Owners owners) {
+            infoChanged(apex);
+          }
+
+          @Override
+          public void replaced(Name apex) {
+            publisher.replaced(registry().own(), apex);
+          }
+        });
+    replica
+        .loop()
+        .repeat(
+            ALARM_PAUSE_MS,
+            () -> {
+              if (loaded != null) {
+                inspector.checkAlarms(loaded, isMeasureDue());
+              }
+            });
+  }
+
+  /** A measure visits every subscription, so with many it is done less often. */
+  private boolean isMeasureDue() {
+    if (--checksToMeasure > 0) {
+      return false;
+    }
+    long subscriptions =
+        registry().feeds.values().stream().mapToLong(feed -> feed.subscribers.size()).sum();
+    checksToMeasure = Math.max(CHECKS_A_MEASURE, subscriptions / MEASURED_A_CHECK);
+    return true;
+  }
+
+  /** Read on first use, as a node has no store until its first checkpoint is loaded. */
+  private Registry registry() {
+    if (loaded == null) {
+      loaded = new Registry(context);
+    }
+    return loaded;
+  }
+
+  private final class Broadcast implements Listener {
+    @Override
+    public void zoneChanged(Name apex) {
+      listeners.forEach(listener -> listener.zoneChanged(apex));
+    }
+
+    @Override
+    public void listed(String origin) {
+      registry().updateClaims(replicas);
+      listeners.forEach(listener -> listener.listed(origin));
+    }
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Tells the listeners that a zone which was withheld for no reason of the feeds' is shown. */
+  public void released(Name apex) {
+    listeners.forEach(listener -> listener.zoneChanged(apex));
+  }
+
+  /** Starts following an island's zone list, if we do not yet. Only while a command is applied. */
+  public void follow(String origin) {
+    if (registry().topology().isIsland(origin)) {
+      registry().follow(origin);
+    }
+  }
+
+  /**
+   * Whether what an origin says in this epoch may be used: it is the epoch of the zone list held,
+   * or no list is held. Another waits for that epoch's list, and so for an operator's adoption.
+   */
+  public boolean accepts(String origin, long epoch) {
+    Feed feed = registry().feeds.get(origin);
+    return feed == null || !feed.listed() || feed.epoch() == epoch;
+  }
+
+  /** Whether the zone is in the list of the island that it belongs to. */
+  public boolean isListed(Name apex) {
+    String origin = registry().topology().owner(apex);
+    Feed feed = origin == null ? null : registry().feeds.get(origin);
+    return feed != null && feed.catalog.get(apex) != null;
+  }
+
+  /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
+  public boolean isHidden(Name apex) {
+    return registry().isHidden(apex);
+  }
+
+  /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
+  public void infoChanged(Name apex) {
+    publisher.changed(registry().own(), apex);
+  }
+
+  /** At founding, once our zones and the directory are there: sets our subscriptions. */
+  public void found(List<ZonePattern> patterns) {
+    context.editor().setConfirmedAt(context.island(), Zones.ALWAYS);
+    registry().choose(patterns);
+    finishEntry();
+  }
+
+  /**
+   * Founds an island of a lab in which replicas start current and sessions open. All its islands
+   * must be given the same epoch and arguments.
+   *
+   * @param patterns every island's subscriptions
+   * @param zones every other island's zones; ours are ignored
+   */
+  public void seed(Map<String, List<ZonePattern>> patterns, List<SeedZone> zones) {
+    found(patterns.getOrDefault(context.island(), List.of()));
+    founding().seed(patterns, zones);
+    finishEntry();
+  }
+
+  /** At a restore, once the new epoch has begun: withholds the whole replicas and refills them. */
+  public void restored() {
+    founding().restored();
+    finishEntry();
+  }
+
+  private FeedFounding founding() {
+    return new FeedFounding(context, registry(), serving, replicas, reporter);
+  }
+
+  /** An origin, the island that its feed comes from, and the time in its last heartbeat. */
+  public record Pulse(String origin, String upstream, long time) {}
+
+  /** The origins that are followed and have been heard. Unlike the status, this walks no zones. */
+  public List<Pulse> pulses() {
+    return registry().feeds.values().stream()
+        .filter(feed -> !feed.own && registry().topology().isIsland(feed.origin))
+        .filter(feed -> feed.state.beat.time() > 0)
+        .map(
+            feed ->
+                new Pulse(
+                    feed.origin,
+                    Objects.requireNonNullElse(feed.state.upstream, feed.origin),
+                    feed.state.beat.time()))
+        .toList();
+  }
+
+  public FeedStatus status() {
+    return inspector.status(registry());
+  }
+
+  /** Who has confirmed a serial. Only the zone's origin knows of every island. */
+  public FeedStatus.Trace trace(Name apex, int serial) {
+    FeedOrders.Held held = orders.held(apex);
+    return inspector.trace(held.feed(), held.listing(), serial);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.FEED;
+  }
+
+  @Override
+  public Class<FeedCommand> commands() {
+    return FeedCommand.class;
+  }
+
+  @Override
+  public Object apply(FeedCommand command) {
+    // An earlier command of this entry may have replaced a zone that this one has by number.
+    publisher.finishEntry(registry().own());
+    switch (command) {
+      case FeedCommand.Subscribe subscribe -> {
+        return orders.subscribe(subscribe.patterns());
+      }
+      case FeedCommand.Unsubscribe unsubscribe -> orders.unsubscribe(unsubscribe.patterns());
+      case FeedCommand.Hide(var patterns) -> {
+        return announce(orders.hide(patterns));
+      }
+      case FeedCommand.Publish(var patterns) -> {
+        return announce(orders.publish(patterns));
+      }
+      case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
+      case FeedCommand.Adopt adopt -> orders.adopt(adopt.origin());
+      case FeedCommand.Refill refill -> orders.refill(refill.apex());
+      case FeedCommand.ServeStale order -> replicas.serveStale(orders.unconfirmed(order.origin()));
+      case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
+      case FeedCommand.Report report -> reporter.report(registry().follow(report.origin()));
+      case FeedCommand.Resume resume ->
+          inbox.resume(registry().follow(resume.origin()), resume.lane());
+      case FeedCommand.Disown _ -> sessions.disown();
+      case FeedCommand.Spool spool -> spool(spool.message());
+      case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
+      case FeedCommand.SendAlike(var send, var others) ->
+          serving.send(registry().follow(send.origin()), send, others);
+    }
+    return true;
+  }
+
+  /** Follows up a change to the hidden patterns, and says whether there was one. */
+  private boolean announce(List<ZonePattern> before) {
+    Choice old = new Choice(before);
+    for (Zone zone : context.editor().snapshot().all()) {
+      Name apex = zone.apex();
+      if (zone.info().origin().equals(context.island()) && old.matches(apex) != isHidden(apex)) {
+        publisher.replaced(registry().own(), apex);
+        listeners.forEach(listener -> listener.hidingChanged(apex));
+      }
+    }
+    publisher.finishEntry(registry().own());
+    return !before.equals(registry().settings.hidden);
+  }
+
+  private void spool(byte[] message) {
+    try {
+      receiver.apply(registry().own(), SessionStream.QUICK, FeedMessage.decode(message));
+    } catch (MalformedException e) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the copy was overtaken: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void finishEntry() {
+    publisher.finishEntry(registry().own());
+    registry().reconcile(replicas);
+    for (Feed feed : registry().takeChanged()) {
+      leader.wake(feed);
+      if (!feed.touched.isEmpty()) {
+        List<FeedSubscriber> served = feed.served();
+        feed.touched.forEach(id -> serving.settle(feed, served, id));
+        feed.touched.clear();
+        leader.hurry(feed);
+      }
+    }
+  }
+
+  @Override
+  public void reload() {
+    loaded = new Registry(context);
+    leader.reload();
+  }
+
+  @Override
+  public void flush() {
+    registry().flush();
+  }
+
+  @Override
+  public void lead() {
+    leader.lead();
+  }
+}

@@ -1,0 +1,218 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a session's two lanes back in order, and long messages back together. A message that cannot
+ * be applied yet is parked in the store. A command applies at most one message. A heavy one is
+ * parked too, until the nodes have done its slow part in the background.
+ */
+final class Inbox {
+  static final long MAX_PARKED_BYTES = 1L << 30;
+  private static final int FAILURES_BEFORE_COPY = 3;
+
+  private record Place(Feed feed, long session, long streamMessage) {}
+
+  private final Context context;
+  private final FeedReceiver receiver;
+
+  /** By origin, the heavy message that this node has begun on. */
+  private final Map<String, Place> anticipated = new HashMap<>();
+
+  Inbox(Context context, FeedReceiver receiver) {
+    this.context = context;
+    this.receiver = receiver;
+  }
+
+  void receive(Feed feed, SessionStream lane, FeedEnvelope envelope, byte[] streamMessage) {
+    Feed.State state = feed.state;
+    long number = state.messagesReceived[lane.index]++;
+    if (!envelope.more()) {
+      state.messagesComplete[lane.index] = number + 1;
+    }
+    if (number == state.messagesApplied[lane.index]
+        && !envelope.more()
+        && !isHeavy(lane, envelope)
+        && isDue(feed, lane, envelope)) {
+      state.messagesApplied[lane.index]++;
+      apply(feed, lane, envelope.body());
+      lookAhead(feed);
+      return;
+    }
+    context.store().put(key(feed, lane, number), streamMessage);
+    state.parkedBytes += streamMessage.length;
+    if (state.parkedBytes > MAX_PARKED_BYTES) {
+      reject(feed, "more than " + MAX_PARKED_BYTES + " bytes are waiting for other messages");
+      return;
+    }
+    if (awaited(feed).size() == SessionStream.values().length) {
+      reject(feed, "each lane waits for the other");
+      return;
+    }
+    for (SessionStream each : SessionStream.values()) {
+      FeedEnvelope next = ready(feed, each);
+      if (next != null && !isHeavy(each, next)) {
+        resume(feed, each);
+        return;
+      }
+    }
+    lookAhead(feed);
+  }
+
+  /** For the leader: the lane whose first parked message should be applied now. */
+  @Nullable SessionStream toResume(Feed feed) {
+    lookAhead(feed);
+    if (ready(feed, SessionStream.QUICK) != null) {
+      return SessionStream.QUICK;
+    }
+    boolean ripe = receiver.lookahead().isRipe(feed.origin);
+    return ripe && ready(feed, SessionStream.BULK) != null ? SessionStream.BULK : null;
+  }
+
+  void resume(Feed feed, SessionStream lane) {
+    if (ready(feed, lane) == null) {
+      return;
+    }
+    ByteWriter message = new ByteWriter();
+    for (int messages = gather(feed, lane, message); messages > 0; messages--) {
+      long number = feed.state.messagesApplied[lane.index]++;
+      feed.state.parkedBytes -= parked(feed, lane, number).length;
+      context.store().delete(key(feed, lane, number));
+    }
+    apply(feed, lane, message.toBytes());
+    lookAhead(feed);
+  }
+
+  /** What the lanes' first messages wait for. Only the upstream can tell if it will ever come. */
+  List<Control.Await> awaited(Feed feed) {
+    List<Control.Await> awaited = new ArrayList<>();
+    for (SessionStream lane : SessionStream.values()) {
+      FeedEnvelope first = firstParked(feed, lane);
+      if (first != null && !isDue(feed, lane, first)) {
+        awaited.add(new Control.Await(lane.other(), first.after()));
+      }
+    }
+    return awaited;
+  }
+
+  /** Begins on the next bulk message, if it is heavy and due. This changes no replicated state. */
+  private void lookAhead(Feed feed) {
+    Place place =
+        new Place(feed, feed.state.session, feed.state.messagesApplied[SessionStream.BULK.index]);
+    if (place.equals(anticipated.get(feed.origin))) {
+      return;
+    }
+    anticipated.remove(feed.origin);
+    receiver.lookahead().forget(feed.origin);
+    FeedEnvelope next = ready(feed, SessionStream.BULK);
+    if (next != null && isHeavy(SessionStream.BULK, next)) {
+      anticipated.put(feed.origin, place);
+      ByteWriter message = new ByteWriter();
+      gather(feed, SessionStream.BULK, message);
+      try {
+        receiver.anticipate(feed, FeedMessage.decode(message.toBytes()));
+      } catch (MalformedException | Refusal _) {
+        // The command that applies it meets the same fault, and rejects it.
+      }
+    }
+  }
+
+  /** The first message of a lane's first parked message, if that can be applied now. */
+  private @Nullable FeedEnvelope ready(Feed feed, SessionStream lane) {
+    FeedEnvelope first = firstParked(feed, lane);
+    return first != null && isDue(feed, lane, first) ? first : null;
+  }
+
+  private @Nullable FeedEnvelope firstParked(Feed feed, SessionStream lane) {
+    long next = feed.state.messagesApplied[lane.index];
+    if (next >= feed.state.messagesComplete[lane.index]) {
+      return null;
+    }
+    return FeedEnvelope.decode(parked(feed, lane, next));
+  }
+
+  /** Joins the lane's first parked message, and gives the number of its messages. */
+  private int gather(Feed feed, SessionStream lane, ByteWriter message) {
+    long first = feed.state.messagesApplied[lane.index];
+    for (int messages = 1; ; messages++) {
+      FeedEnvelope envelope = FeedEnvelope.decode(parked(feed, lane, first + messages - 1));
+      message.raw(envelope.body());
+      if (!envelope.more()) {
+        return messages;
+      }
+    }
+  }
+
+  /** The end of a large copy. */
+  private static boolean isHeavy(SessionStream lane, FeedEnvelope first) {
+    byte[] body = first.body();
+    return lane == SessionStream.BULK && body.length > 0 && body[0] == FeedMessage.COPIES;
+  }
+
+  private void apply(Feed feed, SessionStream lane, byte[] bytes) {
+    FeedMessage message = null;
+    try {
+      message = FeedMessage.decode(bytes);
+      receiver.apply(feed, lane, message);
+    } catch (UncheckedIOException e) {
+      throw e; // our own disk, and not the message
+    } catch (RuntimeException e) {
+      boolean mends = context.replica().format() > 1;
+      if (!mends && !(e instanceof MalformedException || e instanceof Refusal)) {
+        throw e;
+      }
+      if (mends && message != null && feed.origin.equals(feed.state.upstream)) {
+        askForCopies(feed, message);
+      }
+      reject(feed, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Transactions that fail each time that the origin itself sends them can only be gone round. */
+  private static void askForCopies(Feed feed, FeedMessage message) {
+    Stream<Long> zones =
+        switch (message) {
+          case FeedMessage.Segment segment ->
+              FeedMessage.items(segment.groups()).map(FeedMessage.Run::id);
+          case FeedMessage.LastStep last ->
+              FeedMessage.items(last.segment().groups()).map(FeedMessage.Run::id);
+          case FeedMessage.Piece piece -> Stream.of(piece.id());
+          case FeedMessage.Bulletin _, FeedMessage.Part _, FeedMessage.CopyEnds _ -> Stream.empty();
+        };
+    List<Long> held = zones.filter(id -> feed.held(id) != null).toList();
+    if (!held.isEmpty() && ++feed.state.failures >= FAILURES_BEFORE_COPY) {
+      feed.state.failures = 0;
+      feed.state.refills.addAll(held);
+    }
+  }
+
+  /** Later messages build on the one that failed, so only a new session can go on. */
+  static void reject(Feed feed, String reason) {
+    feed.state.rejection =
+        "a message from " + feed.state.upstream + " was rejected, because " + reason;
+    feed.abandonSession();
+  }
+
+  private static boolean isDue(Feed feed, SessionStream lane, FeedEnvelope envelope) {
+    return envelope.after() <= feed.state.messagesApplied[lane.other().index];
+  }
+
+  private byte[] parked(Feed feed, SessionStream lane, long number) {
+    return requireNonNull(context.store().get(key(feed, lane, number)));
+  }
+
+  private static byte[] key(Feed feed, SessionStream lane, long number) {
+    return FeedTable.PARKED.key(feed.origin).u8(lane.index).u64(number).toBytes();
+  }
+}

@@ -1,0 +1,271 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.health.Stalls;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the feeds for an operator: status, traces and alarms. The state loop owns it. */
+final class Inspector {
+  static final long BACKLOG_ALARM_BYTES = 1L << 30;
+  static final long SILENCE_ALARM_MS = 30L * 24 * 3600 * 1000;
+
+  /** Past this many lagging zones, a subscriber's backlog is estimated from an even sample. */
+  private static final int MAX_ZONES_MEASURED = 500;
+
+  private record Key(String kind, String subject) {}
+
+  private final Context context;
+  private final Serving serving;
+  private final Stalls stalls;
+  private Map<Key, String> raised = new LinkedHashMap<>();
+
+  Inspector(Context context, Serving serving) {
+    this.context = context;
+    this.serving = serving;
+    stalls = new Stalls(context.replica().alarms(), "feed-stalled");
+  }
+
+  FeedStatus status(Registry registry) {
+    List<FeedStatus.Origin> origins = new ArrayList<>();
+    List<FeedStatus.Downstream> subscribers = new ArrayList<>();
+    for (Feed feed : registry.feeds.values()) {
+      if (!feed.own && registry.topology().isIsland(feed.origin)) {
+        origins.add(origin(feed, registry.topology()));
+      }
+      feed.subscribers
+          .values()
+          .forEach(subscriber -> subscribers.add(downstream(feed, subscriber)));
+    }
+    return new FeedStatus(
+        registry.settings.patterns, registry.settings.hidden, origins, subscribers);
+  }
+
+  private static FeedStatus.Origin origin(Feed feed, FeedTopology topology) {
+    List<FeedStatus.Lag> behind = new ArrayList<>();
+    long transactions = 0;
+    for (Listing listing : feed.catalog.all()) {
+      Zone zone = feed.held(listing.id());
+      boolean forked = feed.state.forked.contains(listing.id());
+      if (zone == null
+          && listing.shape().whole()
+          && feed.wants(listing.apex())
+          && feed.origin.equals(topology.owner(listing.apex()))) {
+        behind.add(new FeedStatus.Lag(listing.apex(), null, listing.sequence(), false));
+      } else if (zone != null && (forked || zone.head().sequence() < listing.sequence())) {
+        behind.add(
+            new FeedStatus.Lag(listing.apex(), zone.head().sequence(), listing.sequence(), forked));
+        transactions += Math.max(0, listing.sequence() - zone.head().sequence());
+      }
+    }
+    Feed.State state = feed.state;
+    return new FeedStatus.Origin(
+        feed.origin,
+        Objects.requireNonNullElse(state.upstream, topology.upstream(feed.origin)),
+        feed.epoch(),
+        state.beat.time(),
+        feed.catalog.size(),
+        feed.holdings.rows().size(),
+        behind.size(),
+        transactions,
+        feed.copies.stagedBytes() + state.parkedBytes,
+        orNull(state.offeredEpoch),
+        behind.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList());
+  }
+
+  private FeedStatus.Downstream downstream(Feed feed, FeedSubscriber subscriber) {
+    List<Long> lagging = new ArrayList<>();
+    List<Long> current = new ArrayList<>();
+    if (subscriber.state.epoch == feed.epoch()) {
+      subscriber
+          .cursors
+          .rows()
+          .forEach(
+              (id, cursor) -> {
+                Zone zone = feed.held(id);
+                if (zone != null) {
+                  (cursor.needsAfter() < zone.head().sequence() ? lagging : current).add(id);
+                }
+              });
+    }
+    int stride = Math.max(1, Math.ceilDiv(lagging.size(), MAX_ZONES_MEASURED));
+    List<FeedStatus.Delivery> zones = new ArrayList<>();
+    long backlog = 0;
+    for (int i = 0; i < lagging.size(); i += stride) {
+      zones.add(delivery(feed, subscriber, lagging.get(i)));
+      backlog += zones.getLast().backlogBytes() * stride;
+    }
+    zones.sort(Comparator.comparingLong(FeedStatus.Delivery::backlogBytes).reversed());
+    current.stream()
+        .limit(FeedStatus.MAX_ZONES_SHOWN)
+        .forEach(id -> zones.add(delivery(feed, subscriber, id)));
+    return new FeedStatus.Downstream(
+        subscriber.island,
+        feed.origin,
+        subscriber.state.heardAt,
+        lagging.size() + current.size(),
+        backlog,
+        zones.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList());
+  }
+
+  private FeedStatus.Delivery delivery(Feed feed, FeedSubscriber subscriber, long id) {
+    Zone zone = requireNonNull(feed.held(id));
+    Cursor cursor = requireNonNull(subscriber.cursors.get(id));
+    long head = zone.head().sequence();
+    long backlog =
+        cursor.forked() || cursor.needsAfter() >= head
+            ? 0
+            : context.ledger().historyBytes(zone.apex(), cursor.needsAfter());
+    return new FeedStatus.Delivery(
+        zone.apex(),
+        head,
+        orNull(cursor.spot().sent()),
+        cursor.confirmed().values().stream().min(Long::compare).orElse(null),
+        backlog,
+        cursor.forked());
+  }
+
+  private static @Nullable Long orNull(long value) {
+    return value < 0 ? null : value;
+  }
+
+  FeedStatus.Trace trace(Feed feed, Listing listing, int serial) {
+    long sequence =
+        context
+            .ledger()
+            .sequenceOf(listing.apex(), serial)
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        Refusal.Reason.NOT_FOUND,
+                        "serial "
+                            + Integer.toUnsignedString(serial)
+                            + " of "
+                            + listing.apex()
+                            + " is not in the history kept here"));
+    SortedMap<String, Long> reached = serving.confirmed(feed, listing.id());
+    for (FeedSubscriber subscriber : feed.subscribers.values()) {
+      if (subscriber.wants(listing.apex())) {
+        reached.putIfAbsent(subscriber.island, Cursor.NONE);
+      }
+    }
+    List<String> confirmed = new ArrayList<>();
+    List<String> waiting = new ArrayList<>();
+    reached.forEach((island, at) -> (at >= sequence ? confirmed : waiting).add(island));
+    return new FeedStatus.Trace(listing.apex(), sequence, confirmed, waiting);
+  }
+
+  /**
+   * Raises and clears this node's alarms. Measuring backlogs is slower, so it is done less often.
+   */
+  void checkAlarms(Registry registry, boolean measure) {
+    Map<Key, String> now = new LinkedHashMap<>();
+    if (!measure) {
+      now.putAll(raised);
+      now.keySet().removeIf(key -> !key.kind().equals("history-held"));
+    }
+    for (Feed feed : registry.feeds.values()) {
+      Feed.State state = feed.state;
+      String adopt = "run `interisland adopt " + feed.origin + "`";
+      if (state.offeredEpoch > Math.max(feed.epoch(), state.adoptedEpoch)) {
+        now.put(
+            new Key("new-epoch", feed.origin),
+            feed.origin
+                + " was restored or rebuilt, and its zones may lack changes that are held here."
+                + " They are served as they were and grow stale. To take its new history, "
+                + adopt);
+      }
+      if (!state.forked.isEmpty()) {
+        now.put(
+            new Key("forked-history", feed.origin),
+            state.forked.size()
+                + " zone(s), among them "
+                + requireNonNull(feed.catalog.get(state.forked.first())).apex()
+                + ", have another history at "
+                + state.upstream
+                + " than here. They are served as they were and grow stale. To take the origin's, "
+                + adopt);
+      } else if (state.rejection != null) {
+        now.put(
+            new Key("feed-rejected", feed.origin),
+            state.rejection
+                + ". The feed resumes by itself; if this stays, check that island and the keys of "
+                + feed.origin);
+      }
+      if (!feed.own && state.unconfirmed && feed.listed() && !feed.holdings.rows().isEmpty()) {
+        now.put(
+            new Key("withheld", feed.origin),
+            "this island was restored, and the zones of "
+                + feed.origin
+                + " miss until it confirms them. To serve what is held meanwhile, marked stale, run"
+                + " `interisland serve-stale "
+                + feed.origin
+                + "`. Clients may then see older serials than they saw before the restore");
+      }
+      if (measure) {
+        checkProgress(feed, registry.topology());
+        feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
+      }
+    }
+    Alarms alarms = context.replica().alarms();
+    raised.keySet().stream()
+        .filter(key -> !now.containsKey(key))
+        .forEach(key -> alarms.clear(key.kind(), key.subject()));
+    now.forEach((key, cause) -> alarms.raise(key.kind(), key.subject(), cause));
+    raised = now;
+  }
+
+  /** Heartbeats are no progress: they go on while a zone never comes. */
+  private void checkProgress(Feed feed, FeedTopology topology) {
+    boolean waits =
+        !feed.own
+            && topology.isIsland(feed.origin)
+            && feed.state.forked.isEmpty()
+            && feed.state.offeredEpoch <= Math.max(feed.epoch(), feed.state.adoptedEpoch)
+            && (!feed.listed()
+                || !feed.state.refills.isEmpty()
+                || origin(feed, topology).zonesBehind() > 0);
+    if (waits) {
+      stalls.waiting(
+          feed.origin,
+          feed.progress,
+          context.replica().clock().now(),
+          context.replica().loop().nanos(),
+          at -> context.post().roundTrip(feed.origin, at),
+          "zones of it are missing or behind here, and nothing has come for them in three round"
+              + " trips. Check the alarms there and at "
+              + topology.upstream(feed.origin)
+              + ", and the link");
+    } else {
+      stalls.done(feed.origin);
+    }
+  }
+
+  private void checkBacklog(Feed feed, FeedSubscriber subscriber, Map<Key, String> alarms) {
+    FeedStatus.Downstream status = downstream(feed, subscriber);
+    long silence = context.replica().clock().now() - status.lastHeard();
+    if (status.backlogBytes() > BACKLOG_ALARM_BYTES
+        || (status.backlogBytes() > 0 && silence > SILENCE_ALARM_MS)) {
+      alarms.put(
+          new Key("history-held", subscriber.island),
+          Math.ceilDiv(status.backlogBytes(), 1 << 20)
+              + " MiB of the history of "
+              + feed.origin
+              + " is kept for "
+              + subscriber.island
+              + " or an island behind it; it was last heard "
+              + silence / 3_600_000
+              + " hours ago. If an island is gone for good, run `interisland dismiss ISLAND` at its upstream");
+    }
+  }
+}

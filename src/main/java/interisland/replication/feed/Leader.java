@@ -1,0 +1,137 @@
+package interisland.replication.feed;
+
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.dtn.stream.Transport;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Proposes what is due while this node leads. Nothing here is replicated. The state loop owns it.
+ */
+final class Leader {
+  private static final long BEAT_PAUSE_MS = 60_000;
+  private static final long BEAT_PAUSE_REAL_MS = 1000;
+  private static final long SHORTEST_BEAT_PAUSE_REAL_MS = 200;
+  private static final int BEATS_A_BOUND = 4;
+
+  private final Context context;
+  private final Supplier<Registry> registry;
+  private final Reporter reporter;
+  private final Inbox inbox;
+  private final CopyMaker copyMaker;
+  private final FeedSender sender;
+  private final Crowding crowding;
+  private final FeedAgenda agenda = new FeedAgenda();
+  private final Set<String> hurried = new HashSet<>();
+  private final Set<FeedCommand> proposed = new HashSet<>();
+
+  Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
+    this.context = context;
+    this.registry = registry;
+    this.reporter = reporter;
+    this.inbox = inbox;
+    copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
+    crowding = new Crowding(context);
+    sender = new FeedSender(context, () -> registry.get().own(), copyMaker, crowding, agenda);
+  }
+
+  /**
+   * Sends a change on without waiting for the next turn. A feed does so once a turn, so that a
+   * stream of changes still travels in batches.
+   */
+  void hurry(Feed feed) {
+    if (!feed.subscribers.isEmpty()
+        && context.replica().log().role() == ReplicatedLog.Role.LEADER
+        && hurried.add(feed.origin)) {
+      context
+          .replica()
+          .loop()
+          .execute(
+              () -> {
+                if (feed.equals(registry.get().feeds.get(feed.origin))) {
+                  serve(feed);
+                }
+              });
+    }
+  }
+
+  /** Has a feed visited in the next turn. */
+  void wake(Feed feed) {
+    agenda.changed(feed.origin);
+  }
+
+  void reload() {
+    registry.get().feeds.values().forEach(this::wake);
+  }
+
+  void lead() {
+    hurried.clear();
+    if (!registry.get().settings.orphans.isEmpty()) {
+      propose(new FeedCommand.Disown(), () -> {});
+    }
+    crowding.count(registry.get().feeds.values());
+    agenda.changed(context.island());
+    for (Feed feed :
+        agenda.take(
+            registry.get().feeds,
+            island -> context.post().room(island, Transport.Channel.DELTA) > 0)) {
+      serve(feed);
+      if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
+        if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
+          propose(new FeedCommand.Report(feed.origin), () -> {});
+        }
+        if (feed.state.parkedBytes > 0) {
+          wake(feed);
+        }
+        resume(feed.origin);
+      }
+    }
+    copyMaker.lead();
+  }
+
+  private void serve(Feed feed) {
+    if (feed.own && isBeatDue(feed)) {
+      // The heartbeat goes first, so that a subscriber sees how far it has to go.
+      propose(new FeedCommand.Heartbeat(), () -> sender.pump(feed));
+    } else {
+      sender.pump(feed);
+    }
+  }
+
+  private void resume(String origin) {
+    Feed feed = registry.get().feeds.get(origin);
+    SessionStream lane = feed == null ? null : inbox.toResume(feed);
+    if (lane != null) {
+      propose(new FeedCommand.Resume(origin, lane), () -> resume(origin));
+    }
+  }
+
+  static long usualBeatPause(Context context) {
+    return context.atLeast(BEAT_PAUSE_MS, BEAT_PAUSE_REAL_MS);
+  }
+
+  /** Heartbeats are made only while one could leave, and often enough for the shortest bound. */
+  private boolean isBeatDue(Feed own) {
+    long pause =
+        context.atLeast(
+            Math.min(usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
+            SHORTEST_BEAT_PAUSE_REAL_MS);
+    return context.since(own.state.beat.time()) >= pause
+        && own.subscribers.keySet().stream()
+            .anyMatch(island -> context.post().room(island, Transport.Channel.DELTA) > 0);
+  }
+
+  private void propose(FeedCommand command, Runnable then) {
+    if (proposed.add(command)) {
+      context.propose(
+          command,
+          applied -> {
+            proposed.remove(command);
+            if (applied) {
+              then.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package interisland.replication.feed;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages that a leader has planned for one subscriber and not yet committed. They are encoded
+ * side by side and proposed in order, each planned on the spots that those before it leave. None of
+ * this is replicated: a message planned on one that failed is refused. The state loop owns it.
+ */
+final class Pipeline {
+  private static final int MAX_MESSAGES = 8;
+
+  /**
+   * A message to write.
+   *
+   * @param listTo the version of the zone list that the subscriber has afterwards
+   * @param bytes about how long it will be
+   * @param message runs in the background
+   */
+  record Plan(
+      SessionStream lane,
+      long listTo,
+      List<FeedCommand.Move> moves,
+      long bytes,
+      Supplier<FeedMessage> message) {
+    /** Plans made at one moment for which this is equal have the same message. */
+    List<Object> likeness(long listFrom) {
+      return List.of(lane, listFrom, listTo, moves);
+    }
+  }
+
+  final Deque<PlannedMessage> drafts = new ArrayDeque<>();
+
+  /** The zone at which the next segment starts, so that all get their turns. */
+  long nextZone;
+
+  /** The mission time at which a bulletin was last planned. */
+  long bulletinAt;
+
+  boolean isFull() {
+    return drafts.size() >= MAX_MESSAGES;
+  }
+
+  /** Not even to keep up with other subscribers. */
+  boolean isOverfull() {
+    return drafts.size() >= 2 * MAX_MESSAGES;
+  }
+
+  long bytes() {
+    return drafts.stream().mapToLong(PlannedMessage::bytes).sum();
+  }
+
+  long listSent(FeedSubscriber subscriber) {
+    return drafts.isEmpty() ? subscriber.state.listSent : drafts.getLast().plan.listTo();
+  }
+
+  /** The spots that the planned messages lead to, for the zones that they move. */
+  Map<Long, Cursor.Spot> spots() {
+    Map<Long, Cursor.Spot> spots = new HashMap<>();
+    drafts.forEach(draft -> draft.plan.moves().forEach(move -> spots.put(move.id(), move.to())));
+    return spots;
+  }
+
+  /** Whether a bulk message about the zone is planned. */
+  boolean hasBulk(long id) {
+    return drafts.stream()
+        .anyMatch(
+            draft ->
+                draft.plan.lane() == SessionStream.BULK
+                    && draft.plan.moves().getFirst().id() == id);
+  }
+
+  @Nullable PlannedMessage nextToPropose() {
+    return drafts.stream().filter(draft -> !draft.isProposed()).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,109 @@
+package interisland.replication.feed;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned message on its way into the log. It is encoded and committed once for all the
+ * subscribers that are due the same, and stands in the {@link Pipeline} of each. The state loop
+ * owns it.
+ */
+final class PlannedMessage {
+  final Pipeline.Plan plan;
+  private final Context context;
+  private final List<FeedSubscriber> subscribers;
+  private final Runnable committed;
+  private @Nullable FeedCommand command;
+  private long bytes;
+  private boolean proposed;
+  private boolean abandoned;
+
+  /** The callback runs when it has been committed. */
+  PlannedMessage(
+      Context context, Pipeline.Plan plan, List<FeedSubscriber> subscribers, Runnable committed) {
+    this.context = context;
+    this.plan = plan;
+    this.subscribers = subscribers;
+    this.committed = committed;
+    bytes = plan.bytes();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isProposed() {
+    return proposed;
+  }
+
+  void start(Feed feed) {
+    FeedSubscriber first = subscribers.getFirst();
+    long generation = first.state.generation;
+    long listFrom = first.pipeline.listSent(first);
+    SortedMap<String, Long> others = new TreeMap<>();
+    subscribers.stream().skip(1).forEach(each -> others.put(each.island, each.state.generation));
+    for (FeedSubscriber subscriber : subscribers) {
+      if (plan.listTo() != listFrom) {
+        subscriber.pipeline.bulletinAt = context.replica().clock().now();
+      }
+      subscriber.pipeline.drafts.add(this);
+    }
+    context.inBackground(
+        () -> plan.message().get().encode(),
+        message -> {
+          var send =
+              new FeedCommand.Send(
+                  feed.origin,
+                  first.island,
+                  generation,
+                  listFrom,
+                  plan.listTo(),
+                  plan.lane(),
+                  plan.moves(),
+                  message);
+          command = others.isEmpty() ? send : new FeedCommand.SendAlike(send, others);
+          bytes = message.length;
+          proposeInTurn();
+        });
+  }
+
+  private void proposeInTurn() {
+    if (command == null
+        || !subscribers.stream().allMatch(each -> equals(each.pipeline.nextToPropose()))) {
+      return;
+    }
+    proposed = true;
+    context.propose(
+        command,
+        applied -> {
+          if (applied) {
+            subscribers.forEach(each -> each.pipeline.drafts.remove(this));
+            committed.run();
+          } else {
+            abandon();
+          }
+        });
+    for (FeedSubscriber subscriber : subscribers) {
+      PlannedMessage next = subscriber.pipeline.nextToPropose();
+      if (next != null) {
+        next.proposeInTurn();
+      }
+    }
+  }
+
+  /** With it go all the drafts of its subscribers, and so those of whoever shares one. */
+  private void abandon() {
+    if (abandoned) {
+      return;
+    }
+    abandoned = true;
+    for (FeedSubscriber subscriber : subscribers) {
+      plan.moves().forEach(move -> subscriber.due.add(move.id()));
+      List<PlannedMessage> all = List.copyOf(subscriber.pipeline.drafts);
+      subscriber.pipeline.drafts.clear();
+      all.forEach(PlannedMessage::abandon);
+    }
+  }
+}

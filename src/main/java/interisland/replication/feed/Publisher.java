@@ -1,0 +1,109 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
+final class Publisher {
+  private final Context context;
+  private final Replicas replicas;
+
+  /** Zones that were added, replaced or removed in this log entry. */
+  private final SortedSet<Name> replaced = new TreeSet<>();
+
+  /** Hidden zones that changed in it. No subscriber will ever release their history. */
+  private final SortedSet<Name> unreleased = new TreeSet<>();
+
+  private final Predicate<Name> hidden;
+
+  Publisher(Context context, Replicas replicas, Predicate<Name> hidden) {
+    this.hidden = hidden;
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  void replaced(Feed own, Name apex) {
+    if (own.catalog.get(apex) != null || ownZone(apex) != null) {
+      replaced.add(apex);
+    }
+  }
+
+  void changed(Feed own, Name apex) {
+    Listing listing = own.catalog.get(apex);
+    if (listing != null) {
+      own.state.unlisted.add(listing.id());
+      own.touched.add(listing.id());
+    } else if (hidden.test(apex)) {
+      unreleased.add(apex);
+    } else {
+      replaced(own, apex);
+    }
+  }
+
+  /** The list's numbers must name the ledger's histories before the leader next reads either. */
+  void finishEntry(Feed own) {
+    for (Name apex : unreleased) {
+      Zone zone = context.zone(apex);
+      if (zone != null && zone.whole() && zone.info().origin().equals(context.island())) {
+        context.ledger().release(apex, zone.head().sequence());
+      }
+    }
+    unreleased.clear();
+    if (!replaced.isEmpty() || own.epoch() != context.replica().epoch()) {
+      beat(own);
+    }
+  }
+
+  void beat(Feed own) {
+    long epoch = context.replica().epoch();
+    if (own.epoch() != epoch) {
+      own.catalog.all().forEach(listing -> replaced.add(listing.apex()));
+      context.editor().snapshot().all().forEach(zone -> replaced(own, zone.apex()));
+    }
+    List<Listing> listed = new ArrayList<>();
+    List<Long> delisted = new ArrayList<>();
+    for (long id : own.state.unlisted) {
+      Listing old = requireNonNull(own.catalog.get(id));
+      if (!replaced.contains(old.apex())) {
+        Listing now = Listing.of(id, requireNonNull(ownZone(old.apex())));
+        if (!now.equals(old)) {
+          listed.add(now);
+        }
+      }
+    }
+    for (Name apex : replaced) {
+      Listing old = own.catalog.get(apex);
+      if (old != null) {
+        delisted.add(old.id());
+      }
+      Zone zone = ownZone(apex);
+      if (zone != null) {
+        listed.add(Listing.of(++own.state.lastZoneId, zone));
+      }
+    }
+    replaced.clear();
+    Catalog.Change change = new Catalog.Change(listed, delisted);
+    long number = own.state.beat.number() + 1;
+    byte[] root = own.catalog.rootAfter(change);
+    replicas.take(
+        own,
+        new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),
+        change);
+    own.state.unlisted.clear();
+  }
+
+  private @Nullable Zone ownZone(Name apex) {
+    Zone zone = context.zone(apex);
+    return zone != null && zone.info().origin().equals(context.island()) && !hidden.test(apex)
+        ? zone
+        : null;
+  }
+}

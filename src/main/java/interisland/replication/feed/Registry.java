@@ -1,0 +1,279 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feeds that an island follows or serves, kept in step with the federation, its own patterns
+ * and its subscribers'. The state loop owns it, and a reload replaces it.
+ */
+final class Registry {
+  /** What is not about any one origin. It is saved whole at each checkpoint. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Settings {
+    List<ZonePattern> patterns = List.of();
+
+    /** Our zones that never leave the island. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<ZonePattern> hidden = List.of();
+
+    List<Claim> claims = List.of();
+    long restoredAt;
+    List<Orphan> orphans = new ArrayList<>();
+  }
+
+  /** A subscriber's session that a restore ended, of which it has not been told. */
+  record Orphan(String island, String origin, long session) {}
+
+  final Settings settings;
+
+  /**
+   * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
+   */
+  final NavigableMap<String, Feed> feeds = new TreeMap<>();
+
+  /** The feeds that may have changed in this log entry, and since the last flush. */
+  private final SortedMap<String, Feed> inEntry = new TreeMap<>();
+
+  private final SortedMap<String, Feed> unsaved = new TreeMap<>();
+  private Choice hidden;
+  private final Context context;
+  private @Nullable FeedTopology topology;
+
+  /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
+  private @Nullable Federation reconciled;
+
+  private final SortedSet<String> unreconciled = new TreeSet<>();
+
+  Registry(Context context) {
+    this.context = context;
+    byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
+    settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
+    hidden = new Choice(settings.hidden);
+    SortedMap<String, Feed.State> states = new TreeMap<>();
+    byte[] prefix = FeedTable.FEEDS.key().toBytes();
+    context
+        .store()
+        .scanPrefix(
+            prefix,
+            (key, value) -> {
+              String origin =
+                  new ByteReader(Arrays.copyOfRange(key, prefix.length, key.length)).text();
+              states.put(origin, Cbor.decode(value, Feed.State.class));
+              return true;
+            });
+    states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
+  FeedTopology topology() {
+    Federation federation = context.directory().federation();
+    if (topology == null || topology.federation != federation) {
+      topology = new FeedTopology(federation, context.directory().routes(), context.island());
+    }
+    return topology;
+  }
+
+  Feed own() {
+    return follow(context.island());
+  }
+
+  Feed follow(String origin) {
+    Feed feed = feeds.get(origin);
+    if (feed == null) {
+      feed = new Feed(context, origin, new Feed.State());
+      feed.state.restoredAt = settings.restoredAt;
+      feed.state.unconfirmed = settings.restoredAt != 0;
+      feeds.put(origin, feed);
+      unreconciled.add(origin);
+    }
+    inEntry.put(origin, feed);
+    return feed;
+  }
+
+  @Nullable Feed find(String origin) {
+    return feeds.containsKey(origin) ? follow(origin) : null;
+  }
+
+  Collection<Feed> all() {
+    inEntry.putAll(feeds);
+    return feeds.values();
+  }
+
+  /** Ends a log entry, and gives the feeds that it may have changed. */
+  List<Feed> takeChanged() {
+    List<Feed> changed = List.copyOf(inEntry.values());
+    unsaved.putAll(inEntry);
+    inEntry.clear();
+    return changed;
+  }
+
+  boolean isHidden(Name apex) {
+    return !settings.hidden.isEmpty() && hidden.matches(apex);
+  }
+
+  void hide(List<ZonePattern> patterns) {
+    if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example.");
+    }
+    hidden = new Choice(patterns);
+    settings.hidden = hidden.patterns();
+  }
+
+  /** Notes that a feed's subscribers or their patterns changed. */
+  void changed(String origin) {
+    unreconciled.add(origin);
+  }
+
+  void choose(List<ZonePattern> patterns) {
+    if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "an island may subscribe to at most "
+              + Choice.MAX_PATTERNS
+              + " patterns: use one such as *.example.");
+    }
+    settings.patterns = new Choice(patterns).patterns();
+    reconciled = null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // as in topology()
+  void reconcile(Replicas replicas) {
+    FeedTopology now = topology();
+    if (reconciled == now.federation && unreconciled.isEmpty()) {
+      return;
+    }
+    SortedMap<String, List<ZonePattern>> ours = now.byOrigin(settings.patterns);
+    if (reconciled != now.federation) {
+      reconciled = now.federation;
+      ours.keySet().forEach(this::follow);
+      unreconciled.addAll(feeds.keySet());
+    }
+
+    for (String origin : unreconciled) {
+      Feed feed = follow(origin);
+      List.copyOf(feed.subscribers.keySet()).stream()
+          .filter(island -> !now.isIsland(island))
+          .forEach(feed::dropSubscriber);
+      noteKeys(feed, now.federation.party(origin));
+      if (!feed.own) {
+        rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);
+      }
+    }
+    unreconciled.clear();
+    updateClaims(replicas);
+  }
+
+  /** Nobody would take a copy that a retired key sealed, so it is made again when one is owed. */
+  private static void noteKeys(Feed feed, @Nullable Party origin) {
+    List<String> keys = origin == null ? List.of() : origin.keys();
+    if (!keys.containsAll(feed.state.keys)) {
+      feed.touched.addAll(feed.copies.dropAllKept());
+    }
+    if (!feed.own && !feed.state.keys.isEmpty() && Collections.disjoint(keys, feed.state.keys)) {
+      feed.endSession(); // it was rebuilt or restored, and may not know that we follow it
+    }
+    feed.state.keys = keys;
+  }
+
+  void updateClaims(Replicas replicas) {
+    List<Claim> claims = new ArrayList<>();
+    topology()
+        .suffixes()
+        .forEach(
+            (suffix, island) ->
+                claims.add(
+                    new Claim(
+                        suffix, island, island.equals(context.island()) || isListed(island))));
+    if (!claims.equals(settings.claims)) {
+      boolean moved = !owners(claims).equals(owners(settings.claims));
+      settings.claims = claims;
+      context.editor().setClaims(claims);
+      if (moved) {
+        reassign(replicas);
+      }
+    }
+  }
+
+  private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
+    List<ZonePattern> patterns = new ArrayList<>(ours);
+    String upstream = topology().upstream(feed.origin);
+    feed.subscribers.values().stream()
+        .filter(subscriber -> !subscriber.island.equals(upstream))
+        .forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
+    Choice wanted = new Choice(patterns);
+    if (wanted.patterns().equals(feed.state.wanted)) {
+      return;
+    }
+    boolean onlyWider = new HashSet<>(wanted.patterns()).containsAll(feed.state.wanted);
+    feed.want(wanted);
+    if (onlyWider) {
+      feed.state.widened = true;
+    } else {
+      // Messages on their way may carry zones that we are about to drop.
+      feed.endSession();
+      replicas.placeAll(feed);
+    }
+  }
+
+  /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */
+  private void reassign(Replicas replicas) {
+    for (boolean gaining : new boolean[] {false, true}) {
+      for (Feed feed : all()) {
+        if (!feed.own
+            && feed.catalog.all().stream()
+                .anyMatch(listing -> isMisplaced(feed, listing, gaining))) {
+          feed.endSession();
+          replicas.placeAll(feed);
+        }
+      }
+    }
+  }
+
+  private boolean isMisplaced(Feed feed, Listing listing, boolean gaining) {
+    boolean entitled = feed.origin.equals(topology().owner(listing.apex()));
+    Zone zone = context.zone(listing.apex());
+    boolean present = zone != null && zone.info().origin().equals(feed.origin);
+    return entitled == gaining
+        && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
+  }
+
+  private boolean isListed(String origin) {
+    Feed feed = feeds.get(origin);
+    return feed != null && feed.listed();
+  }
+
+  private static List<Claim> owners(List<Claim> claims) {
+    return claims.stream().map(claim -> new Claim(claim.suffix(), claim.island(), false)).toList();
+  }
+
+  void flush() {
+    context.store().put(FeedTable.SETTINGS.key().toBytes(), Cbor.encode(settings));
+    unsaved.putAll(inEntry);
+    unsaved.values().forEach(Feed::flush);
+    unsaved.clear();
+  }
+}

@@ -1,0 +1,323 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the zones that lookups see in step with each origin's list: which exist, which are whole,
+ * how old each is and whether it may be shown. It runs only while a command is applied.
+ */
+final class Replicas {
+  private final Context context;
+  private final Serving serving;
+  private final Floors floors;
+  private final Supplier<FeedTopology> topology;
+  private final Feeds.Listener listener;
+
+  Replicas(
+      Context context, Serving serving, Supplier<FeedTopology> topology, Feeds.Listener listener) {
+    this.context = context;
+    this.serving = serving;
+    floors = new Floors(context.store());
+    this.topology = topology;
+    this.listener = listener;
+  }
+
+  /**
+   * Takes on a heartbeat that has been checked, or one of our own, with its changes to the list.
+   */
+  void take(Feed feed, SignedHeartbeat beat, Catalog.Change change) {
+    Feed.State state = feed.state;
+    boolean first = !feed.listed();
+    boolean newEpoch = beat.epoch() != feed.epoch();
+    List<Listing> gone = new ArrayList<>();
+    List<Listing> added = new ArrayList<>();
+    List<Listing> moved = new ArrayList<>();
+    change.delisted().forEach(id -> gone.add(requireNonNull(feed.catalog.get(id))));
+    for (Listing listing : change.listed()) {
+      Listing old = feed.catalog.get(listing.id());
+      if (old != null && !newEpoch && old.sameHistory(listing)) {
+        moved.add(listing);
+        Holding holding = feed.holdings.get(old.id());
+        if (holding != null) {
+          Holding.Moment moment = new Holding.Moment(old.sequence(), old.trueAt(beatTime(feed)));
+          feed.holdings.put(old.id(), holding.awaiting(moment));
+        }
+      } else {
+        added.add(listing);
+        if (old != null) {
+          gone.add(old);
+        }
+      }
+    }
+    List<FeedSubscriber> served = feed.served();
+    for (Listing old : gone) {
+      letGo(feed, old);
+      served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
+    }
+    state.beat = beat;
+    feed.catalog.apply(change, ++state.version);
+
+    long oldestSent = state.version;
+    for (FeedSubscriber subscriber : feed.subscribers.values()) {
+      if (newEpoch) {
+        // One that has no list, and was sent none, takes its first without an operator's order.
+        if (subscriber.state.beat == Cursor.NONE && subscriber.state.listSent == Cursor.NONE) {
+          subscriber.state.epoch = beat.epoch();
+        } else {
+          subscriber.state.beat = Math.max(0, subscriber.state.beat);
+        }
+        subscriber.state.listSent = Cursor.NONE;
+        subscriber.state.generation = feed.nextNumber();
+      }
+      if (subscriber.state.epoch == beat.epoch()) {
+        added.forEach(listing -> serving.offer(feed, subscriber, listing));
+        oldestSent = Math.min(oldestSent, subscriber.state.listSent);
+      }
+    }
+    feed.catalog.forgetDelisted(oldestSent);
+    if (!feed.own) {
+      show(feed, gone, added, moved);
+      if (first) {
+        listener.listed(feed.origin);
+      }
+    }
+  }
+
+  private void show(Feed feed, List<Listing> gone, List<Listing> added, List<Listing> moved) {
+    Feed.State state = feed.state;
+    for (Listing old : gone) {
+      // A whole zone that is listed anew is served as it is until its copy comes.
+      Zone zone = context.zone(old.apex());
+      boolean stays =
+          zone != null
+              && zone.whole()
+              && feed.catalog.get(old.apex()) != null
+              && feed.wants(old.apex());
+      if (!stays) {
+        remove(feed, old.apex());
+      }
+    }
+    long arrivalLessLight = context.replica().time() - topology.get().lightMs(feed.origin);
+    long time = Math.max(0, Math.min(state.beat.time(), arrivalLessLight));
+    context.editor().setConfirmedAt(feed.origin, time);
+    added.forEach(listing -> place(feed, listing));
+    moved.forEach(listing -> refresh(feed, listing));
+    if (context.replica().format() > 1) {
+      // A clock that was ahead at the restore has been set right, and the restore is still past.
+      state.restoredAt = Math.min(state.restoredAt, context.replica().time());
+    }
+    if (state.unconfirmed && time >= state.restoredAt) {
+      // The origin's heads after the restore are no older than anything shown before it.
+      state.unconfirmed = false;
+      for (long id : feed.holdings.keys()) {
+        Holding holding = requireNonNull(feed.holdings.get(id));
+        Listing listing = requireNonNull(feed.catalog.get(id));
+        feed.holdings.put(
+            id,
+            new Holding(
+                Math.max(holding.floor(), listing.sequence()),
+                holding.awaited(),
+                holding.marksFrom()));
+        refresh(feed, listing);
+      }
+    }
+  }
+
+  /** Stops waiting for the origin's word after a restore. Its zones are stale until it comes. */
+  void serveStale(Feed feed) {
+    List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
+    long bound = held.stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
+    long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
+    context.editor().setConfirmedAt(feed.origin, stale);
+    feed.state.unconfirmed = false;
+    feed.state.restoredAt = 0;
+    for (Listing listing : held) {
+      Zone zone = context.zone(listing.apex());
+      if (zone != null && zone.info().confirmedAt() > stale) {
+        context.editor().setInfo(zone.apex(), zone.info().withConfirmedAt(stale));
+      }
+      refresh(feed, listing);
+    }
+  }
+
+  /** Places every zone again, after the patterns or the suffixes changed. */
+  void placeAll(Feed feed) {
+    feed.catalog.all().forEach(listing -> place(feed, listing));
+  }
+
+  /** Whether the zone is one that this origin may speak for, and that we want whole. */
+  boolean takes(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    return feed.wants(apex) && zone != null && zone.info().origin().equals(feed.origin);
+  }
+
+  private void place(Feed feed, Listing listing) {
+    Name apex = listing.apex();
+    Zone zone = context.zone(apex);
+    if (!feed.origin.equals(topology.get().owner(apex))
+        || (zone != null && zone.info().origin().equals(context.island()))) {
+      letGo(feed, listing);
+      remove(feed, apex);
+    } else if (zone == null || !zone.info().origin().equals(feed.origin)) {
+      makePartial(feed, listing, 0);
+    } else if (zone.whole() && !(listing.shape().whole() && feed.wants(apex))) {
+      boolean sameHistory = feed.holdings.get(listing.id()) != null;
+      letGo(feed, listing);
+      makePartial(feed, listing, sameHistory ? zone.head().sequence() : 0);
+    } else if (!zone.whole() && zone.head().epoch() != listing.shape().epoch()) {
+      makePartial(feed, listing, 0);
+    } else {
+      refresh(feed, listing);
+    }
+  }
+
+  private void makePartial(Feed feed, Listing listing, long sequence) {
+    Zone zone = context.zone(listing.apex());
+    if (zone != null && zone.whole()) {
+      context.ledger().remove(listing.apex());
+    }
+    long epoch = listing.shape().epoch();
+    long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
+    context
+        .editor()
+        .installPartial(
+            listing.apex(),
+            new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), 0, false),
+            new Head(epoch, floor, new byte[0], new byte[0]));
+    listener.zoneChanged(listing.apex());
+  }
+
+  private void remove(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    if (zone != null && zone.info().origin().equals(feed.origin)) {
+      floors.raise(zone);
+      if (zone.whole()) {
+        context.ledger().remove(apex);
+      } else {
+        context.editor().remove(apex);
+      }
+      listener.zoneChanged(apex);
+    }
+  }
+
+  /** Stops following a zone's history. What is held of it ages from here on. */
+  void letGo(Feed feed, Listing listing) {
+    long id = listing.id();
+    Holding holding = feed.holdings.remove(id);
+    if (holding != null) {
+      feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
+      stopClock(feed, listing.apex());
+      Zone zone = context.zone(listing.apex());
+      if (zone != null && !feed.state.forked.contains(id)) {
+        floors.raise(zone, Math.max(zone.head().sequence(), holding.floor()));
+      }
+    }
+    feed.copies.dropStaged(id);
+    feed.copies.dropKept(id);
+    Feed.State state = feed.state;
+    List.of(state.unlisted, state.unreported, state.copiesAsked, state.refills, state.forked)
+        .forEach(ids -> ids.remove(id));
+  }
+
+  /** Keeps later heartbeats from vouching for a zone. */
+  void stopClock(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    if (zone != null && zone.info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
+      context.editor().setInfo(apex, zone.info().withConfirmedAt(beatTime(feed)));
+    }
+  }
+
+  /** Makes a checked full copy the zone. It is withheld while it is behind what was shown. */
+  void install(Feed feed, Listing listing, Ledger.Copy copy, Head head, long confirmedAt) {
+    long id = listing.id();
+    Zone old = requireNonNull(context.zone(listing.apex()));
+    Holding holding = feed.holdings.get(id);
+    boolean sameHistory =
+        old.whole()
+            ? holding != null && !feed.state.forked.contains(id)
+            : old.head().epoch() == head.epoch();
+    long floor =
+        sameHistory ? Math.max(old.head().sequence(), holding == null ? 0 : holding.floor()) : 0;
+    floor = Math.max(floor, floors.take(feed.origin, listing.apex(), head.epoch()));
+    if (feed.state.restoredAt != 0 && (!old.whole() || old.info().withheld())) {
+      floor = Math.max(floor, listing.sequence());
+    }
+    ZoneInfo info =
+        new ZoneInfo(
+            feed.origin,
+            listing.shape().staleAfterMs(),
+            Math.min(confirmedAt, beatTime(feed)),
+            true,
+            // Sequences say nothing about two sides of a fork, so their serials must be compared.
+            old.info().barred() || feed.state.forked.contains(id));
+    context.ledger().install(copy, info, head);
+    if (holding != null) {
+      feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
+    }
+    feed.holdings.put(id, new Holding(floor, List.of(), head.sequence()));
+    feed.state.refills.remove(id);
+    feed.state.forked.remove(id);
+    feed.touched.add(id);
+    refresh(feed, listing);
+    if (requireNonNull(context.zone(listing.apex())).info().withheld()) {
+      listener.zoneChanged(listing.apex());
+    }
+  }
+
+  /** Sets a zone's bound and, if it is held whole, its age and whether it may be shown. */
+  void refresh(Feed feed, Listing listing) {
+    Zone zone = context.zone(listing.apex());
+    if (zone == null || !zone.info().origin().equals(feed.origin)) {
+      return;
+    }
+    long confirmedAt = zone.info().confirmedAt();
+    boolean withheld = zone.info().behind();
+    Holding holding = feed.holdings.get(listing.id());
+    if (holding != null && !feed.state.forked.contains(listing.id())) {
+      long sequence = zone.head().sequence();
+      List<Holding.Moment> awaited = new ArrayList<>();
+      for (Holding.Moment moment : holding.awaited()) {
+        if (moment.sequence() <= sequence) {
+          confirmedAt = moment.time();
+        } else {
+          awaited.add(moment);
+        }
+      }
+      if (sequence >= listing.sequence()) {
+        boolean withOrigin = listing.confirmedAt() == ZoneInfo.WITH_ORIGIN;
+        confirmedAt = withOrigin ? ZoneInfo.WITH_ORIGIN : listing.trueAt(beatTime(feed));
+      }
+      if (awaited.size() < holding.awaited().size()) {
+        feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
+      }
+      withheld = feed.state.unconfirmed || sequence < holding.floor();
+    }
+    ZoneInfo info =
+        new ZoneInfo(
+            feed.origin,
+            listing.shape().staleAfterMs(),
+            confirmedAt,
+            withheld,
+            zone.info().barred());
+    if (!info.equals(zone.info())) {
+      context.editor().setInfo(listing.apex(), info);
+      if (withheld != zone.info().behind()) {
+        listener.zoneChanged(listing.apex());
+      }
+    }
+  }
+
+  /** The time of the last heartbeat, as far as our own clock believes it. */
+  private long beatTime(Feed feed) {
+    return context.editor().snapshot().confirmedAt(feed.origin);
+  }
+}

@@ -1,0 +1,229 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dtn.stream.Transport;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+
+/**
+ * What a subscriber tells its upstream: it opens the session, and acknowledges for itself and the
+ * islands behind it. A report is written only when it can leave, so a newer one replaces an older.
+ */
+final class Reporter {
+  private static final long REPORT_PAUSE_MS = 5000;
+  private static final long REPORT_PAUSE_REAL_MS = 500;
+  private static final long BUSY_PAUSE_MS = 30_000;
+  private static final long BUSY_PAUSE_REAL_MS = 1000;
+  private static final long RETRY_PAUSE_MS = 30_000;
+  private static final long RETRY_PAUSE_REAL_MS = 2000;
+
+  /** After this much silence, an empty report finds out if the upstream has forgotten us. */
+  private static final long SILENCE_MS = 600_000;
+
+  private static final long SILENCE_REAL_MS = 5000;
+  private static final int ZONES_A_REPORT = 2000;
+
+  /** How long the origin serves us itself before a forwarder that failed is tried again. */
+  private static final long DETOUR_MS = 3_600_000;
+
+  private final Context context;
+  private final Serving serving;
+  private final Inbox inbox;
+  private final Supplier<FeedTopology> topology;
+
+  Reporter(Context context, Serving serving, Inbox inbox, Supplier<FeedTopology> topology) {
+    this.context = context;
+    this.serving = serving;
+    this.inbox = inbox;
+    this.topology = topology;
+  }
+
+  /**
+   * For the leader: whether to propose a report now.
+   *
+   * @param quietMs how long the upstream may keep back heartbeats
+   */
+  boolean isDue(Feed feed, long quietMs) {
+    Feed.State state = feed.state;
+    String upstream = upstream(feed, context.replica().clock().now());
+    if (!upstream.equals(state.upstream)) {
+      return true;
+    }
+    if (!state.open) {
+      return state.rejection == null
+          || context.since(state.openedAt) >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
+    }
+    if (state.widened || isSettled(feed, context.replica().clock().now())) {
+      return true;
+    }
+    boolean due =
+        state.unreported.isEmpty()
+            ? context.since(Math.max(state.heardAt, state.reportedAt))
+                >= context.atLeast(SILENCE_MS, SILENCE_REAL_MS) + 2 * quietMs
+            : state.unreported.size() >= ZONES_A_REPORT || hasGathered(state);
+    due |=
+        state.parkedBytes > 0
+            && context.since(state.reportedAt)
+                >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
+    return due && context.post().room(upstream, Transport.Channel.CONTROL) > 0;
+  }
+
+  /** Acknowledgements only free history, so while messages keep coming they are few. */
+  private boolean hasGathered(Feed.State state) {
+    return context.since(Math.max(state.heardAt, state.reportedAt))
+            >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS)
+        || context.since(state.reportedAt) >= context.atLeast(BUSY_PAUSE_MS, BUSY_PAUSE_REAL_MS);
+  }
+
+  void report(Feed feed) {
+    Feed.State state = feed.state;
+    if (!topology.get().isIsland(feed.origin)) {
+      return;
+    }
+    if (isSettled(feed, context.replica().time())) {
+      state.formerSessions.forEach(
+          (island, session) -> send(feed, island, session, new Control.Close(false)));
+      state.formerSessions.clear();
+      state.direct &= !isDetourOver(feed, context.replica().time());
+    }
+    String upstream = upstream(feed, context.replica().time());
+    if (state.upstream != null && !upstream.equals(state.upstream)) {
+      send(feed, state.upstream, state.session, new Control.Close(true));
+      state.formerSessions.put(state.upstream, state.session);
+      feed.endSession();
+    }
+    if (!state.open) {
+      begin(feed, upstream);
+      openings(feed).forEach(open -> send(feed, upstream, state.session, open));
+    } else if (state.widened) {
+      state.widened = false;
+      send(feed, upstream, state.session, new Control.Widen(state.wanted));
+    } else {
+      state.reportedAt = context.replica().time();
+      send(feed, upstream, state.session, acknowledge(feed));
+      inbox.awaited(feed).forEach(await -> send(feed, upstream, state.session, await));
+    }
+  }
+
+  private String upstream(Feed feed, long now) {
+    String planned = topology.get().upstream(feed.origin);
+    return feed.state.direct || Bypass.isNeeded(context, feed.origin, planned, now)
+        ? feed.origin
+        : planned;
+  }
+
+  /** Whether a change of upstream can be completed, as every zone is current in this session. */
+  private static boolean isSettled(Feed feed, long now) {
+    Feed.State state = feed.state;
+    return state.open
+        && state.beating
+        && (!state.formerSessions.isEmpty() || isDetourOver(feed, now))
+        && feed.holdings.rows().keySet().stream().allMatch(id -> isCurrent(feed, id));
+  }
+
+  private static boolean isCurrent(Feed feed, long id) {
+    Zone zone = feed.held(id);
+    return zone == null
+        || zone.head().sequence() >= requireNonNull(feed.catalog.get(id)).sequence();
+  }
+
+  private static boolean isDetourOver(Feed feed, long now) {
+    return feed.state.direct && now - feed.state.openedAt >= DETOUR_MS;
+  }
+
+  /** Starts a new session on our side. */
+  void begin(Feed feed, String upstream) {
+    Feed.State state = feed.state;
+    state.upstream = upstream;
+    state.formerSessions.remove(upstream);
+    state.session++;
+    state.open = true;
+    state.beating = false;
+    state.widened = false;
+    state.openedAt = context.replica().time();
+    state.heardAt = state.openedAt;
+    state.copiesAsked.clear();
+    state.unreported.clear();
+    if (!feed.subscribers.isEmpty()) {
+      state.unreported.addAll(feed.holdings.keys());
+    }
+  }
+
+  private static List<Control.Open> openings(Feed feed) {
+    Feed.State state = feed.state;
+    if (state.adoptedEpoch > feed.epoch()) {
+      return List.of(
+          new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of(), false));
+    }
+    List<Control.Position> positions = new ArrayList<>();
+    for (long id : feed.holdings.keys()) {
+      Zone zone = feed.held(id);
+      boolean refill = state.refills.contains(id);
+      if (zone != null && !(refill && state.forked.contains(id))) {
+        positions.add(
+            new Control.Position(
+                id, zone.head().sequence(), Control.Position.check(id, zone.head()), refill));
+      }
+    }
+    List<Control.Open> openings = new ArrayList<>();
+    for (int start = 0; start == 0 || start < positions.size(); start += Control.MAX_POSITIONS) {
+      int end = Math.min(positions.size(), start + Control.MAX_POSITIONS);
+      openings.add(
+          new Control.Open(
+              state.wanted,
+              feed.epoch(),
+              state.beat.number(),
+              state.beat.root(),
+              positions.subList(start, end),
+              end < positions.size()));
+    }
+    return openings;
+  }
+
+  private Control.Acknowledge acknowledge(Feed feed) {
+    List<Control.Progress> zones = new ArrayList<>();
+    SortedSet<Long> unreported = feed.state.unreported;
+    int confirmations = 0;
+    while (!unreported.isEmpty()
+        && zones.size() < ZONES_A_REPORT
+        && confirmations < Control.MAX_CONFIRMATIONS) {
+      long id = unreported.removeFirst();
+      Zone zone = feed.held(id);
+      if (zone != null) {
+        zones.add(
+            new Control.Progress(id, serving.confirmed(feed, id), copyToAskFor(feed, zone, id)));
+        confirmations += zones.getLast().confirmed().size();
+      }
+    }
+    return new Control.Acknowledge(zones);
+  }
+
+  /** The least sequence of a sealed copy that a subscriber needs and we lack, once; or NONE. */
+  private long copyToAskFor(Feed feed, Zone zone, long id) {
+    long least = Cursor.NONE;
+    for (FeedSubscriber subscriber : feed.served()) {
+      Cursor cursor = subscriber.cursors.get(id);
+      if (cursor != null && Serving.lacksCopy(feed, zone, id, cursor)) {
+        // A subscriber that is ahead of us waits until we are there.
+        if (cursor.spot().copyFrom() <= zone.head().sequence()) {
+          long oldest = Math.max(cursor.needsAfter(), context.ledger().oldestSequence(zone.apex()));
+          least = Math.max(least, Math.max(cursor.spot().copyFrom(), oldest));
+        }
+      }
+    }
+    return least != Cursor.NONE && feed.state.copiesAsked.add(id) ? least : Cursor.NONE;
+  }
+
+  private void send(Feed feed, String island, long session, Control.Body body) {
+    if (topology.get().isIsland(island)) {
+      context
+          .post()
+          .send(
+              island, Transport.Channel.CONTROL, new Control(feed.origin, session, body).encode());
+    }
+  }
+}

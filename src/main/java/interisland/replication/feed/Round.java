@@ -1,0 +1,45 @@
+package interisland.replication.feed;
+
+import interisland.dtn.stream.Transport;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Which of the subscribers that lack something may be sent one more message. Those behind one
+ * neighbour go together or not at all: one that fell a message behind would share none with the
+ * others until the backlog ended. The state loop owns it.
+ */
+final class Round {
+  private final Transport post;
+  private final List<FeedSubscriber> waiting;
+  private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
+
+  Round(Transport post, List<FeedSubscriber> waiting) {
+    this.post = post;
+    this.waiting = waiting;
+  }
+
+  boolean hasRoom(FeedSubscriber subscriber, SessionStream lane) {
+    return hasOwnRoom(subscriber, lane)
+        || (waiting.size() > 1
+            && !subscriber.pipeline.isOverfull()
+            && post.way(subscriber.island, lane.channel)
+                .filter(way -> waysWithRoom.computeIfAbsent(lane, this::findWays).contains(way))
+                .isPresent());
+  }
+
+  private boolean hasOwnRoom(FeedSubscriber subscriber, SessionStream lane) {
+    return !subscriber.pipeline.isFull()
+        && post.room(subscriber.island, lane.channel) > subscriber.pipeline.bytes();
+  }
+
+  private Set<String> findWays(SessionStream lane) {
+    return waiting.stream()
+        .filter(subscriber -> hasOwnRoom(subscriber, lane))
+        .flatMap(subscriber -> post.way(subscriber.island, lane.channel).stream())
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,330 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.stream.Transport;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated side of serving a feed: subscribers' sessions, what has been sent to them and
+ * acknowledged, and so what history and copies must stay. It runs only while a command is applied.
+ */
+final class Serving {
+  /** A kept copy goes once the history that it holds back is this many times its size. */
+  private static final int COPY_HISTORY_FACTOR = 20;
+
+  private static final long MIN_COPY_HISTORY_BYTES = 1 << 20;
+  private static final long MAX_BEAT_JUMP = 1 << 24;
+
+  private final Context context;
+  private final Supplier<FeedTopology> topology;
+
+  Serving(Context context, Supplier<FeedTopology> topology) {
+    this.topology = topology;
+    this.context = context;
+  }
+
+  void open(Feed feed, String island, long session, Control.Open open) {
+    FeedSubscriber subscriber = feed.subscribers.get(island);
+    if (subscriber == null || !subscriber.state.opening || subscriber.state.session != session) {
+      subscriber = admit(feed, island, session, open);
+    }
+    boolean served = feed.listed() && subscriber.state.epoch == feed.epoch();
+    List<Long> forked = new ArrayList<>();
+    for (Control.Position position : open.positions()) {
+      long sequence = position.sequence();
+      Cursor.Spot spot = position.refill() ? refill(feed, position) : Cursor.Spot.at(sequence);
+      subscriber.cursors.put(
+          position.id(),
+          new Cursor(spot, 0, sequence, new TreeMap<>(Map.of(island, sequence)), false));
+      feed.touched.add(position.id());
+      if (served && isFork(feed, position)) {
+        forked.add(position.id());
+      }
+    }
+    fork(feed, subscriber, forked);
+    subscriber.state.opening = open.more() && subscriber.cursors.rows().size() < Catalog.MAX_ZONES;
+    if (!subscriber.state.opening) {
+      choose(feed, subscriber, open.patterns());
+      feed.touched.addAll(subscriber.cursors.keys());
+    }
+  }
+
+  /** A kept copy would be followed by the very transactions that a refill may be meant to pass. */
+  private Cursor.Spot refill(Feed feed, Control.Position position) {
+    Zone zone = feed.own && context.replica().format() > 1 ? feed.held(position.id()) : null;
+    long head = zone == null ? 0 : zone.head().sequence();
+    return Cursor.Spot.awaitingCopy(Math.max(position.sequence(), head));
+  }
+
+  private FeedSubscriber admit(Feed feed, String island, long session, Control.Open open) {
+    feed.dropSubscriber(island);
+    FeedSubscriber.State state = new FeedSubscriber.State();
+    state.session = session;
+    state.patterns = open.patterns();
+    state.epoch = open.epoch() == SignedHeartbeat.NO_EPOCH ? feed.epoch() : open.epoch();
+    state.beat = open.epoch() == SignedHeartbeat.NO_EPOCH ? Cursor.NONE : open.beat();
+    state.heardAt = context.replica().time();
+    SignedHeartbeat beat = feed.state.beat;
+    if (feed.listed() && state.epoch == feed.epoch()) {
+      if (Arrays.equals(open.root(), beat.root())) {
+        state.listSent = feed.state.version - (open.beat() < beat.number() ? 1 : 0);
+      }
+      if (feed.own && open.beat() > beat.number()) {
+        // Our disks went back in time. Only a later heartbeat can tell the subscriber anything.
+        long number = Math.min(open.beat(), beat.number() + MAX_BEAT_JUMP);
+        feed.state.beat =
+            new SignedHeartbeat(beat.epoch(), number, beat.time(), beat.root(), beat.signature());
+      }
+    }
+    FeedSubscriber subscriber = new FeedSubscriber(context.store(), feed.origin, island, state);
+    feed.subscribers.put(island, subscriber);
+    return subscriber;
+  }
+
+  /** Stops sending these zones, and tells the subscriber that its history is not the origin's. */
+  void fork(Feed feed, FeedSubscriber subscriber, List<Long> ids) {
+    if (!ids.isEmpty()) {
+      ids.forEach(
+          id ->
+              subscriber.cursors.put(
+                  id, Cursor.stoppedAtFork(requireNonNull(subscriber.cursors.get(id)))));
+      Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
+      if (feed.own) {
+        context
+            .replica()
+            .alarms()
+            .raise(
+                "rolled-back",
+                subscriber.island,
+                "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
+      }
+      context.post().send(subscriber.island, Transport.Channel.CONTROL, control.encode());
+    }
+  }
+
+  private boolean isFork(Feed feed, Control.Position position) {
+    Zone zone = feed.held(position.id());
+    if (zone == null || position.sequence() < context.ledger().oldestSequence(zone.apex())) {
+      return false;
+    }
+    if (feed.state.forked.contains(position.id())) {
+      return true;
+    }
+    if (position.sequence() > zone.head().sequence()) {
+      return feed.own;
+    }
+    Head head = context.ledger().headAt(zone.apex(), position.sequence());
+    return position.check() != Control.Position.check(position.id(), head);
+  }
+
+  void choose(Feed feed, FeedSubscriber subscriber, List<ZonePattern> patterns) {
+    subscriber.choose(patterns);
+    subscriber.state.generation = feed.nextNumber();
+    if (subscriber.state.epoch == feed.epoch()) {
+      context.spendOnZones(feed.catalog.size());
+      feed.catalog.all().forEach(listing -> offer(feed, subscriber, listing));
+    }
+  }
+
+  /** Owes the subscriber a full copy, if it wants the zone and has no position in it. */
+  void offer(Feed feed, FeedSubscriber subscriber, Listing listing) {
+    long id = listing.id();
+    if (listing.shape().whole()
+        && subscriber.wants(listing.apex())
+        && subscriber.cursors.get(id) == null) {
+      Zone zone = feed.held(id);
+      long needsAfter = zone == null ? 0 : zone.head().sequence();
+      subscriber.cursors.put(
+          id, new Cursor(Cursor.Spot.awaitingCopy(0), 0, needsAfter, new TreeMap<>(), false));
+      feed.touched.add(id);
+    }
+  }
+
+  void acknowledge(Feed feed, FeedSubscriber subscriber, Control.Acknowledge acknowledge) {
+    context.spendOnZones(acknowledge.zones().size());
+    for (Control.Progress progress : acknowledge.zones()) {
+      Cursor cursor = subscriber.cursors.get(progress.id());
+      if (cursor != null && !cursor.forked()) {
+        Cursor.Spot spot = cursor.spot();
+        if (progress.copyFrom() > spot.copyFrom()) {
+          spot = spot.withCopyFrom(progress.copyFrom());
+        }
+        long least =
+            progress.confirmed().values().stream().min(Long::compare).orElse(cursor.needsAfter());
+        subscriber.cursors.put(
+            progress.id(),
+            new Cursor(spot, cursor.bulkMessages(), least, progress.confirmed(), false));
+        feed.touched.add(progress.id());
+      }
+    }
+  }
+
+  /** Posts a message that the leader wrote, unless a session has moved since it was planned. */
+  void send(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
+    SortedMap<String, Long> generations = new TreeMap<>(others);
+    generations.put(send.to(), send.generation());
+    List<FeedSubscriber> subscribers = new ArrayList<>();
+    generations.forEach(
+        (island, generation) -> {
+          FeedSubscriber subscriber = feed.subscribers.get(island);
+          if (subscriber == null || !fits(subscriber, generation, send)) {
+            throw new Refusal(Refusal.Reason.CONFLICT, "the message no longer fits its session");
+          }
+          subscribers.add(subscriber);
+        });
+    byte[] message = send.message();
+    for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
+      int end = Math.min(message.length, start + FeedEnvelope.MAX_BODY_BYTES);
+      SortedMap<String, byte[]> heads = new TreeMap<>();
+      for (FeedSubscriber each : subscribers) {
+        FeedEnvelope head =
+            new FeedEnvelope(
+                feed.origin,
+                each.state.session,
+                after(each, send),
+                end < message.length,
+                new byte[0]);
+        heads.put(each.island, head.encode());
+        each.state.messagesSent[send.lane().index]++;
+      }
+      byte[] body = Arrays.copyOfRange(message, start, end);
+      context.post().send(heads, send.lane().channel, body, topology.get().lightMs(feed.origin));
+    }
+    subscribers.forEach(subscriber -> advance(feed, subscriber, send));
+  }
+
+  /** How many messages of the other lane the subscriber must apply first. */
+  private static long after(FeedSubscriber subscriber, FeedCommand.Send send) {
+    return send.lane() == SessionStream.BULK
+        ? subscriber.state.messagesSent[SessionStream.QUICK.index]
+        : send.moves().stream()
+            .mapToLong(move -> requireNonNull(subscriber.cursors.get(move.id())).bulkMessages())
+            .max()
+            .orElse(0);
+  }
+
+  private static void advance(Feed feed, FeedSubscriber subscriber, FeedCommand.Send send) {
+    FeedSubscriber.State state = subscriber.state;
+    state.listSent = send.listTo();
+    long bulkMessages =
+        send.lane() == SessionStream.BULK ? state.messagesSent[SessionStream.BULK.index] : 0;
+    for (FeedCommand.Move move : send.moves()) {
+      Cursor cursor = requireNonNull(subscriber.cursors.get(move.id()));
+      Cursor.Spot to = move.to();
+      long needsAfter = cursor.with(to).keptFrom();
+      subscriber.cursors.put(
+          move.id(), new Cursor(to, bulkMessages, needsAfter, cursor.confirmed(), false));
+      subscriber.due.add(move.id());
+      if (move.from().owesCopy()) {
+        feed.touched.add(move.id());
+      }
+    }
+  }
+
+  private static boolean fits(FeedSubscriber subscriber, long generation, FeedCommand.Send send) {
+    return subscriber.state.generation == generation
+        && subscriber.state.listSent == send.listFrom()
+        && send.moves().stream()
+            .allMatch(
+                move -> {
+                  Cursor cursor = subscriber.cursors.get(move.id());
+                  return cursor != null && cursor.spot().equals(move.from());
+                });
+  }
+
+  /** Draws the consequences of whatever happened to a zone or its cursors in this log entry. */
+  void settle(Feed feed, List<FeedSubscriber> served, long id) {
+    Zone zone = feed.held(id);
+    if (zone == null || served.stream().anyMatch(subscriber -> subscriber.state.opening)) {
+      return;
+    }
+    Name apex = zone.apex();
+    long head = zone.head().sequence();
+    long floor = head;
+    boolean copyOwed = false;
+    for (FeedSubscriber subscriber : served) {
+      Cursor cursor = subscriber.cursors.get(id);
+      if (cursor == null || cursor.forked()) {
+        continue;
+      }
+      long sent = cursor.spot().sent();
+      if (sent != Cursor.NONE && sent < head && sent < context.ledger().oldestSequence(apex)) {
+        cursor = cursor.with(Cursor.Spot.awaitingCopy(sent));
+        subscriber.cursors.put(id, cursor);
+      }
+      if (cursor.spot().owesCopy() || sent < head) {
+        subscriber.due.add(id);
+      }
+      copyOwed |= cursor.spot().owesCopy();
+      floor = Math.min(floor, cursor.keptFrom());
+    }
+    Copies.Kept kept = feed.copies.kept(id);
+    if (kept != null) {
+      long from = kept.head().sequence();
+      boolean unusable = from < context.ledger().oldestSequence(apex);
+      long worth = Math.max(MIN_COPY_HISTORY_BYTES, kept.parts().bytes() * COPY_HISTORY_FACTOR);
+      if (unusable
+          || (!copyOwed
+              && (floor >= from
+                  && from < head
+                  && context.ledger().historyBytes(apex, from) > worth))) {
+        feed.copies.dropKept(id);
+      } else {
+        floor = Math.min(floor, from);
+      }
+    }
+    context.ledger().release(apex, floor);
+    Holding holding = feed.holdings.get(id);
+    if (holding != null) {
+      feed.state.unreported.add(id);
+      if (floor > holding.marksFrom()) {
+        feed.seals.dropMarks(id, holding.marksFrom(), floor);
+        feed.holdings.put(id, new Holding(holding.floor(), holding.awaited(), floor));
+      }
+    }
+  }
+
+  /** The kept copy, if it will do for a subscriber at this spot. */
+  static Copies.@Nullable Kept copyFor(Feed feed, Zone zone, long id, Cursor.Spot spot) {
+    Copies.Kept kept = feed.copies.kept(id);
+    long least = feed.own ? Math.min(spot.copyFrom(), zone.head().sequence()) : spot.copyFrom();
+    return kept != null && kept.head().sequence() >= least ? kept : null;
+  }
+
+  static boolean lacksCopy(Feed feed, Zone zone, long id, @Nullable Cursor cursor) {
+    return cursor != null
+        && cursor.spot().owesCopy()
+        && copyFor(feed, zone, id, cursor.spot()) == null;
+  }
+
+  /** The durable sequence of a zone here and at each island behind us. */
+  SortedMap<String, Long> confirmed(Feed feed, long id) {
+    SortedMap<String, Long> confirmed = new TreeMap<>();
+    for (FeedSubscriber subscriber : feed.served()) {
+      Cursor cursor = subscriber.cursors.get(id);
+      if (cursor != null && !subscriber.island.equals(feed.state.upstream)) {
+        cursor
+            .confirmed()
+            .forEach((island, sequence) -> confirmed.merge(island, sequence, Math::max));
+      }
+    }
+    Zone zone = feed.held(id);
+    if (zone != null) {
+      confirmed.put(context.island(), zone.head().sequence());
+    }
+    return confirmed;
+  }
+}

@@ -1,0 +1,218 @@
+package interisland.replication.feed;
+
+import interisland.dtn.stream.Transport;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands the transport's messages to the sessions that they belong to, while a command is applied.
+ */
+final class Sessions implements Transport.Reader {
+  private final Context context;
+  private final Supplier<Registry> registry;
+  private final Serving serving;
+  private final Replicas replicas;
+  private final Inbox inbox;
+
+  Sessions(
+      Context context,
+      Supplier<Registry> registry,
+      Serving serving,
+      Replicas replicas,
+      Inbox inbox) {
+    this.context = context;
+    this.registry = registry;
+    this.serving = serving;
+    this.replicas = replicas;
+    this.inbox = inbox;
+  }
+
+  Transport.Reader reader(SessionStream lane) {
+    return new Transport.Reader() {
+      @Override
+      public void read(String from, byte[] message) {
+        Sessions.this.read(from, lane, message);
+      }
+
+      @Override
+      public void discarded(String from) {
+        rejectAll(from);
+      }
+    };
+  }
+
+  /** The message may have been of any session, in either role. */
+  @Override
+  public void discarded(String from) {
+    rejectAll(from);
+    for (Feed feed : registry.get().all()) {
+      FeedSubscriber subscriber = feed.subscribers.get(from);
+      if (subscriber != null && !subscriber.state.suspended) {
+        subscriber.state.suspended = true;
+        sendUnknown(from, feed.origin, subscriber.state.session);
+      }
+    }
+  }
+
+  private void rejectAll(String from) {
+    for (Feed feed : registry.get().all()) {
+      if (feed.state.open && from.equals(feed.state.upstream)) {
+        Inbox.reject(feed, "it could not be read");
+      }
+    }
+  }
+
+  private void read(String from, SessionStream lane, byte[] message) {
+    FeedEnvelope envelope = FeedEnvelope.decode(message);
+    Feed feed = followed(from, envelope.origin(), envelope.session());
+    if (feed != null) {
+      feed.state.heardAt = context.replica().time();
+      inbox.receive(feed, lane, envelope, message);
+    }
+  }
+
+  @Override
+  public void read(String from, byte[] message) {
+    Control control = Control.decode(message);
+    String origin = control.origin();
+    if (!registry.get().topology().isIsland(origin)) {
+      return;
+    }
+    switch (control.body()) {
+      case Control.Open open -> {
+        context.spendOnZones(open.positions().size());
+        if (!origin.equals(from)) {
+          serving.open(registry.get().follow(origin), from, control.session(), open);
+          registry.get().changed(origin);
+        }
+      }
+      case Control.Widen widen ->
+          withSubscriber(
+              from,
+              control,
+              (feed, subscriber) -> {
+                serving.choose(feed, subscriber, widen.patterns());
+                registry.get().changed(origin);
+              });
+      case Control.Acknowledge acknowledge ->
+          withSubscriber(
+              from,
+              control,
+              (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
+      case Control.Await await ->
+          withSubscriber(
+              from,
+              control,
+              (_, subscriber) -> {
+                if (await.messages() > subscriber.state.messagesSent[await.lane().index]) {
+                  sendUnknown(from, origin, control.session());
+                }
+              });
+      case Control.Close close -> close(from, control, close.keepHistory());
+      case Control.Forked forked -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          forked(feed, forked.ids());
+        }
+      }
+      case Control.Unknown _ -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          feed.endSession();
+        }
+      }
+    }
+  }
+
+  @Override
+  public void restarted(String island) {
+    for (Feed feed : registry.get().all()) {
+      if (island.equals(feed.state.upstream)) {
+        feed.endSession();
+      }
+      // Its place and history stay until it subscribes again, which replaces this session.
+      FeedSubscriber subscriber = feed.subscribers.get(island);
+      if (subscriber != null) {
+        subscriber.state.suspended = true;
+      }
+    }
+  }
+
+  private void close(String from, Control control, boolean keepHistory) {
+    Feed feed = registry.get().find(control.origin());
+    FeedSubscriber subscriber = feed == null ? null : feed.subscribers.get(from);
+    if (feed != null && subscriber != null && subscriber.state.session == control.session()) {
+      subscriber.state.suspended = true;
+      if (!keepHistory) {
+        feed.dropSubscriber(from);
+        registry.get().changed(feed.origin);
+      }
+    }
+  }
+
+  /** Those behind us are on our side of the fork, and no heartbeat may vouch for them either. */
+  private void forked(Feed feed, List<Long> ids) {
+    List<Long> found = new ArrayList<>();
+    for (long id : ids) {
+      Zone zone = feed.held(id);
+      if (zone != null && feed.state.forked.add(id)) {
+        replicas.stopClock(feed, zone.apex());
+        found.add(id);
+      }
+    }
+    for (FeedSubscriber subscriber : feed.served()) {
+      serving.fork(
+          feed,
+          subscriber,
+          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList());
+    }
+  }
+
+  void disown() {
+    List<Registry.Orphan> orphans = registry.get().settings.orphans;
+    for (Registry.Orphan orphan : orphans) {
+      if (registry.get().topology().isIsland(orphan.island())) {
+        sendUnknown(orphan.island(), orphan.origin(), orphan.session());
+      }
+    }
+    orphans.clear();
+  }
+
+  private @Nullable Feed followed(String from, String origin, long session) {
+    Feed feed = registry.get().find(origin);
+    return feed != null
+            && feed.state.open
+            && feed.state.session == session
+            && from.equals(feed.state.upstream)
+        ? feed
+        : null;
+  }
+
+  private void withSubscriber(
+      String from, Control control, BiConsumer<Feed, FeedSubscriber> action) {
+    Feed feed = registry.get().find(control.origin());
+    FeedSubscriber subscriber = feed == null ? null : feed.subscribers.get(from);
+    if (feed != null
+        && subscriber != null
+        && subscriber.state.session == control.session()
+        && !subscriber.state.suspended) {
+      subscriber.state.heardAt = context.replica().time();
+      action.accept(feed, subscriber);
+    } else {
+      sendUnknown(from, control.origin(), control.session());
+    }
+  }
+
+  private void sendUnknown(String island, String origin, long session) {
+    context
+        .post()
+        .send(
+            island,
+            Transport.Channel.CONTROL,
+            new Control(origin, session, new Control.Unknown()).encode());
+  }
+}

@@ -1,0 +1,275 @@
+package interisland.replication.partial;
+
+import interisland.base.health.Stalls;
+import interisland.base.store.Page;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.AskingAgain.Scope;
+import interisland.zone.Zone;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** The side that asks: requests to each origin, and their replies. The state loop owns it. */
+final class Asking {
+  /**
+   * The least real time between messages to an origin that are not full. Each costs log entries, a
+   * seal and an acknowledgement, and a steady flow of misses would otherwise make one for every few
+   * names.
+   */
+  private static final long QUIET_NANOS = 250_000_000;
+
+  private static final String REPAIRING = "replica-repairing";
+
+  /** Paces full requests and parked replies, of which a blackout leaves thousands. */
+  private final Replica replica;
+
+  private final Transport post;
+  private final Holdings holdings;
+  private final ReplyReader reader;
+  private final AskingAgain again;
+  private final Repairs repairs;
+  private final Stalls stalls;
+  private final NavigableMap<String, Origin> origins = new ConcurrentSkipListMap<>();
+  private final Map<String, List<LeaderTask>> chores = new HashMap<>();
+  private final Map<String, Long> quietUntil = new HashMap<>();
+  private volatile long requestsSent;
+
+  Asking(Replica replica, Transport post, Holdings holdings, ReplyReader reader) {
+    this.replica = replica;
+    this.post = post;
+    this.holdings = holdings;
+    this.reader = reader;
+    again = new AskingAgain(replica, post);
+    stalls = new Stalls(replica.alarms(), "misses-unanswered");
+    repairs = new Repairs(replica);
+    post.listen(Transport.Channel.REPLY, new Replies());
+  }
+
+  void reload() {
+    requestsSent = Origin.requestsSent(replica.store());
+    origins.clear();
+    reader.reload();
+    Page.walk(
+        replica.store(),
+        PartialTable.ORIGINS.key().toBytes(),
+        row -> {
+          String island = PartialTable.read(row.key()).text();
+          origins.put(island, new Origin(replica, island));
+        });
+  }
+
+  /** Any thread may call. */
+  long requestsSent() {
+    return requestsSent;
+  }
+
+  /** The origin, if it has ever been asked. It changes nothing. */
+  @Nullable Origin find(String island) {
+    return origins.get(island);
+  }
+
+  Collection<Origin> origins() {
+    return origins.values();
+  }
+
+  void lead() {
+    for (String island : origins.keySet()) {
+      chores.computeIfAbsent(island, this::choresFor).forEach(LeaderTask::lead);
+    }
+  }
+
+  private List<LeaderTask> choresFor(String island) {
+    return List.of(
+        new LeaderTask(replica, () -> nextRelease(island)),
+        new LeaderTask(replica, () -> nextAsk(island)));
+  }
+
+  void flush() {
+    origins.values().forEach(origin -> origin.backlog.save());
+  }
+
+  /** Format 1 could lose a reply, and with it both answers and changes. */
+  void upgrade() {
+    origins.values().forEach(again::upgraded);
+  }
+
+  void askMoreAgain(String island) {
+    again.step(origin(island));
+    replica.makeView();
+  }
+
+  /** Says which origins leave this island's names wrong or unanswered. It changes no state. */
+  void showAlarms() {
+    long now = replica.clock().now();
+    for (Origin origin : origins.values()) {
+      String island = origin.island;
+      if (origin.backlog.open() == 0) {
+        stalls.done(island);
+      } else {
+        stalls.waiting(
+            island,
+            origin.backlog.answered(),
+            now,
+            replica.loop().nanos(),
+            time -> post.roundTrip(island, time),
+            "names that were asked of it have gone unanswered for three planned round trips. Look at the link, and at that island's alarms");
+      }
+      List<Name> wrong = repairs.wrong(origin);
+      if (wrong.isEmpty()) {
+        replica.alarms().clear(REPAIRING, island);
+      } else {
+        replica
+            .alarms()
+            .raise(
+                REPAIRING,
+                island,
+                "the names held of %s differ from what it sent. They keep their last serial until it has sent them again, as it was asked to; if this recurs, report it"
+                    .formatted(wrong));
+      }
+    }
+  }
+
+  void release(String island) {
+    reader.release(origin(island));
+    replica.makeView();
+  }
+
+  void askAllAgain() {
+    origins.values().forEach(this::askAgain);
+  }
+
+  /** The feeds empty a partial replica when its zone starts a new history. */
+  void refill(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone == null || zone.whole() || zone.size() > 0 || !holdings.anyIn(apex)) {
+      return;
+    }
+    Origin origin = origin(zone.info().origin());
+    if (post.format(origin.island) == 1) {
+      again.begin(origin, Scope.HELD, apex);
+    } else if (!repairs.has(origin, apex)) {
+      repairs.begin(origin, apex, false);
+    }
+  }
+
+  private void askAgain(Origin origin) {
+    startOver(origin);
+    origin.late.clear();
+    origin.applied.clear();
+    again.begin(origin, Scope.HELD);
+  }
+
+  private void startOver(Origin origin) {
+    origin.startOver();
+    reader.reload();
+    again.begin(origin, Scope.OUTSTANDING);
+  }
+
+  Origin origin(String island) {
+    return origins.computeIfAbsent(
+        island,
+        _ -> {
+          replica.store().put(PartialTable.ORIGINS.key(island).toBytes(), new byte[0]);
+          return new Origin(replica, island);
+        });
+  }
+
+  void ask(String island, int maxBytes, boolean bulk) {
+    Origin origin = origin(island);
+    int format = post.format(island);
+    if (again.holdsUpRequests(origin) || !origin.unsent.hasNext(bulk, format)) {
+      return;
+    }
+    Transport.Channel channel = bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST;
+    if (fillsMessage(origin)) {
+      replica.makeView();
+    }
+    post.send(island, channel, origin.writeMessage(maxBytes, format));
+    requestsSent = Origin.requestsSent(replica.store());
+  }
+
+  private static boolean fillsMessage(Origin origin) {
+    return origin.unsent.size() >= Origin.NAMES_PER_MESSAGE;
+  }
+
+  private @Nullable Command<?> nextRelease(String island) {
+    Origin origin = origins.get(island);
+    return origin != null && reader.canRelease(origin) ? new PartialCommand.Release(island) : null;
+  }
+
+  private @Nullable Command<?> nextAsk(String island) {
+    Origin origin = origins.get(island);
+    if (origin == null) {
+      return null;
+    }
+    if (again.isDue(origin)) {
+      return new PartialCommand.AskAgain(island);
+    }
+    long now = replica.loop().nanos();
+    boolean bulk = origin.unsent.hasNext(true, post.format(island));
+    boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
+    boolean due = fillsMessage(origin) || (rested && !origin.unsent.isEmpty());
+    long room =
+        due ? post.room(island, bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST) : 0;
+    if (room <= 0) {
+      return null;
+    }
+    quietUntil.put(island, now + QUIET_NANOS);
+    int maxBytes = (int) Math.min(room, Transport.MAX_MESSAGE_BYTES / 2);
+    return bulk
+        ? new PartialCommand.AskInBulk(island, maxBytes)
+        : new PartialCommand.Ask(island, maxBytes);
+  }
+
+  void readLate(String from, byte[] message) {
+    reader.readLate(origin(from), message);
+  }
+
+  /** Nothing says what the reply held, so everything is asked for again. */
+  void repair(String island) {
+    Origin origin = origin(island);
+    reader.orphan(origin);
+    startOver(origin);
+    for (Zone zone : replica.zones().snapshot().all()) {
+      if (zone.whole() || !zone.info().origin().equals(island)) {
+        continue;
+      }
+      if (post.format(island) > 1) {
+        repairs.begin(origin, zone.apex(), true);
+      } else {
+        // That origin cannot say when the names are right again.
+        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
+        again.begin(origin, Scope.HELD, zone.apex());
+      }
+    }
+  }
+
+  private final class Replies implements Transport.Reader {
+    @Override
+    public void read(String from, byte[] message) {
+      reader.read(origin(from), message);
+    }
+
+    @Override
+    public void discarded(String island) {
+      repair(island);
+    }
+
+    @Override
+    public void restarted(String island) {
+      Origin origin = origins.get(island);
+      if (origin != null) {
+        reader.orphan(origin);
+        askAgain(origin);
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.Holdings.Holding;
+import interisland.replication.partial.Origin.Wanted;
+import interisland.zone.Zone;
+
+/**
+ * Goes through an origin's names, a slice at a time, and asks for each again. For the state loop.
+ */
+final class AskingAgain {
+  private static final int NAMES_AT_ONCE = 1000;
+  private static final long OVERDUE_MS = 50_000;
+
+  /** Which names. The constants' names are part of the disk format. */
+  enum Scope {
+    /** Outstanding names, after their queue was emptied. */
+    OUTSTANDING,
+    /** Names that were requested in format 1, and are long overdue. */
+    SENT,
+    HELD,
+    /** Held names, unless the origin can check them. */
+    UNCHECKED,
+    /** Names that were held, and that a zone sent afresh lacks. */
+    LOST
+  }
+
+  private record Review(Scope scope, byte[] prefix, byte[] from, long sentBy) {
+    boolean isOfHeldNames() {
+      return scope != Scope.OUTSTANDING && scope != Scope.SENT;
+    }
+  }
+
+  private final Replica replica;
+  private final Transport post;
+
+  AskingAgain(Replica replica, Transport post) {
+    this.replica = replica;
+    this.post = post;
+  }
+
+  void upgraded(Origin origin) {
+    replica.store().put(PartialTable.UPGRADED.key(origin.island).toBytes(), Cbor.encode(0L));
+  }
+
+  /**
+   * The origin had told everything at this time. What format 1 may have lost is sought only once
+   * replies have flowed for a round trip, so that no request on its way is repeated (P7).
+   */
+  void toldAll(Origin origin, long time) {
+    byte[] key = PartialTable.UPGRADED.key(origin.island).toBytes();
+    byte[] row = replica.store().get(key);
+    long first = row == null ? 0 : Cbor.decode(row, Long.class);
+    long now = replica.time();
+    if (row != null && (first == 0 || first > now)) {
+      replica.store().put(key, Cbor.encode(now));
+    } else if (row != null && time - first > 2 * (now - time) + OVERDUE_MS) {
+      replica.store().delete(key);
+      begin(origin, Scope.SENT, PartialTable.OUTSTANDING.key(origin.island).toBytes(), first);
+      begin(origin, Scope.UNCHECKED);
+    }
+  }
+
+  void begin(Origin origin, Scope scope) {
+    boolean held = scope == Scope.HELD || scope == Scope.UNCHECKED;
+    begin(
+        origin,
+        scope,
+        held ? Holdings.PREFIX : PartialTable.OUTSTANDING.key(origin.island).toBytes(),
+        0);
+  }
+
+  void begin(Origin origin, Scope scope, Name apex) {
+    begin(origin, scope, Holdings.prefix(apex), 0);
+  }
+
+  private void begin(Origin origin, Scope scope, byte[] prefix, long sentBy) {
+    Review review = new Review(scope, prefix, prefix, sentBy);
+    if (replica.format() == 1) {
+      Page.walk(replica.store(), prefix, row -> ask(origin, review, row));
+    } else if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
+      origin.reviews.add(Cbor.encode(review));
+    }
+  }
+
+  /** Whether requests must wait: one sent now would be taken for lost, and sent twice (P7). */
+  boolean holdsUpRequests(Origin origin) {
+    return !origin.reviews.isEmpty() && !first(origin).isOfHeldNames();
+  }
+
+  /** Held names are queued no faster than they leave, as each then counts twice to the limit. */
+  boolean isDue(Origin origin) {
+    return holdsUpRequests(origin)
+        || (!origin.reviews.isEmpty()
+            && origin.unsent.size() < NAMES_AT_ONCE
+            && post.room(origin.island, Transport.Channel.REQUEST) > 0);
+  }
+
+  void step(Origin origin) {
+    if (origin.reviews.isEmpty()) {
+      return;
+    }
+    Review review = first(origin);
+    byte[] next = null;
+    if (review.scope != Scope.UNCHECKED || post.format(origin.island) == 1) {
+      Page page =
+          Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
+      page.rows().forEach(row -> ask(origin, review, row));
+      next = page.next();
+    }
+    if (next == null) {
+      origin.reviews.dropFirst();
+    } else {
+      origin.reviews.replaceFirst(
+          Cbor.encode(new Review(review.scope, review.prefix, next, review.sentBy)));
+    }
+  }
+
+  private void ask(Origin origin, Review review, Page.Row row) {
+    Scope scope = review.scope;
+    byte[] prefix = review.prefix;
+    if (scope == Scope.OUTSTANDING || scope == Scope.SENT) {
+      Wanted wanted = Wanted.read(row.value());
+      boolean overdue =
+          wanted.waiters() == 0 && wanted.sentAt() != 0 && wanted.sentAt() <= review.sentBy;
+      if (scope == Scope.OUTSTANDING || overdue) {
+        origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
+      }
+    } else {
+      Holding holding = Holding.of(row);
+      Zone zone =
+          scope == Scope.LOST ? replica.zones().snapshot().get(holding.held().apex()) : null;
+      if (zone != null && zone.verdict(holding.held().name()) != null) {
+        return;
+      }
+      if (holding.origin().equals(origin.island) || prefix.length > Holdings.PREFIX.length) {
+        origin.ask(holding.held().name(), Turn.LAST, false);
+      }
+    }
+  }
+
+  private static Review first(Origin origin) {
+    return Cbor.decode(origin.reviews.first(), Review.class);
+  }
+}

@@ -1,0 +1,64 @@
+package interisland.replication.partial;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.replication.partial.Holdings.Holding;
+import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names held on demand at or below one name, read a page at a time on the state loop.
+ *
+ * @param onlyAbsent whether to choose only those that do not exist
+ */
+public record HeldNames(Replica replica, Name under, boolean onlyAbsent) {
+  private static final int ROWS_AT_ONCE = 1000;
+
+  /** {@code usedAt} is in elapsed time, and up to a week early. */
+  public record Held(HeldName name, Verdict.Kind kind, long usedAt) {}
+
+  /** A page, which may be empty, and where the next starts, or null after the last. */
+  public record Some(List<Held> names, @Nullable String next) {}
+
+  public Some read(@Nullable String from) {
+    byte[] start = from == null ? Holdings.PREFIX : key(from);
+    Page page = Page.read(replica.store(), start, Store.after(Holdings.PREFIX), ROWS_AT_ONCE);
+    Zones zones = replica.zones().snapshot();
+    List<Held> names = new ArrayList<>();
+    byte[] next = page.next();
+    for (Page.Row row : page.rows()) {
+      Holding holding = Holding.of(row);
+      HeldName held = holding.held();
+      Zone zone = held.name().isWithin(under) ? zones.get(held.apex()) : null;
+      Verdict verdict = zone == null || zone.whole() ? null : zone.verdict(held.name());
+      if (verdict != null && (!onlyAbsent || verdict.kind() == Verdict.Kind.ABSENT)) {
+        names.add(new Held(held, verdict.kind(), holding.usedAt()));
+      }
+    }
+    if (next != null) {
+      Name apex = Name.fromWire(next, Holdings.PREFIX.length);
+      boolean related = apex.isWithin(under) || under.isWithin(apex);
+      next = related ? next : Store.after(Holdings.prefix(apex));
+    }
+    return new Some(names, next == null ? null : HexFormat.of().formatHex(next));
+  }
+
+  private static byte[] key(String text) {
+    byte[] key =
+        text.matches("(\\p{XDigit}{2}){2,}+") ? HexFormat.of().parseHex(text) : new byte[2];
+    if (!Arrays.equals(key, 0, 2, Holdings.PREFIX, 0, 2)) {
+      throw Refusal.invalid("'from' is not the 'next' of an earlier page");
+    }
+    return key;
+  }
+}

@@ -1,0 +1,37 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * First verdicts for requesters who await many, on the channel that replies overtake. Each was true
+ * at its zone's last seal, and replies tell of any change since, so it is true whenever it arrives
+ * unless they have spoken of its name.
+ *
+ * @param number counts the late replies to this island
+ * @param after the number of the last reply before it
+ * @param heard the time in the latest request that the origin had
+ * @param sections none has an end
+ */
+record LateReply(long number, long after, long heard, List<ReplySection> sections) {
+  /** Its first byte. Requests share the channel, and start with their format. */
+  static final int TAG = 0x82;
+
+  static LateReply read(byte[] message) {
+    ByteReader in = new ByteReader(message);
+    in.skip(1);
+    return new LateReply(
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        ReplySection.readList(in, () -> ReplySection.read(in)));
+  }
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().u8(TAG).varint(number).varint(after).varint(heard);
+    out.varint(sections.size());
+    sections.forEach(section -> section.write(out));
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,183 @@
+package interisland.replication.partial;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
+import interisland.dns.Name;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An island that asks this one for names. The state loop owns it. */
+final class NameSubscriber {
+  final String island;
+  final TurnQueue asked;
+  final StoredQueue marked;
+
+  /** Requests for a zone that was being swept. */
+  final TurnQueue heldUp;
+
+  /** Marks of a zone that was being swept, or has many. They go last, and never during a sweep. */
+  final StoredQueue heldUpMarks;
+
+  final RequestCounts written;
+
+  /** The zones whose {@link Served#checked} is not set. */
+  final NavigableSet<Name> unchecked = new TreeSet<>();
+
+  /** The zones whose {@link Served#due} is set. */
+  final NavigableSet<Name> due = new TreeSet<>();
+
+  private final Store store;
+  private final NavigableMap<Name, Served> zones = new TreeMap<>();
+  private @Nullable Sweep sweep;
+  private byte @Nullable [] leavingFrom;
+
+  NameSubscriber(Store store, String island) {
+    this.store = store;
+    this.island = island;
+    asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN, PartialTable.ASKED);
+    heldUp = new TurnQueue(store, island, PartialTable.HELD_UP, null);
+    heldUpMarks = new StoredQueue(store, PartialTable.HELD_UP_MARKS.key(island).toBytes());
+    written = new RequestCounts(store, PartialTable.WRITTEN.key(island).toBytes());
+    byte[] swept = store.get(PartialTable.SWEEPS.key(island).toBytes());
+    sweep = swept == null ? null : Sweep.read(swept);
+    leavingFrom = store.get(PartialTable.LEAVING.key(island).toBytes());
+    marked = new StoredQueue(store, PartialTable.MARKED.key(island).toBytes());
+    byte[] prefix = PartialTable.SERVED.key(island).toBytes();
+    Page.walk(
+        store,
+        prefix,
+        row -> {
+          Name apex = Name.fromWire(row.key(), prefix.length);
+          Served served = Served.read(row.value());
+          zones.put(apex, served);
+          if (served.due) {
+            due.add(apex);
+          }
+          if (!served.checked) {
+            unchecked.add(apex);
+          }
+        });
+  }
+
+  @Nullable Sweep sweep() {
+    return sweep;
+  }
+
+  boolean isSweeping(Name apex) {
+    return sweep != null && sweep.apex.equals(apex);
+  }
+
+  void setSweep(@Nullable Sweep next) {
+    if (next != null) {
+      store.put(PartialTable.SWEEPS.key(island).toBytes(), next.toBytes());
+    } else if (sweep != null) {
+      store.delete(PartialTable.SWEEPS.key(island).toBytes());
+    }
+    sweep = next;
+  }
+
+  /**
+   * Whether it has old watches still. They are not marked, and it is told nothing until they go.
+   */
+  boolean isLeaving() {
+    return leavingFrom != null;
+  }
+
+  void leaveMore(Watches watches) {
+    if (leavingFrom != null) {
+      leaveFrom(watches.removeSome(island, leavingFrom));
+    }
+  }
+
+  private void leaveFrom(byte @Nullable [] key) {
+    leavingFrom = key;
+    if (key == null) {
+      store.delete(PartialTable.LEAVING.key(island).toBytes());
+    } else {
+      store.put(PartialTable.LEAVING.key(island).toBytes(), key);
+    }
+  }
+
+  boolean hasMarks() {
+    return !marked.isEmpty() || (sweep == null && !heldUpMarks.isEmpty());
+  }
+
+  /** The queue whose request is the next that can be served. */
+  TurnQueue requests() {
+    return sweep == null && heldUp.nextLevel() <= asked.nextLevel() ? heldUp : asked;
+  }
+
+  byte @Nullable [] takeMark() {
+    StoredQueue queue = marked.isEmpty() && sweep == null ? heldUpMarks : marked;
+    return queue.isEmpty() ? null : queue.take();
+  }
+
+  Map<Name, Served> zones() {
+    return Collections.unmodifiableMap(zones);
+  }
+
+  /** Changes the record of a zone, which starts if there is none, and makes a seal due. */
+  void change(Name apex, Consumer<Served> change) {
+    Served served = zones.computeIfAbsent(apex, _ -> new Served());
+    if (!served.due) {
+      served.due = true;
+      due.add(apex);
+    }
+    change.accept(served);
+    var _ = served.checked ? unchecked.remove(apex) : unchecked.add(apex);
+    store.put(key(apex), served.toBytes());
+  }
+
+  void makeDue(Name apex) {
+    if (!served(apex).due) {
+      change(apex, _ -> {});
+    }
+  }
+
+  Served served(Name apex) {
+    return requireNonNull(zones.get(apex));
+  }
+
+  /** Notes that the island was told all that there is to tell of the zone. */
+  void settle(Name apex) {
+    Served served = served(apex);
+    served.due = false;
+    due.remove(apex);
+    if (served.names == 0) {
+      zones.remove(apex);
+      unchecked.remove(apex);
+      store.delete(key(apex));
+    } else {
+      store.put(key(apex), served.toBytes());
+    }
+  }
+
+  void clear() {
+    if (!zones.isEmpty()) {
+      leaveFrom(Watches.ALL);
+    }
+    setSweep(null);
+    written.clear();
+    heldUp.clear();
+    heldUpMarks.clear();
+    unchecked.clear();
+    asked.clear();
+    marked.clear();
+    due.clear();
+    zones.clear();
+    store.deletePrefix(PartialTable.SERVED.key(island).toBytes());
+  }
+
+  private byte[] key(Name apex) {
+    return PartialTable.SERVED.key(island).raw(apex.wire()).toBytes();
+  }
+}

@@ -1,0 +1,212 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this island has asked of one other. A name is outstanding from its first miss until its
+ * reply takes effect, and is requested once in that time (P7). The state loop owns it.
+ */
+final class Origin {
+  static final int NAMES_PER_MESSAGE = 1000;
+  private static final byte[] SENT_COUNT = PartialTable.SENT_COUNT.key().toBytes();
+
+  /**
+   * An outstanding name.
+   *
+   * @param sentAt the mission time of its request, or 0 while it is queued
+   * @param turn the best of its requesters'
+   * @param waiters 0 if it was stored in format 1, and so is not in the backlog
+   * @param number its number in the backlog
+   */
+  record Wanted(long sentAt, Turn turn, long waiters, long number) {
+    static final Wanted UNCOUNTED = new Wanted(0, Turn.LAST, 0, 0);
+
+    static Wanted read(byte[] row) {
+      ByteReader in = new ByteReader(row);
+      long sentAt = in.varint();
+      return in.remaining() == 0
+          ? UNCOUNTED.sent(sentAt)
+          : new Wanted(sentAt, new Turn(in.u8(), in.u8()), in.varint(), in.varint());
+    }
+
+    byte[] toBytes() {
+      ByteWriter out = new ByteWriter().varint(sentAt);
+      if (waiters > 0) {
+        out.u8(turn.level()).u8(turn.weight()).varint(waiters).varint(number);
+      }
+      return out.toBytes();
+    }
+
+    Wanted sent(long time) {
+      return new Wanted(time, turn, waiters, number);
+    }
+
+    Turn shared() {
+      return turn.sharedBy(waiters);
+    }
+  }
+
+  final String island;
+  final TurnQueue unsent;
+  final StoredQueue parked;
+  final StoredQueue early;
+  final StoredQueue ended;
+  final StoredQueue late;
+  final RequestCounts applied;
+  final StoredQueue reviews;
+  final RequestBacklog backlog;
+  private final Replica replica;
+  private final Store store;
+
+  Origin(Replica replica, String island) {
+    this.replica = replica;
+    this.island = island;
+    store = replica.store();
+    unsent = new TurnQueue(store, island, PartialTable.UNSENT_BY_TURN, PartialTable.UNSENT);
+    parked = new StoredQueue(store, PartialTable.PARKED.key(island).toBytes());
+    early = new StoredQueue(store, PartialTable.EARLY.key(island).toBytes());
+    ended = new StoredQueue(store, PartialTable.ENDED.key(island).toBytes());
+    late = new StoredQueue(store, PartialTable.LATE.key(island).toBytes());
+    applied = new RequestCounts(store, PartialTable.APPLIED.key(island).toBytes());
+    reviews = new StoredQueue(store, PartialTable.TO_ASK_AGAIN.key(island).toBytes());
+    backlog = new RequestBacklog(store, island);
+  }
+
+  /** How many names this island has requested of all origins. */
+  static long requestsSent(Store store) {
+    byte[] count = store.get(SENT_COUNT);
+    return count == null ? 0 : new ByteReader(count).varint();
+  }
+
+  /** Makes a name outstanding. A further waiter may move it up, until it has been requested. */
+  Wanted ask(Name name, Turn turn, boolean newWaiter) {
+    byte[] row = store.probe(key(name));
+    if (row == null) {
+      NameCount.add(store, 1);
+      return queue(name, counted(name, turn));
+    }
+    Wanted before = Wanted.read(row);
+    if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
+      return before;
+    }
+    Turn best = before.turn.best(turn);
+    int from = before.shared().level();
+    int to = best.sharedBy(before.waiters + 1).level();
+    Wanted after =
+        new Wanted(
+            0,
+            best,
+            before.waiters + 1,
+            from == to ? before.number : backlog.move(from, to, replica.time()));
+    return from == to ? put(name, after) : queue(name, after);
+  }
+
+  /** Queues an outstanding name again, as its request or its reply may be lost. */
+  void askAgain(Name name, Wanted wanted) {
+    Wanted again = wanted.waiters == 0 ? counted(name, Turn.LAST) : wanted.sent(0);
+    queue(name, again);
+  }
+
+  /** Null unless the name is outstanding. Any thread may call. */
+  @Nullable Wanted wanted(Name name) {
+    byte[] row = store.peek(key(name));
+    return row == null ? null : Wanted.read(row);
+  }
+
+  /** A reply has dropped the name, so no late reply that was written before may bring it. */
+  void voidLateReplies(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.sentAt != 0) {
+      put(name, wanted.sent(Math.max(wanted.sentAt + 1, replica.time())));
+    }
+  }
+
+  void forget(Name apex, Name name) {
+    unsent.add(new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST));
+  }
+
+  boolean isOutstanding(Name name) {
+    return store.get(key(name)) != null;
+  }
+
+  void settle(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null) {
+      store.delete(key(name));
+      NameCount.add(store, -1);
+      if (wanted.waiters > 0) {
+        backlog.leave(wanted.shared().level(), wanted.sentAt);
+      }
+    }
+  }
+
+  /** Takes queued requests for one message in the format that the origin reads. */
+  byte[] writeMessage(int maxBytes, int format) {
+    ByteWriter message = NameRequest.startMessage(format, Math.max(1, replica.time()));
+    long sent = requestsSent(store);
+    int names = 0;
+    // A message is read only once it is whole, so even in one lane light requests have their own.
+    boolean heavy = unsent.hasNext(true, 2);
+    do {
+      NameRequest request = unsent.take();
+      if (request.kind() == NameRequest.Kind.ASK) {
+        // A name that moved up was queued twice.
+        Wanted wanted = wanted(request.name());
+        if (wanted == null || wanted.sentAt != 0) {
+          continue;
+        }
+        put(request.name(), wanted.sent(Math.max(1, replica.time())));
+        sent++;
+      }
+      message.raw((format == 1 ? request.withoutTurn() : request).toBytes());
+    } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy, 2));
+    store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
+    return message.toBytes();
+  }
+
+  byte[] stagedPrefix(Name apex) {
+    return PartialTable.STAGED.key(island).raw(apex.wire()).toBytes();
+  }
+
+  StoredQueue staged(Name apex) {
+    return new StoredQueue(store, stagedPrefix(apex));
+  }
+
+  /** Drops all that was under way. The outstanding names must then be asked for again. */
+  void startOver() {
+    unsent.clear();
+    parked.clear();
+    early.clear();
+    ended.clear();
+    reviews.clear();
+    store.deletePrefix(PartialTable.STAGED.key(island).toBytes());
+    store.deletePrefix(PartialTable.AHEAD.key(island).toBytes());
+    store.deletePrefix(PartialTable.REPAIRS.key(island).toBytes());
+  }
+
+  private Wanted counted(Name name, Turn turn) {
+    return replica.format() == 1
+        ? Wanted.UNCOUNTED
+        : new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
+  }
+
+  private Wanted queue(Name name, Wanted wanted) {
+    unsent.add(NameRequest.of(NameRequest.Kind.ASK, name, wanted.shared()));
+    return put(name, wanted);
+  }
+
+  private Wanted put(Name name, Wanted wanted) {
+    store.put(key(name), wanted.toBytes());
+    return wanted;
+  }
+
+  private byte[] key(Name name) {
+    return PartialTable.OUTSTANDING.key(island).raw(name.wire()).toBytes();
+  }
+}

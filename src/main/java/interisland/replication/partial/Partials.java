@@ -1,0 +1,488 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.Feeds;
+import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Overrides;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * An island's part in partial replicas, both as the one that asks and as an origin. The state loop
+ * owns it, and the methods that change anything are only for commands.
+ */
+public final class Partials implements StateModule<PartialCommand> {
+  /** Why a missing name deserves another look. The order is part of the disk format. */
+  public enum Arrival {
+    /** The origin's reply has taken effect. */
+    REPLY,
+    /** The origin replied that it has no zone for the name. */
+    NO_ZONE,
+    OTHER
+  }
+
+  /** Hears, while a command is applied, of what may end a miss. */
+  public interface Listener {
+    void arrived(Name name, Arrival arrival);
+
+    /** Anything at or below this name may have changed. */
+    void zoneChanged(Name apex);
+  }
+
+  /** Fills an own zone that is itself partial, and then calls {@link #changed}. */
+  @FunctionalInterface
+  public interface Resolver {
+    /**
+     * Called in a command, perhaps more than once, for a name that the zone does not hold. Returns
+     * false if it will not come. The turn is null unless a host waits for the name.
+     */
+    boolean wanted(Name apex, Name name, @Nullable Turn turn);
+
+    /** Whether a name has been wanted and is still to come. It changes nothing. */
+    default boolean isComing(Name apex, Name name) {
+      return true;
+    }
+
+    /** Called in a command for a held name that no island has used for a long time. */
+    default void unused(Name apex, Name name) {}
+  }
+
+  /**
+   * A name that is being fetched.
+   *
+   * @param sentAt the mission time of the request, or 0 if it has not left
+   * @param number its place among the names whose {@link Turn} has that level
+   */
+  public record Fetch(String origin, long sentAt, int level, long number) {
+    private Fetch(String origin) {
+      this(origin, 0, 0, 0);
+    }
+
+    private static Fetch of(String origin, Origin.Wanted wanted) {
+      return new Fetch(origin, wanted.sentAt(), wanted.shared().level(), wanted.number());
+    }
+  }
+
+  private static final long ALARM_PAUSE_MS = 5000;
+
+  private final Replica replica;
+  private final Transport post;
+  private final Expectations expectations;
+  private final ZoneLists lists;
+  private final Holdings holdings;
+  private final Subscriptions subscriptions;
+  private final Asking asking;
+  private final Answering answering;
+  private final LeaderTask marking;
+  private final LeaderTask following;
+  private final Usage usage = new Usage();
+  private final List<Listener> listeners = new ArrayList<>();
+  private Resolver resolver = (_, _, _) -> true;
+
+  public Partials(Replica replica, Ledger ledger, Transport post, Feeds feeds) {
+    this(replica, ledger, post, ZoneLists.of(feeds));
+    feeds.listen(
+        new Feeds.Listener() {
+          @Override
+          public void zoneChanged(Name apex) {
+            asking.refill(apex);
+            Partials.this.zoneChanged(apex);
+          }
+
+          @Override
+          public void hidingChanged(Name apex) {
+            subscriptions.hidingChanged(apex);
+          }
+        });
+  }
+
+  public Partials(Replica replica, Ledger ledger, Transport post, ZoneLists lists) {
+    this.replica = replica;
+    this.post = post;
+    expectations = new Expectations(replica, post);
+    this.lists = lists;
+    holdings = new Holdings(replica.store());
+    subscriptions = new Subscriptions(replica, lists);
+    asking =
+        new Asking(
+            replica,
+            post,
+            holdings,
+            new ReplyReader(replica, post, lists, holdings, new Broadcast()));
+    answering = new Answering(replica, post, subscriptions);
+    marking =
+        new LeaderTask(
+            replica,
+            () -> subscriptions.unmarkedZones().isEmpty() ? null : new PartialCommand.Mark());
+    following = new LeaderTask(replica, this::nextFollow);
+    post.listen(Transport.Channel.BULK, new Bulk());
+    ledger.listen(subscriptions);
+  }
+
+  /** Local names are never asked for, so only the list can tell of a zone that has them by name. */
+  private @Nullable PartialCommand nextFollow() {
+    for (Name name : LocalZones.CATCH_ALLS) {
+      Claim claim = replica.format() == 1 ? null : replica.zones().snapshot().claim(name);
+      if (claim != null
+          && !claim.island().equals(replica.island())
+          && asking.find(claim.island()) == null) {
+        return new PartialCommand.Follow(claim.island());
+      }
+    }
+    return null;
+  }
+
+  /** Starts this node's reviews of unused names. Call it once the log runs. */
+  public void start() {
+    replica.loop().repeat(UsageReview.PAUSE_MS, new UsageReview(replica, usage)::step);
+    replica.loop().repeat(ALARM_PAUSE_MS, asking::showAlarms);
+    replica.loop().repeat(Expectations.LOOK_MS, () -> expectations.look(asking.origins()));
+  }
+
+  /** Where this node's lookups note the held names that they read. Any thread may use it. */
+  public Usage usage() {
+    return usage;
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void resolveWith(Resolver newResolver) {
+    resolver = newResolver;
+  }
+
+  /**
+   * Sees to it that a name which a lookup missed will come. Returns null if it is under no zone or
+   * suffix, or our own resolver refuses it.
+   *
+   * @param confirm whether to ask the origin even though the name's zone here has an answer
+   */
+  public @Nullable Fetch want(Name name, int type, boolean confirm) {
+    return want(name, type, confirm, Turn.MIDDLE, false);
+  }
+
+  /** As {@link #want(Name, int, boolean)}, once for each new ticket. */
+  public @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn) {
+    return want(name, type, confirm, turn, true);
+  }
+
+  private @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn, boolean newWaiter) {
+    Zones zones = replica.zones().snapshot();
+    Name anchor = anchor(zones, name, type);
+    Zone zone = source(zones, anchor);
+    String island = islandOf(zones, anchor);
+    if (island == null) {
+      return null;
+    }
+    boolean own = island.equals(replica.island());
+    if (!own && !Objects.equals(zone, zones.enclosing(anchor)) && post.format(island) == 1) {
+      // That origin would only repeat the delegation.
+      listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
+      return null;
+    }
+    if (!confirm && isWithheld(zone, name)) {
+      return new Fetch(island);
+    }
+    if (zone != null && own) {
+      if (zone.whole() || resolver.wanted(zone.apex(), name, turn)) {
+        return new Fetch(island);
+      }
+      listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
+      return null;
+    }
+    if (zone == null) {
+      lists.follow(island);
+    }
+    return Fetch.of(island, asking.origin(island).ask(name, turn, newWaiter));
+  }
+
+  /** Looks a name up as every member of the island does, for a command. */
+  public Answer lookUp(Name name, int type) {
+    return Lookup.inFormat(
+        replica.format(), replica.zones().snapshot(), name, type, replica.time());
+  }
+
+  /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
+  public boolean isComing(Name name, int type) {
+    Zones zones = replica.zones().snapshot();
+    Name anchor = anchor(zones, name, type);
+    String island = islandOf(zones, anchor);
+    Origin origin = island == null ? null : asking.find(island);
+    Zone zone = source(zones, anchor);
+    if (replica.island().equals(island)) {
+      return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
+    }
+    return isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
+  }
+
+  /** The zone that a missing name must come into. */
+  private @Nullable Zone source(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    boolean shown = zone != null && !zone.info().withheld() && replica.format() > 1;
+    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
+    return resolver == null ? zone : resolver;
+  }
+
+  /** The name is here, and shows as soon as its zone has caught up. */
+  private static boolean isWithheld(@Nullable Zone zone, Name name) {
+    return zone != null && zone.info().withheld() && (zone.whole() || zone.verdict(name) != null);
+  }
+
+  /** The name whose zone is missed: for the DS set of an apex that is held, the zone above. */
+  private static Name anchor(Zones zones, Name name, int type) {
+    Zone zone = type == Type.DS ? zones.get(name) : null;
+    Zone above = zone == null ? null : zones.enclosing(name.parent());
+    return zone != null && shows(zone, name) && above != null && !shows(above, name)
+        ? name.parent()
+        : name;
+  }
+
+  private static boolean shows(Zone zone, Name name) {
+    return !zone.info().withheld() && zone.verdict(name) != null;
+  }
+
+  private static @Nullable String islandOf(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    Claim claim = zones.claim(anchor);
+    return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+  }
+
+  /** Keeps the held names of an answer for at least as long as an answered ticket is kept. */
+  public void pin(Answer answer) {
+    for (Answer.Source source : answer.zones()) {
+      Zone zone = source.zone();
+      for (Name name : answer.chain()) {
+        if (!zone.whole() && name.isWithin(zone.apex())) {
+          holdings.touch(new HeldName(zone.apex(), name), replica.elapsed());
+        }
+      }
+    }
+  }
+
+  /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
+  public void changed(Name apex, List<Name> names) {
+    subscriptions.changed(apex, names);
+    Zone zone = Objects.requireNonNull(replica.zones().snapshot().get(apex));
+    for (Name name : names) {
+      HeldName held = new HeldName(apex, name);
+      if (zone.verdict(name) == null) {
+        holdings.remove(held);
+      } else if (holdings.get(held) == null) {
+        holdings.put(held, replica.island(), replica.elapsed());
+      }
+      boolean dropped = zone.verdict(name) == null && replica.format() > 1;
+      listeners.forEach(each -> each.arrived(name, dropped ? Arrival.NO_ZONE : Arrival.REPLY));
+    }
+  }
+
+  /** Tells that an own partial zone was added, empty, or removed with this many names. */
+  public void replaced(Name apex, long heldBefore) {
+    holdings.removeAll(apex, heldBefore);
+    subscriptions.replaced(apex);
+    zoneChanged(apex);
+  }
+
+  private void zoneChanged(Name apex) {
+    listeners.forEach(listener -> listener.zoneChanged(apex));
+  }
+
+  /**
+   * When a name that these zones miss will come. Any thread may call.
+   *
+   * @param pending how many tickets its requester has pending, asked only if it matters
+   * @param unlogged how many tickets have been shown, and have yet to want their names
+   */
+  public Expectation expectedAt(
+      Zones zones, Name name, int type, LongSupplier pending, long unlogged) {
+    String island = islandOf(zones, anchor(zones, name, type));
+    if (island == null) {
+      return Expectation.NO_ROUTE;
+    }
+    Origin origin = asking.find(island);
+    Origin.Wanted wanted = origin == null ? null : origin.wanted(name);
+    if (wanted != null) {
+      return expectedAt(Fetch.of(island, wanted));
+    }
+    long own = origin == null || origin.backlog.open() == 0 ? 0 : pending.getAsLong();
+    // Whose the unlogged are is not known, but a host that awaits much is likely to ask more.
+    long more = Math.min(unlogged, 16 * own);
+    return expectations.of(island, origin, 0, Turn.of(own + more, 0).level(), -1, more);
+  }
+
+  /** When a missing name will come. It changes nothing. */
+  public Expectation expectedAt(Name name, int type) {
+    return expectedAt(replica.zones().snapshot(), name, type, () -> 0, 0);
+  }
+
+  /** When a fetch will be answered. Any thread may call. */
+  public Expectation expectedAt(Fetch fetch) {
+    Origin origin = asking.find(fetch.origin);
+    return expectations.of(fetch.origin, origin, fetch.sentAt, fetch.level, fetch.number, 0);
+  }
+
+  /** How many names are held on demand, or outstanding. */
+  public long names() {
+    return NameCount.get(replica.store());
+  }
+
+  /** How many names this island has ever requested. Any thread may call. */
+  public long requestsSent() {
+    return asking.requestsSent();
+  }
+
+  /**
+   * For an island restored from a backup, before its log runs: its held names may be older than
+   * some that it has shown, so it drops them and asks again. Its subscribers will ask again too.
+   */
+  public void restored() {
+    for (Zone zone : replica.zones().snapshot().all()) {
+      if (zone.apex().equals(Overrides.APEX)) {
+        Overrides.advance(replica.zones(), replica.time());
+      } else if (!zone.whole() && !zone.info().origin().equals(replica.island())) {
+        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
+      }
+    }
+    subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
+    asking.askAllAgain();
+    flush();
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.PARTIAL;
+  }
+
+  @Override
+  public Class<PartialCommand> commands() {
+    return PartialCommand.class;
+  }
+
+  @Override
+  public void reload() {
+    subscriptions.reload();
+    asking.reload();
+  }
+
+  @Override
+  public void flush() {
+    asking.flush();
+  }
+
+  @Override
+  public void upgrade() {
+    asking.upgrade();
+  }
+
+  @Override
+  public Object apply(PartialCommand command) {
+    switch (command) {
+      case PartialCommand.Ask ask -> asking.ask(ask.origin(), ask.maxBytes(), false);
+      case PartialCommand.AskInBulk ask -> asking.ask(ask.origin(), ask.maxBytes(), true);
+      case PartialCommand.Release release -> asking.release(release.origin());
+      case PartialCommand.Review review -> review(review);
+      case PartialCommand.Answer answer ->
+          answering.answer(
+              answer.island(),
+              resolver,
+              writer -> writer.write(answer.maxBytes(), answer.heartbeat()));
+      case PartialCommand.AnswerInBulk answer ->
+          answering.answer(
+              answer.island(), resolver, writer -> writer.writeInBulk(answer.maxBytes()));
+      case PartialCommand.Mark _ -> subscriptions.markMore();
+      case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
+      case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
+        boolean changed = Overrides.set(replica.zones(), name, records, replica.time());
+        listeners.forEach(listener -> listener.arrived(name, Arrival.OTHER));
+        return changed;
+      }
+      case PartialCommand.Follow follow -> lists.follow(asking.origin(follow.origin()).island);
+      case PartialCommand.AskAgain again -> asking.askMoreAgain(again.origin());
+      case PartialCommand.BeginSweep begin -> answering.beginSweep(begin);
+      case PartialCommand.SweepOn step -> answering.sweepOn(step);
+      case PartialCommand.Purge purge ->
+          subscriptions.subscriber(purge.island()).leaveMore(subscriptions.watches);
+    }
+    return true;
+  }
+
+  private void review(PartialCommand.Review review) {
+    long now = replica.elapsed();
+    review.used().forEach(held -> holdings.touch(held, now));
+    for (HeldName held : review.idle()) {
+      Holdings.Holding holding = holdings.get(held);
+      if (holding != null && now - holding.usedAt() > Holdings.IDLE_MS) {
+        holdings.put(held, holding.origin(), now);
+        letGo(held, false);
+      }
+    }
+  }
+
+  /** Another island's name stays, and stays current, until its origin's reply drops it. */
+  private void letGo(HeldName held, boolean evenIfWatched) {
+    Holdings.Holding holding = holdings.get(held);
+    if (holding != null && !holding.origin().equals(replica.island())) {
+      asking.origin(holding.origin()).forget(held.apex(), held.name());
+    } else if (holding != null
+        && (evenIfWatched || !subscriptions.isWatched(held.apex(), held.name()))) {
+      resolver.unused(held.apex(), held.name());
+    }
+  }
+
+  @Override
+  public void lead() {
+    marking.lead();
+    following.lead();
+    asking.lead();
+    answering.lead();
+  }
+
+  /** Requests and late replies share a channel. */
+  private final class Bulk implements Transport.Reader {
+    @Override
+    public void read(String from, byte[] message) {
+      if (new ByteReader(message).u8() == LateReply.TAG) {
+        asking.readLate(from, message);
+      } else {
+        answering.read(from, message);
+      }
+    }
+
+    @Override
+    public void discarded(String from) {
+      asking.repair(from);
+    }
+  }
+
+  private final class Broadcast implements Listener {
+    @Override
+    public void arrived(Name name, Arrival arrival) {
+      listeners.forEach(listener -> listener.arrived(name, arrival));
+    }
+
+    @Override
+    public void zoneChanged(Name apex) {
+      Partials.this.zoneChanged(apex);
+    }
+  }
+}

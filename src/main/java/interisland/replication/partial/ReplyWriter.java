@@ -1,0 +1,474 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.ReplySection.Item;
+import interisland.replication.partial.Watches.State;
+import interisland.replication.partial.Watches.Subscription;
+import interisland.zone.Head;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import interisland.zone.lookup.LocalZones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * Writes one reply to one island, within one command. A zone is sealed only when none of its
+ * subscriptions is marked, so the verdicts sent so far are then exactly those of its head.
+ */
+final class ReplyWriter {
+  /** How many names, and how many seals, one message looks at. */
+  static final int MAX_WORK = 400;
+
+  /** This much of a verdict costs as much as a name. */
+  private static final int BYTES_A_NAME = 2048;
+
+  private static final int RECORDS_A_NAME = 16;
+
+  static final int MAX_BYTES = 128 << 10;
+
+  /** A verdict past this, far more than any DNS message holds, is not served. */
+  private static final int MAX_VERDICT_BYTES = 512 << 10;
+
+  private static final int MAX_ALIAS_DEPTH = 16;
+  private static final int SEAL_BYTES = 128;
+  private static final byte[] NOTHING = State.NOTHING;
+
+  private final Replica replica;
+  private final Transport post;
+  private final Subscriptions subscriptions;
+  private final NameSubscriber subscriber;
+  private final Partials.Resolver resolver;
+  private final Zones zones;
+  private final int format;
+  private final Map<Name, List<Item>> items = new TreeMap<>();
+  private final Map<Name, List<Item>> late = new TreeMap<>();
+  private final List<Name> homeless = new ArrayList<>();
+  private int work;
+  private int bytes;
+
+  ReplyWriter(
+      Replica replica,
+      Transport post,
+      Subscriptions subscriptions,
+      NameSubscriber subscriber,
+      Partials.Resolver resolver) {
+    this.post = post;
+    format = post.format(subscriber.island);
+    this.replica = replica;
+    this.subscriptions = subscriptions;
+    this.subscriber = subscriber;
+    this.resolver = resolver;
+    zones = replica.zones().snapshot();
+  }
+
+  /** Sends a reply of about this size at most, unless it would say nothing. */
+  void write(int maxBytes, boolean heartbeat) {
+    // Changes leave a quarter of the message to requests, so a busy zone holds up no other.
+    while (work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4) {
+      byte[] entry = subscriber.takeMark();
+      if (entry == null) {
+        break;
+      }
+      work++;
+      Name apex = Name.fromWire(entry);
+      if (subscriber.isSweeping(apex)) {
+        subscriber.heldUpMarks.add(entry);
+      } else {
+        revisit(subscription(apex, Name.fromWire(entry, apex.length())));
+      }
+    }
+    serve(false, maxBytes);
+    if (heartbeat) {
+      noteChangedInfo();
+    }
+    send(maxBytes, heartbeat);
+  }
+
+  /** Answers requests that others may overtake. */
+  void writeInBulk(int maxBytes) {
+    serve(true, maxBytes);
+    send(maxBytes, false);
+  }
+
+  private void serve(boolean bulk, int maxBytes) {
+    // A huge verdict among the changes must not leave requests nothing.
+    boolean owesOne = replica.format() > 1;
+    for (; owesOne || (work < MAX_WORK && bytes <= maxBytes); owesOne = false) {
+      TurnQueue requests = subscriber.requests();
+      if (!requests.hasNext(bulk, format)) {
+        break;
+      }
+      serve(requests.take());
+    }
+  }
+
+  private void send(int maxBytes, boolean heartbeat) {
+    List<ReplySection> sections = sections(maxBytes);
+    boolean current = isCurrent();
+    RequestCounts written = subscriber.written;
+    written.late += late.isEmpty() ? 0 : 1;
+    if (!sections.isEmpty() || !homeless.isEmpty() || (heartbeat && current)) {
+      new Reply(replica.epoch(), replica.time(), current, sections, homeless)
+          .send(post, subscriber);
+    }
+    if (!late.isEmpty()) {
+      List<ReplySection> parts = new ArrayList<>();
+      late.forEach((apex, news) -> parts.add(new ReplySection(apex, false, news, null)));
+      LateReply reply = new LateReply(written.late, written.replies, written.heard, parts);
+      post.send(subscriber.island, Transport.Channel.BULK, reply.toBytes());
+      written.save();
+    }
+  }
+
+  /** Whether the reply's time may stand for every zone whose last seal left its age to replies. */
+  private boolean isCurrent() {
+    if (replica.format() == 1) {
+      return subscriber.due.isEmpty() && subscriptions.unmarkedZones().isEmpty();
+    }
+    return Stream.concat(subscriber.due.stream(), subscriptions.unmarkedZones().stream())
+        .map(subscriber.zones()::get)
+        .allMatch(served -> served == null || served.confirmedAt != ZoneInfo.WITH_ORIGIN);
+  }
+
+  private void serve(NameRequest request) {
+    work++;
+    switch (request.kind()) {
+      case FORGET -> {
+        Subscription subscription = subscription(request.apex(), request.name());
+        State state = subscriptions.watches.get(subscription);
+        if (subscriber.isSweeping(request.apex())) {
+          subscriber.heldUp.add(request);
+        } else if (state != null) {
+          end(subscription, state);
+        }
+      }
+      case RESEND -> {
+        Name apex = request.name();
+        if (subscriber.isSweeping(apex)) {
+          subscriber.heldUp.add(request);
+        } else if (subscriber.zones().containsKey(apex)) {
+          subscriber.change(apex, served -> served.checked = false);
+        } else {
+          serveZone(apex);
+        }
+      }
+      case ASK -> subscribe(request.name(), true, request.turn(), 0);
+      case FOLLOW -> subscribe(request.name(), false, null, 0);
+    }
+  }
+
+  private void serveZone(Name apex) {
+    if (!subscriber.zones().containsKey(apex)) {
+      subscriber.change(apex, served -> served.checked = format > 1);
+    }
+    subscriptions.watch(subscriber, apex);
+  }
+
+  /** The turn is null unless a host waits for the name. */
+  private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
+    List<Zone> homes = homes(name);
+    if (asked && homes.isEmpty()) {
+      refuse(name);
+    }
+    if (homes.stream().anyMatch(zone -> subscriber.isSweeping(zone.apex()))) {
+      NameRequest.Kind kind = asked ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
+      subscriber.heldUp.add(NameRequest.of(kind, name, turn == null ? Turn.LAST : turn));
+      return;
+    }
+    for (Zone zone : homes) {
+      Subscription subscription = subscription(zone.apex(), name);
+      State state = subscriptions.watches.get(subscription);
+      if (state == null) {
+        serveZone(zone.apex());
+        subscriber.change(zone.apex(), served -> served.names++);
+      }
+      if (state == null || asked) {
+        // Below a delegation, it is the resolver's verdict that ends the wait.
+        boolean answers =
+            asked && (zone.apex().isRoot() || resolving(homes.getFirst(), name) == null);
+        tell(subscription, zone, state, answers, turn, depth);
+      }
+    }
+  }
+
+  private void revisit(Subscription subscription) {
+    State state = subscriptions.watches.get(subscription);
+    if (state == null || !state.marked()) {
+      return;
+    }
+    List<Zone> homes = homes(subscription.name());
+    for (Zone zone : homes) {
+      if (zone.apex().equals(subscription.apex())) {
+        subscriber.change(zone.apex(), served -> served.marked--);
+        State unmarked = new State(state.sent(), state.owed(), false, state.servers());
+        tell(subscription, zone, unmarked, false, null, 0);
+        if (homes.size() > 1) {
+          // The name may just have become the apex of a new zone.
+          subscribe(subscription.name(), false, null, 0);
+        }
+        return;
+      }
+    }
+    end(subscription, state);
+    NameRequest.Kind kind = state.owed() ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
+    subscriber.asked.add(NameRequest.of(kind, subscription.name(), Turn.LAST));
+  }
+
+  /** Sends the name's verdict if it was asked for, or is not the one last sent. */
+  private void tell(
+      Subscription subscription,
+      Zone zone,
+      @Nullable State before,
+      boolean asked,
+      @Nullable Turn turn,
+      int depth) {
+    Name name = subscription.name();
+    boolean owed = asked || (before != null && before.owed());
+    boolean marked = before != null && before.marked();
+    byte[] sent = before == null ? NOTHING : before.sent();
+    Verdict verdict = zone.verdict(name);
+    if (verdict == null) {
+      State awaiting = new State(NOTHING, owed, marked, List.of());
+      replace(subscription, before, awaiting);
+      if (!resolver.wanted(zone.apex(), name, turn)) {
+        end(subscription, awaiting);
+        refuse(name);
+      } else if (sent.length > 0) {
+        add(zone.apex(), new Item(name, null, false), name.length());
+      }
+      return;
+    }
+    byte[] encoded = ReplySection.encode(zone.apex(), name, verdict);
+    boolean counted = replica.format() > 1;
+    work += counted ? work(verdict, encoded) : 0;
+    byte[] hash = ReplySection.hash(encoded);
+    boolean told =
+        counted ? canTell(verdict, encoded, format) : encoded.length <= MAX_VERDICT_BYTES;
+    State after = new State(hash, false, marked, told ? servers(subscription, verdict) : List.of());
+    replace(subscription, before, after);
+    if (!told) {
+      end(subscription, after);
+      refuse(name);
+    } else if (owed || !Arrays.equals(hash, sent)) {
+      Name target = target(name, verdict);
+      Item item = new Item(name, verdict, owed);
+      if (before == null && asked && target == null && mayBeLate(zone, name, turn)) {
+        // The seal of the version that it was read from goes first.
+        items.computeIfAbsent(zone.apex(), _ -> new ArrayList<>());
+        late.computeIfAbsent(zone.apex(), _ -> new ArrayList<>()).add(item);
+        bytes += encoded.length;
+        return;
+      }
+      add(zone.apex(), item, encoded.length);
+      // An alias's target goes along, which saves a round trip for each link of a chain.
+      if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
+        work++;
+        subscribe(target, false, turn, depth + 1);
+      }
+    }
+  }
+
+  private boolean mayBeLate(Zone zone, Name name, @Nullable Turn turn) {
+    Served served = subscriber.served(zone.apex());
+    return format > 1
+        && turn != null
+        && turn.level() >= Turn.BULK
+        // A request of format 1 has the last turn, and no time for a late reply to echo.
+        && !turn.equals(Turn.LAST)
+        && served.checked
+        && isSettled(zone.apex())
+        && homes(name).size() == 1;
+  }
+
+  private boolean isSettled(Name apex) {
+    return subscriber.served(apex).marked == 0
+        && !subscriptions.hasUnmarked(apex)
+        && !subscriber.isSweeping(apex);
+  }
+
+  /** What a large verdict costs beyond a name's share, whether or not it is sent. */
+  static int work(@Nullable Verdict verdict, byte[] encoded) {
+    int records = verdict == null ? 0 : verdict.records().size() + verdict.glue().size();
+    return encoded.length / BYTES_A_NAME + records / RECORDS_A_NAME;
+  }
+
+  static boolean canTell(Verdict verdict, byte[] encoded, int readersFormat) {
+    return encoded.length <= MAX_VERDICT_BYTES
+        && (readersFormat > 1 || ReplySection.suitsFormat1(verdict));
+  }
+
+  /** A new hash goes with an item, whose section stores the digest. */
+  private void replace(Subscription subscription, @Nullable State before, @Nullable State after) {
+    subscriptions.watches.replace(subscription, before, after);
+    subscriber
+        .served(subscription.apex())
+        .told(before == null ? NOTHING : before.sent(), after == null ? NOTHING : after.sent());
+  }
+
+  private void end(Subscription subscription, State state) {
+    replace(subscription, state, null);
+    subscriber.change(
+        subscription.apex(),
+        served -> {
+          served.names--;
+          served.marked -= state.marked() ? 1 : 0;
+        });
+    Name name = subscription.name();
+    add(subscription.apex(), new Item(name, null, false), name.length());
+  }
+
+  private void add(Name apex, Item item, int size) {
+    items.computeIfAbsent(apex, _ -> new ArrayList<>()).add(item);
+    subscriber.makeDue(apex);
+    bytes += size;
+  }
+
+  private void refuse(Name name) {
+    homeless.add(name);
+    bytes += name.length();
+  }
+
+  /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */
+  private List<Zone> homes(Name name) {
+    List<Zone> homes = new ArrayList<>(2);
+    for (Name start : List.of(name, name.parent())) {
+      Zone zone = own(enclosing(start));
+      if (zone != null && (homes.isEmpty() || !homes.getFirst().apex().equals(zone.apex()))) {
+        homes.add(zone);
+      }
+    }
+    Zone resolver = homes.isEmpty() ? null : resolving(homes.getFirst(), name);
+    if (resolver != null && !homes.contains(resolver)) {
+      homes.add(resolver);
+    }
+    return homes;
+  }
+
+  /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */
+  private @Nullable Zone resolving(Zone zone, Name name) {
+    Zone root = format > 1 && !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
+    Verdict verdict = root == null ? null : zone.verdict(name);
+    return verdict != null
+            && verdict.kind() == Verdict.Kind.DELEGATED
+            && !LocalZones.covers(Name.ROOT, name)
+        ? root
+        : null;
+  }
+
+  /** A hidden zone's names belong to the zone above it. */
+  private @Nullable Zone enclosing(Name name) {
+    Zone zone = zones.enclosing(name);
+    boolean hidden =
+        zone != null && zone.info().origin().equals(replica.island()) && own(zone) == null;
+    return zone != null && hidden && !zone.apex().isRoot() ? enclosing(zone.apex().parent()) : zone;
+  }
+
+  private @Nullable Zone own(@Nullable Zone zone) {
+    return zone != null && subscriptions.isOffered(zone) ? zone : null;
+  }
+
+  private static List<Name> servers(Subscription subscription, Verdict verdict) {
+    if (verdict.kind() != Verdict.Kind.DELEGATED) {
+      return List.of();
+    }
+    return verdict.records().stream()
+        .filter(record -> record.type() == Type.NS)
+        .map(record -> Name.fromWire(record.data()))
+        .filter(name -> name.isWithin(subscription.apex()) && !name.equals(subscription.name()))
+        .toList();
+  }
+
+  private static @Nullable Name target(Name name, Verdict verdict) {
+    for (Rr record : verdict.records()) {
+      if (verdict.kind() == Verdict.Kind.EXISTS && record.type() == Type.CNAME) {
+        return Name.fromWire(record.data());
+      }
+      if (verdict.kind() == Verdict.Kind.REDIRECTED && record.type() == Type.DNAME) {
+        ByteWriter target = new ByteWriter();
+        target.raw(name.wire(), 0, name.length() - record.owner().length()).raw(record.data());
+        return target.size() > Name.MAX_BYTES ? null : Name.fromWire(target.toBytes());
+      }
+    }
+    return null;
+  }
+
+  /** A zone's bound and confirmation time change without a commit. */
+  private void noteChangedInfo() {
+    subscriber
+        .zones()
+        .forEach(
+            (apex, served) -> {
+              Zone zone = zones.get(apex);
+              if (zone == null
+                  || zone.info().staleAfterMs() != served.staleAfterMs
+                  || zone.info().confirmedAt() != served.confirmedAt) {
+                subscriber.makeDue(apex);
+              }
+            });
+  }
+
+  private List<ReplySection> sections(int maxBytes) {
+    subscriber.due.stream()
+        .filter(this::isSettled)
+        .limit(Math.clamp((maxBytes - bytes) / SEAL_BYTES, 1, MAX_WORK))
+        .forEach(apex -> items.putIfAbsent(apex, List.of()));
+    List<ReplySection> sections = new ArrayList<>();
+    items.forEach(
+        (apex, news) -> {
+          Served served = subscriber.served(apex);
+          boolean fresh = served.fresh;
+          boolean ends = isSettled(apex);
+          ReplySection.End end = ends ? ending(apex, served) : null;
+          if (end != null || !news.isEmpty()) {
+            sections.add(new ReplySection(apex, fresh, news, end));
+            subscriber.change(apex, changed -> changed.fresh = false);
+          }
+          if (ends) {
+            subscriber.settle(apex);
+            if (served.names == 0) {
+              subscriptions.unwatch(subscriber, apex);
+            }
+          }
+        });
+    return sections;
+  }
+
+  /** Null for a zone that awaits its first verdict from a resolver. */
+  private ReplySection.@Nullable End ending(Name apex, Served served) {
+    Zone zone = own(zones.get(apex));
+    if (zone == null) {
+      return new ReplySection.Gone();
+    }
+    served.staleAfterMs = zone.info().staleAfterMs();
+    served.confirmedAt = zone.info().confirmedAt();
+    Rr soa = zone.soa();
+    Head head = zone.head();
+    return soa == null
+        ? null
+        : served.seal(
+            new ReplySection.Seal(
+                soa,
+                head.epoch(),
+                head.sequence(),
+                served.staleAfterMs,
+                served.confirmedAt,
+                served.names == 0,
+                null));
+  }
+
+  private Subscription subscription(Name apex, Name name) {
+    return new Subscription(subscriber.island, apex, name);
+  }
+}

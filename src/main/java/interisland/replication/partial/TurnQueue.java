@@ -1,0 +1,63 @@
+package interisland.replication.partial;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
+final class TurnQueue {
+  private final StoredQueue[] levels = new StoredQueue[Turn.LEVELS];
+
+  /** The last level has a table of its own, which is all that format 1 uses. */
+  TurnQueue(Store store, String island, PartialTable table, @Nullable PartialTable last) {
+    for (int level = 0; level < levels.length; level++) {
+      boolean apart = last != null && level == Turn.LAST.level();
+      var prefix = apart ? requireNonNull(last).key(island) : table.key(island).u8(level);
+      levels[level] = new StoredQueue(store, prefix.toBytes());
+    }
+  }
+
+  void add(NameRequest request) {
+    levels[request.turn().level()].add(request.toBytes());
+  }
+
+  /** The level of the next request, or {@link Turn#LEVELS} if there is none. */
+  int nextLevel() {
+    int level = 0;
+    while (level < levels.length && levels[level].isEmpty()) {
+      level++;
+    }
+    return level;
+  }
+
+  boolean isEmpty() {
+    return nextLevel() == levels.length;
+  }
+
+  /** Whether the next request belongs to this lane. Format 1 has one lane, which is not bulk. */
+  boolean hasNext(boolean bulk, int format) {
+    int level = nextLevel();
+    return level < levels.length && bulk == (format > 1 && level >= Turn.BULK);
+  }
+
+  NameRequest take() {
+    return NameRequest.read(new ByteReader(levels[nextLevel()].take()));
+  }
+
+  long size() {
+    long size = 0;
+    for (StoredQueue level : levels) {
+      size += level.size();
+    }
+    return size;
+  }
+
+  void clear() {
+    for (StoredQueue level : levels) {
+      level.clear();
+    }
+  }
+}

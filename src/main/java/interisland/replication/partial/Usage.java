@@ -1,0 +1,48 @@
+package interisland.replication.partial;
+
+import java.util.function.LongConsumer;
+
+/**
+ * Which held names this node's lookups have read lately: one bit for each name's hash. Any thread
+ * may note a use, without locking; a bit lost in a race is set again by the next use. Names that
+ * share a bit keep each other alive, but only until the next period mixes the hashes anew.
+ */
+public final class Usage implements LongConsumer {
+  private static final int INDEX_BITS = 22;
+
+  /** One period's marks. */
+  record Marks(long[] bits, long multiplier) {
+    private int index(long hash) {
+      return (int) ((hash * multiplier) >>> (Long.SIZE - INDEX_BITS));
+    }
+
+    boolean has(long hash) {
+      int index = index(hash);
+      return (bits[index >>> 6] & (1L << index)) != 0;
+    }
+  }
+
+  private volatile Marks marks = blank(1);
+
+  /** Notes the use of the name with this {@link Name#hash}. */
+  @Override
+  public void accept(long hash) {
+    Marks current = marks;
+    // Reading first keeps a popular name's cache line shared between cores.
+    if (!current.has(hash)) {
+      int index = current.index(hash);
+      current.bits[index >>> 6] |= 1L << index;
+    }
+  }
+
+  /** Starts a new period, and returns the marks of the last. */
+  Marks rotate() {
+    Marks last = marks;
+    marks = blank(last.multiplier * 0x9e3779b97f4a7c15L);
+    return last;
+  }
+
+  private static Marks blank(long multiplier) {
+    return new Marks(new long[(1 << INDEX_BITS) / Long.SIZE], multiplier);
+  }
+}

@@ -1,0 +1,74 @@
+package interisland.replication.partial;
+
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.Replica;
+import interisland.replication.partial.Holdings.Holding;
+import interisland.replication.partial.PartialCommand.HeldName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Once a mission day, goes slowly through the held names. Every node reports those that it saw
+ * used, and the leader names those that nobody has. The state loop owns it.
+ */
+final class UsageReview {
+  static final long PAUSE_MS = 100;
+  private static final int NAMES_AT_ONCE = 500;
+
+  private final Replica replica;
+  private final Usage usage;
+  private long startedAt;
+  private Usage.@Nullable Marks marks;
+  private byte[] from = Holdings.PREFIX;
+
+  UsageReview(Replica replica, Usage usage) {
+    this.replica = replica;
+    this.usage = usage;
+    startedAt = replica.clock().elapsed();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // tomorrow's review makes up for a lost one
+  void step() {
+    long now = replica.clock().elapsed();
+    ReplicatedLog.Role role = replica.log().role();
+    if (role == ReplicatedLog.Role.CATCHING_UP) {
+      return;
+    }
+    if (marks == null) {
+      if (now - startedAt < Holdings.DAY_MS) {
+        return;
+      }
+      startedAt = now;
+      marks = usage.rotate();
+      from = Holdings.PREFIX;
+    }
+    Page page = Page.read(replica.store(), from, Store.after(Holdings.PREFIX), NAMES_AT_ONCE);
+    List<HeldName> used = new ArrayList<>();
+    List<HeldName> idle = new ArrayList<>();
+    for (Page.Row row : page.rows()) {
+      Holding holding = Holding.of(row);
+      long unusedMs = now - holding.usedAt();
+      if (marks.has(holding.held().name().hash())) {
+        if (unusedMs > Holdings.GRAIN_MS) {
+          used.add(holding.held());
+        }
+      } else if (unusedMs > Holdings.IDLE_MS
+          && replica.mayExpire(Holdings.IDLE_MS)
+          && role == ReplicatedLog.Role.LEADER) {
+        idle.add(holding.held());
+      }
+    }
+    if (!used.isEmpty() || !idle.isEmpty()) {
+      replica.propose(new PartialCommand.Review(used, idle));
+    }
+    byte[] next = page.next();
+    if (next == null) {
+      marks = null;
+    } else {
+      from = next;
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package interisland.replication.partial;
+
+import interisland.dns.Name;
+import interisland.replication.feed.Feeds;
+
+/** What partial replicas need of the feeds, which know each origin's zones. For the state loop. */
+public interface ZoneLists {
+  /** Starts to follow an origin's zone list, if it is not followed. Only in a command. */
+  void follow(String origin);
+
+  /** False while this epoch of the origin awaits an operator's adoption. */
+  boolean accepts(String origin, long epoch);
+
+  boolean isListed(Name apex);
+
+  /** Whether an own zone must be, to other islands, as if it did not exist. */
+  default boolean isHidden(Name apex) {
+    return false;
+  }
+
+  static ZoneLists of(Feeds feeds) {
+    return new ZoneLists() {
+      @Override
+      public void follow(String origin) {
+        feeds.follow(origin);
+      }
+
+      @Override
+      public boolean accepts(String origin, long epoch) {
+        return feeds.accepts(origin, epoch);
+      }
+
+      @Override
+      public boolean isListed(Name apex) {
+        return feeds.isListed(apex);
+      }
+
+      @Override
+      public boolean isHidden(Name apex) {
+        return feeds.isHidden(apex);
+      }
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package interisland.serve.dns;
+
+import interisland.base.udp.SharedPort;
+import interisland.cluster.fence.FencePort;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+/** DNS over UDP and TCP on one port. */
+public final class DnsServer implements AutoCloseable {
+  private final TcpListener listener;
+  private final InetSocketAddress address;
+  private final SharedPort udp;
+  private final WorkerScaler crew = new WorkerScaler(System.nanoTime());
+
+  private DnsServer(TcpListener listener, InetAddress address, int workers) throws IOException {
+    this.listener = listener;
+    this.address = new InetSocketAddress(address, listener.port());
+    try {
+      this.udp = SharedPort.bind(this.address, workers);
+    } catch (IOException e) {
+      listener.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Listens, with this many threads for UDP and for TCP. The wildcard {@code ::} takes IPv4 too.
+   */
+  public static DnsServer start(
+      InetSocketAddress address, int workers, RequestDispatcher answerer, FencePort port)
+      throws IOException {
+    return start(address, workers, answerer, port, TcpListener.Limits.DEFAULT);
+  }
+
+  static DnsServer start(
+      InetSocketAddress address,
+      int workers,
+      RequestDispatcher answerer,
+      FencePort port,
+      TcpListener.Limits limits)
+      throws IOException {
+    // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
+    DnsServer server =
+        new DnsServer(
+            new TcpListener(address, workers, answerer, port, limits),
+            address.getAddress(),
+            workers);
+    try {
+      Shedding shedding = new Shedding(server.udp.socket());
+      while (server.crew.threads.size() < workers) {
+        var _ = new UdpWorker(server.udp, server.crew, shedding, answerer, port);
+      }
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  @Override
+  public void close() throws IOException {
+    udp.closeAfter(crew.threads);
+    listener.close();
+  }
+}

@@ -1,0 +1,117 @@
+package interisland.serve.dns;
+
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.base.udp.ReturnAddress;
+import interisland.base.udp.UdpSocket;
+import interisland.cluster.fence.Fence;
+import interisland.cluster.fence.PassedQuery;
+import interisland.cluster.state.View;
+import interisland.zone.lookup.Query;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ends of the lookups that a node which is behind passes to a peer. This code runs seldom, so
+ * uncompiled, and on a node that is short of CPU: it takes a turn of the loop for each batch.
+ */
+final class Forwarding {
+  private final Fence fence;
+  private final Loop loop;
+  private final MissionClock clock;
+  private final Misses misses;
+  private final Counters counters;
+
+  // The fence's loop owns these.
+  private final QueryProcessor respondent;
+  private final Query query = new Query();
+
+  Forwarding(
+      Fence fence,
+      Loop loop,
+      MissionClock clock,
+      Misses misses,
+      Counters counters,
+      QueryProcessor respondent) {
+    this.fence = fence;
+    this.loop = loop;
+    this.clock = clock;
+    this.misses = misses;
+    this.counters = counters;
+    this.respondent = respondent;
+    fence.answerPassed(this::answerForPeer);
+  }
+
+  /** Wraps a query for {@link Fence#pass}. Its client's address and any key have been checked. */
+  PassedQuery wrap(byte[] message, InetAddress client, boolean tcp, Consumer<byte[]> reply) {
+    byte[] address = client.getAddress();
+    ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
+    passed.put((byte) (tcp ? 1 : 0)).put((byte) address.length).put(address).put(message);
+    return new PassedQuery(
+        passed.array(),
+        answer -> {
+          counters.add(Counters.Event.PASSED, answer.length == 0 ? 0 : 1);
+          reply.accept(answer);
+        });
+  }
+
+  /**
+   * The same for a datagram. The replies of one turn leave together, and each gives back a permit.
+   */
+  PassedQuery wrap(byte[] message, ReturnAddress from, UdpSocket outlet, Semaphore permits) {
+    return wrap(
+        message,
+        from.remote().getAddress(),
+        false,
+        reply -> {
+          permits.release();
+          if (outlet.queue(from, reply.length == 0 ? refusal(message) : reply)) {
+            loop.execute(outlet::flush);
+          }
+        });
+  }
+
+  /** The reply to a UDP query that no peer answered, so that the client tries another node. */
+  byte[] refusal(byte[] message) {
+    query.parse(message, 0, message.length, false);
+    respondent.notCurrent(query);
+    return respondent.take();
+  }
+
+  /** A query is passed only once, so these wait for the view. */
+  @SuppressWarnings("FutureReturnValueIgnored") // without an answer, the peer times out
+  private void answerForPeer(List<PassedQuery> queries) {
+    fence.read().whenCompleteAsync((view, _) -> queries.forEach(each -> answer(each, view)), loop);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // a miss's reply never fails, and ends on the loop
+  private void answer(PassedQuery passed, @Nullable View view) {
+    byte[] bytes = passed.bytes();
+    int start = 2 + bytes[1];
+    query.parse(bytes, start, bytes.length - start, bytes[0] == 1);
+    CompletableFuture<byte[]> later =
+        respondent.respond(query, view, clock.now())
+            ? null
+            : misses.answer(query, address(Arrays.copyOfRange(bytes, 2, start)), respondent);
+    if (later == null) {
+      passed.reply().accept(respondent.take());
+    } else {
+      later.thenAcceptAsync(passed.reply(), loop);
+    }
+  }
+
+  private static InetAddress address(byte[] bytes) {
+    try {
+      return InetAddress.getByAddress(bytes);
+    } catch (UnknownHostException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package interisland.serve.dns;
+
+import interisland.base.time.Loop;
+import interisland.ticket.Host;
+import interisland.ticket.Requester;
+import interisland.ticket.TicketIssuer;
+import interisland.zone.lookup.Query;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replies to the DNS port's misses. A refusal or a repeat is dealt with on the caller's thread, so
+ * only a miss that needs the log costs more than a lookup. Any thread may call.
+ */
+final class Misses {
+  static final int MAX_WAITING = 16_384;
+  static final int MAX_WAITING_PER_ADDRESS = 2048;
+
+  private final TicketIssuer desk;
+  private final Loop loop;
+  private final QueryProcessor late;
+  private final Floods floods;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final Map<Host, Integer> waitingByAddress = new ConcurrentHashMap<>();
+
+  /** The respondent is its own, for the replies that had to wait. */
+  Misses(TicketIssuer desk, Loop loop, QueryProcessor late) {
+    this.desk = desk;
+    this.loop = loop;
+    this.late = late;
+    floods = new Floods(loop.nanos());
+  }
+
+  /** Gives the reply that is to come, or null if the caller's respondent has written it. */
+  @Nullable CompletableFuture<byte[]> answer(
+      Query query, InetAddress client, QueryProcessor caller) {
+    Host host = Host.of(client);
+    if (!floods.admits(host, loop.nanos())) {
+      caller.noTicket(query, "this address misses too fast; ask again more slowly");
+      return null;
+    }
+    if (waiting.get() >= MAX_WAITING
+        || waitingByAddress.getOrDefault(host, 0) >= MAX_WAITING_PER_ADDRESS) {
+      caller.overloaded(query);
+      return null;
+    }
+    CompletableFuture<TicketIssuer.Pending> ticket =
+        desk.issue(new Requester(client, null), query.name(), query.type(), false);
+    if (ticket.state() == Future.State.SUCCESS) {
+      caller.pending(query, ticket.resultNow());
+      return null;
+    }
+    return await(ticket, query.copy(), host);
+  }
+
+  private CompletableFuture<byte[]> await(
+      CompletableFuture<TicketIssuer.Pending> ticket, Query query, Host client) {
+    count(client, 1);
+    return ticket.handle(
+        (pending, failure) -> {
+          count(client, -1);
+          synchronized (late) {
+            if (failure == null) {
+              late.pending(query, pending);
+            } else {
+              late.failed(query, failure);
+            }
+            return late.take();
+          }
+        });
+  }
+
+  private void count(Host client, int change) {
+    waiting.addAndGet(change);
+    waitingByAddress.merge(client, change, (a, b) -> a + b == 0 ? null : a + b);
+  }
+}

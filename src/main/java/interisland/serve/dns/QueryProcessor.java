@@ -1,0 +1,125 @@
+package interisland.serve.dns;
+
+import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.View;
+import interisland.ticket.TicketIssuer;
+import interisland.zone.lookup.Query;
+import interisland.zone.lookup.Responder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.ExtendedErrorCodeOption;
+import org.xbill.DNS.Rcode;
+
+/** One thread's writer of replies, which counts what it writes. Each reply replaces the last. */
+final class QueryProcessor {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
+
+  final Responder responder;
+  private final Counters counters;
+
+  /** The commonest event is added up here, and handed over once a batch. */
+  private int answered;
+
+  private final int[] rcodes = new int[Counters.RCODES];
+
+  QueryProcessor(Responder responder, Counters counters) {
+    this.responder = responder;
+    this.counters = counters;
+  }
+
+  /**
+   * Writes the reply to a query, unless it is a miss.
+   *
+   * @param view null if the fence refused the read
+   * @return whether it wrote one
+   */
+  boolean respond(Query query, @Nullable View view, long now) {
+    if (view == null) {
+      notCurrent(query);
+      return true;
+    }
+    try {
+      switch (responder.respond(view.zones(), query, now)) {
+        case ANSWERED -> answered++;
+        case STALE -> counters.add(Counters.Event.STALE, 1);
+        case REFUSED -> counters.add(Counters.Event.REFUSED, 1);
+        case ERROR -> counters.add(Counters.Event.ERROR, 1);
+        case MISS -> {
+          return false;
+        }
+      }
+    } catch (RuntimeException e) {
+      failed(query, e);
+    }
+    return true;
+  }
+
+  void pending(Query query, TicketIssuer.Pending ticket) {
+    counters.add(Counters.Event.PENDING, 1);
+    responder.pending(query, ticket.id(), ticket.expectedAt());
+  }
+
+  void prohibited(Query query) {
+    counters.add(Counters.Event.PROHIBITED, 1);
+    responder.fail(query, Rcode.REFUSED, ExtendedErrorCodeOption.PROHIBITED, "");
+  }
+
+  void notCurrent(Query query) {
+    counters.add(Counters.Event.NOT_CURRENT, 1);
+    responder.fail(
+        query,
+        Rcode.REFUSED,
+        ExtendedErrorCodeOption.NOT_READY,
+        "this node cannot prove that it is current");
+  }
+
+  void noTicket(Query query, String reason) {
+    counters.add(Counters.Event.NO_TICKET, 1);
+    responder.fail(query, Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, reason);
+  }
+
+  void overloaded(Query query) {
+    noTicket(query, "too many misses are waiting for tickets; ask again");
+  }
+
+  void failed(Query query, Throwable failure) {
+    Throwable cause = Failures.cause(failure);
+    if (cause instanceof Refusal refusal) {
+      if (refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+        notCurrent(query);
+      } else {
+        noTicket(query, refusal.getMessage());
+      }
+      return;
+    }
+    LOG.error("cannot answer a query", failure);
+    counters.add(Counters.Event.ERROR, 1);
+    responder.fail(
+        query, Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, "internal error; see the node's log");
+  }
+
+  /** Counts the last reply as sent. */
+  void sent() {
+    rcodes[responder.bytes()[3] & 0xf]++;
+  }
+
+  void flushCounts() {
+    for (int rcode = 0; rcode < rcodes.length; rcode++) {
+      if (rcodes[rcode] != 0) {
+        counters.addReplies(rcode, rcodes[rcode]);
+        rcodes[rcode] = 0;
+      }
+    }
+    counters.add(Counters.Event.ANSWERED, answered);
+    answered = 0;
+  }
+
+  /** A copy of the last reply. */
+  byte[] take() {
+    sent();
+    flushCounts();
+    return responder.toBytes();
+  }
+}

@@ -1,0 +1,151 @@
+package interisland.serve.dns;
+
+import static java.net.StandardProtocolFamily.INET;
+import static java.net.StandardProtocolFamily.INET6;
+
+import interisland.cluster.fence.FencePort;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts DNS connections on a thread of its own, deals them to its workers, and closes those that
+ * are past a limit.
+ */
+final class TcpListener implements AutoCloseable {
+  /**
+   * At a limit on connections, the one that has been idle longest makes room.
+   *
+   * @param perClient for one address; all that may not look up count as one
+   */
+  record Limits(int connections, int perClient, Duration idle) {
+    static final Limits DEFAULT = new Limits(2048, 256, Duration.ofSeconds(10));
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(TcpListener.class);
+  private static final int BACKLOG = 1024;
+  private static final int SWEEPS_PER_IDLE_LIMIT = 4;
+  private static final long ACCEPT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final ServerSocket socket;
+  private final List<TcpWorker> workers = new ArrayList<>();
+  private final RequestDispatcher answerer;
+  private final Limits limits;
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+  /** Each connection, and whose limit it counts against. */
+  private final Map<TcpConnection, String> connections = new ConcurrentHashMap<>();
+
+  private int nextWorker;
+
+  TcpListener(
+      InetSocketAddress address,
+      int threads,
+      RequestDispatcher answerer,
+      FencePort port,
+      Limits limits)
+      throws IOException {
+    this.answerer = answerer;
+    this.limits = limits;
+    // Left to choose, Java would take 0.0.0.0 to mean IPv6 as well.
+    this.socket =
+        ServerSocketChannel.open(address.getAddress() instanceof Inet4Address ? INET : INET6)
+            .socket();
+    try {
+      socket.setReuseAddress(true);
+      socket.setSoTimeout((int) limits.idle().toMillis() / SWEEPS_PER_IDLE_LIMIT);
+      socket.bind(address, BACKLOG);
+      while (workers.size() < threads) {
+        workers.add(new TcpWorker(workers.size(), answerer, port));
+      }
+    } catch (IOException e) {
+      workers.forEach(TcpWorker::close);
+      socket.close();
+      throw new IOException("cannot listen on TCP " + address + ": " + e.getMessage(), e);
+    }
+    Thread.ofPlatform().name("dns-tcp").daemon().start(this::run);
+  }
+
+  int port() {
+    return socket.getLocalPort();
+  }
+
+  private void run() {
+    long sweptAt = System.nanoTime();
+    while (!socket.isClosed()) {
+      try {
+        admit(socket.accept().getChannel());
+      } catch (SocketTimeoutException quiet) {
+        // It is time for a sweep.
+      } catch (IOException e) {
+        if (!socket.isClosed()) {
+          LOG.warn("cannot accept a DNS connection: {}", e.getMessage());
+          LockSupport.parkNanos(ACCEPT_PAUSE_NANOS);
+        }
+      }
+      long now = System.nanoTime();
+      if (now - sweptAt >= limits.idle().toNanos() / SWEEPS_PER_IDLE_LIMIT) {
+        sweptAt = now;
+        connections.keySet().stream()
+            .filter(connection -> connection.idleNanos(now) > limits.idle().toNanos())
+            .forEach(TcpConnection::drop);
+      }
+    }
+    connections.keySet().forEach(TcpConnection::close);
+    workers.forEach(TcpWorker::close);
+  }
+
+  private void admit(SocketChannel channel) {
+    nextWorker = (nextWorker + 1) % workers.size();
+    TcpConnection connection =
+        new TcpConnection(
+            channel,
+            workers.get(nextWorker),
+            answerer.counters(),
+            unsentBytes,
+            connections::remove);
+    InetAddress client = connection.client();
+    String group = answerer.access.mayLookUp(client) ? client.getHostAddress() : "outsiders";
+    if (connections.size() >= limits.perClient()
+        && Collections.frequency(connections.values(), group) >= limits.perClient()) {
+      dropIdlest(group::equals);
+    } else if (connections.size() >= limits.connections()) {
+      dropIdlest(_ -> true);
+    }
+    answerer.counters().add(Counters.Event.TCP_ACCEPTED, 1);
+    connections.put(connection, group);
+    connection.wake();
+  }
+
+  private void dropIdlest(Predicate<String> groups) {
+    long now = System.nanoTime();
+    connections.entrySet().stream()
+        .filter(entry -> groups.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .max(Comparator.comparingLong(connection -> connection.idleNanos(now)))
+        .ifPresent(TcpConnection::drop);
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

@@ -1,0 +1,299 @@
+package interisland.serve.dns;
+
+import interisland.base.udp.Clocks;
+import interisland.base.udp.DatagramBatch;
+import interisland.base.udp.Poller;
+import interisland.base.udp.ReturnAddress;
+import interisland.base.udp.SharedPort;
+import interisland.base.udp.ThreadPriority;
+import interisland.base.udp.UdpSocket;
+import interisland.cluster.fence.FencePort;
+import interisland.cluster.fence.PassedQuery;
+import interisland.cluster.fence.Rounds;
+import interisland.cluster.state.View;
+import interisland.dns.access.SignedRequests;
+import interisland.zone.lookup.Query;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Header;
+
+/**
+ * A thread that serves the UDP port: it receives queries in batches, runs the fence's rounds for
+ * them, and answers. A lookup allocates nothing and stays on this thread; everything else is handed
+ * to the {@link RequestDispatcher}, which replies later.
+ */
+final class UdpWorker {
+  /** A larger request is told to use TCP. */
+  static final int MAX_DATAGRAM_BYTES = 2048;
+
+  private static final int BATCH_SLOTS = 256;
+
+  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
+  private static final int MAX_WAITING_BATCHES = 6;
+
+  /** Lookups with the answerer while the node is behind. More are refused. */
+  static final int MAX_HANDED_OVER = 512;
+
+  private static final int FLOOR_SLOTS = 64;
+
+  private static final int QUERIES = 0;
+  private static final int FLOORS = 1;
+  private static final int MAX_FLOOR_BYTES = 128;
+  private static final Logger LOG = LoggerFactory.getLogger(UdpWorker.class);
+
+  private record Taken(DatagramBatch batch, long nanos) {}
+
+  private final RequestDispatcher answerer;
+  private final UdpSocket socket;
+  private final SharedPort port;
+  private final int place;
+  private final UdpSocket probeSocket;
+  private final Poller poller;
+  private final PendingBatches<Taken> lobby;
+  private final Rounds rounds;
+  private final QueryProcessor respondent;
+  private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
+
+  /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
+  private final Deque<DatagramBatch> spare = new ArrayDeque<>();
+
+  private DatagramBatch open = newBatch();
+
+  private final Shedding shedding;
+  private final WorkerScaler crew;
+  private final Clocks clocks = new Clocks();
+  private final WorkerPace pace = new WorkerPace(System.nanoTime());
+
+  private final DatagramBatch floors = new DatagramBatch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
+  private final byte[] message = new byte[MAX_DATAGRAM_BYTES];
+  private final Query[] queries =
+      Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
+  private final int[] slots = new int[BATCH_SLOTS];
+
+  /** Joins a crew, and works until the port is closed. */
+  UdpWorker(
+      SharedPort port,
+      WorkerScaler crew,
+      Shedding shedding,
+      RequestDispatcher answerer,
+      FencePort fencePort)
+      throws IOException {
+    this.port = port;
+    this.place = crew.threads.size();
+    this.crew = crew;
+    this.shedding = shedding;
+    this.answerer = answerer;
+    this.socket = port.socket();
+    this.probeSocket = fencePort.openProbeSocket();
+    this.poller = new Poller(socket, probeSocket);
+    this.respondent = answerer.newRespondent();
+    this.lobby = new PendingBatches<>(answerer.fence, fencePort.from(probeSocket), this::finish);
+    this.rounds = lobby.rounds;
+    crew.threads.add(Thread.ofPlatform().name("dns-" + (place + 1)).daemon().start(this::run));
+  }
+
+  private void run() {
+    ThreadPriority.LOOKUPS.claim();
+    while (!socket.isStopped()) {
+      if (lobby.size() > 0 || crew.needs(place, System.nanoTime())) {
+        turn();
+      } else {
+        LockSupport.park();
+      }
+    }
+    probeSocket.closeAfter(List.of());
+  }
+
+  /** A new round leaves before older batches are answered, so that the two overlap. */
+  private void turn() {
+    await(System.nanoTime());
+    long now = System.nanoTime();
+    if (poller.isReady(FLOORS)) {
+      probeSocket.receive(floors);
+      for (int slot = 0; slot < floors.size(); slot++) {
+        rounds.receive(floors.copy(slot), now);
+      }
+      floors.clear();
+    }
+    if (hasRoom() && nanosToGather(now) <= 0) {
+      receive(now);
+    }
+    lobby.release(now);
+  }
+
+  /** While queries gather in the socket, their arrival wakes nobody. */
+  private void await(long now) {
+    long gather = nanosToGather(now);
+    poller.watch(QUERIES, hasRoom() && gather <= 0);
+    poller.await(lobby.nanosToWait(now, gather > 0 ? gather : Rounds.NEVER));
+  }
+
+  private boolean hasRoom() {
+    return lobby.size() < MAX_WAITING_BATCHES;
+  }
+
+  private long nanosToGather(long now) {
+    return pace.nanosToGather(now, rounds.nanosToGather(now));
+  }
+
+  private void receive(long now) {
+    socket.receive(open);
+    crew.took(open.size(), now);
+    long quiet = open.size() > 1 ? clocks.sinceLastArrival(socket) : 0;
+    pace.took(open.size(), open.isFull(), quiet, now);
+    if (shedding.drops(open, quiet, now)) {
+      answerer.counters().add(Counters.Event.SHED, open.size());
+      open.clear();
+    } else if (open.size() > 0) {
+      ReturnAddress sampled = open.envelope(Math.floorMod(now >> 7, open.size()));
+      answerer.counters().requesters.add(sampled.remote().getAddress(), open.size(), now);
+      lobby.enter(new Taken(open, now), now);
+      open = spare.isEmpty() ? newBatch() : spare.pop();
+    }
+  }
+
+  private void finish(Taken taken, @Nullable View view, boolean behind) {
+    DatagramBatch batch = taken.batch();
+    try {
+      int lookups = sort(batch);
+      answer(
+          batch, view, behind && answerer.fence.mayAnswer() ? handOver(batch, lookups) : lookups);
+    } catch (RuntimeException e) {
+      LOG.error("cannot answer a batch of queries", e);
+    }
+    answerer.counters().lookups.add(System.nanoTime() - taken.nanos(), batch.size());
+    port.sendReplies(place, batch);
+    spare.push(batch);
+    respondent.flushCounts();
+    answerer.counters().add(Counters.Event.BATCH, 1);
+  }
+
+  /** Parses a batch, deals with all but its lookups, and returns how many of those there are. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
+  private int sort(DatagramBatch batch) {
+    int lookups = 0;
+    for (int slot = 0; slot < batch.size(); slot++) {
+      int length = batch.read(slot, message);
+      Query query = queries[lookups];
+      Query.Kind kind = query.parse(message, 0, length, false);
+      if (kind == Query.Kind.IGNORE) {
+        answerer.counters().add(Counters.Event.IGNORED, 1);
+      } else if (batch.isCut(slot)) {
+        askForTcp(batch, slot);
+      } else if (kind != Query.Kind.PLAIN) {
+        answerer.handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)));
+      } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
+        slots[lookups++] = slot;
+      } else {
+        respondent.prohibited(query);
+        reply(batch, slot);
+      }
+    }
+    return lookups;
+  }
+
+  private void answer(DatagramBatch batch, @Nullable View view, int lookups) {
+    long now = answerer.clock.now();
+    if (view != null) {
+      respondent.responder.warm(view.zones(), queries, lookups);
+    }
+    for (int i = 0; i < lookups; i++) {
+      if (respondent.respond(queries[i], view, now)) {
+        reply(batch, slots[i]);
+      } else {
+        miss(batch, slots[i], queries[i]);
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
+  private void miss(DatagramBatch batch, int slot, Query query) {
+    LateReplies replies = new LateReplies(socket, batch.envelope(slot));
+    CompletableFuture<byte[]> reply = answerer.misses.answer(query, replies.client(), respondent);
+    if (reply == null) {
+      reply(batch, slot);
+    } else {
+      reply.thenCompose(replies::send);
+    }
+  }
+
+  /**
+   * Passes a batch's last lookups to a peer, and returns how many are left to be refused. A node
+   * that is short of CPU is both behind and slow to pass queries on, so they are counted.
+   */
+  private int handOver(DatagramBatch batch, int lookups) {
+    List<PassedQuery> passed = new ArrayList<>(lookups);
+    int left = lookups;
+    while (left > 0 && handedOver.tryAcquire()) {
+      int slot = slots[--left];
+      passed.add(
+          answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, handedOver));
+    }
+    answerer.fence.pass(passed);
+    return left;
+  }
+
+  private void reply(DatagramBatch batch, int slot) {
+    respondent.sent();
+    batch.reply(slot, respondent.responder.bytes(), respondent.responder.length());
+  }
+
+  private void askForTcp(DatagramBatch batch, int slot) {
+    answerer.counters().add(Counters.Event.ERROR, 1);
+    Header header = new Header(ByteBuffer.wrap(message).getChar());
+    header.setOpcode(message[2] >> 3 & 0xf);
+    header.setFlag(Flags.QR);
+    header.setFlag(Flags.TC);
+    batch.reply(slot, header.toWire(), Header.LENGTH);
+  }
+
+  private static DatagramBatch newBatch() {
+    return new DatagramBatch(BATCH_SLOTS, MAX_DATAGRAM_BYTES);
+  }
+
+  private record LateReplies(UdpSocket socket, ReturnAddress envelope, @Nullable Executor flusher)
+      implements SignedRequests.Replies {
+    LateReplies(UdpSocket socket, ReturnAddress envelope) {
+      this(socket, envelope, null);
+    }
+
+    @Override
+    public SignedRequests.Replies gatheredOn(Executor loop) {
+      return new LateReplies(socket, envelope, loop);
+    }
+
+    @Override
+    public InetAddress client() {
+      return envelope.remote().getAddress();
+    }
+
+    @Override
+    public boolean overTcp() {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<?> send(byte[] message) {
+      if (flusher == null) {
+        socket.send(envelope, message);
+      } else if (socket.queue(envelope, message)) {
+        flusher.execute(socket::flush);
+      }
+      return CompletableFuture.completedFuture(message);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package interisland.serve.dns;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The workers that share a socket. The first takes a light load alone, so that each round of the
+ * fence covers more queries, and the others sleep until its batches grow large. Any may call.
+ */
+final class WorkerScaler {
+  static final long LINGER_NANOS = 100_000_000;
+
+  final List<Thread> threads = new CopyOnWriteArrayList<>();
+  private volatile long neededUntil;
+
+  WorkerScaler(long now) {
+    neededUntil = now;
+  }
+
+  /** Hears of each batch that a worker takes. */
+  void took(int queries, long now) {
+    if (queries >= WorkerPace.ENOUGH_QUERIES) {
+      neededUntil = now + LINGER_NANOS;
+      threads.forEach(LockSupport::unpark);
+    }
+  }
+
+  boolean needs(int place, long now) {
+    return place == 0 || now - neededUntil < 0;
+  }
+}

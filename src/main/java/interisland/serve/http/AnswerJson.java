@@ -1,0 +1,57 @@
+package interisland.serve.http;
+
+import interisland.dns.Rr;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Expectation;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An answer's fields, the same in a lookup, a ticket and an inbox. */
+final class AnswerJson {
+  private AnswerJson() {}
+
+  static ObjectNode pending(ObjectNode body, String ticket, Expectation expected) {
+    body.put("status", "pending").put("ticket", ticket);
+    body.put("expected_at", expected.at().isEmpty() ? null : expected.text());
+    return expected.linkSilent() ? body.put("link_silent", true) : body;
+  }
+
+  /** A miss here is one that its origin has said it will never fill. */
+  static ObjectNode fill(ObjectNode body, Answer answer) {
+    Answer.Status status = answer.status();
+    if (status == Answer.Status.REFUSED || status == Answer.Status.MISS) {
+      return body.put("status", "refused")
+          .put(
+              "error",
+              answer.last()
+                  + (status == Answer.Status.MISS
+                      ? " cannot be fetched from its origin"
+                      : " is in no island's zone"));
+    }
+    Answer.Source first = answer.zones().getFirst();
+    long ageMs = answer.zones().stream().mapToLong(Answer.Source::ageMs).max().orElseThrow();
+    body.put("status", status.name().toLowerCase(Locale.ROOT));
+    body.put("zone", first.zone().apex().toString());
+    body.put("serial", Integer.toUnsignedLong(first.serial()));
+    body.put("stale", answer.stale()).put("age_s", ageMs / 1000);
+    addAll(body.putArray("records"), answer.records());
+    if (status == Answer.Status.REFERRAL) {
+      addAll(body.putArray("authority"), answer.authority());
+    }
+    ArrayNode zones = body.putArray("zones");
+    for (Answer.Source source : answer.zones()) {
+      zones
+          .addObject()
+          .put("zone", source.zone().apex().toString())
+          .put("serial", Integer.toUnsignedLong(source.serial()))
+          .put("stale", source.stale());
+    }
+    return body;
+  }
+
+  private static void addAll(ArrayNode array, List<Rr> records) {
+    records.forEach(record -> array.add(record.toString()));
+  }
+}

@@ -1,0 +1,166 @@
+package interisland.serve.http;
+
+import interisland.base.codec.Json;
+import interisland.base.health.Refusal;
+import interisland.dns.access.Access;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
+import org.eclipse.jetty.http2.server.AbstractHTTP2ServerConnectionFactory;
+import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
+import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP port: HTTP/1.1 and HTTP/2 on Jetty, with a virtual thread for each call. */
+public final class ApiServer implements AutoCloseable {
+  public static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+  private static final int BACKLOG = 4096;
+  private static final int POOLED_BYTES = 2 << 20;
+
+  /** What an HTTP/2 client may send before a call reads it. */
+  private static final int WINDOW_BYTES = 128 << 10;
+
+  private final Server server;
+  private final BoundedConnector connector;
+  private final Access access;
+  private final Router router;
+  private final Traffic traffic = new Traffic();
+  private final Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
+
+  /** Starts to serve. */
+  public ApiServer(
+      InetSocketAddress address, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
+      throws IOException {
+    this.access = access;
+    router = new Router(groups);
+    QueuedThreadPool threads = new QueuedThreadPool(8, 2);
+    threads.setName("http");
+    threads.setReservedThreads(0);
+    threads.setVirtualThreadsExecutor(Thread.ofVirtual().name("http")::start);
+    server =
+        new Server(
+            threads, null, new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
+    connector = new BoundedConnector(server, protocols(tls));
+    connector.setHost(address.getAddress().getHostAddress());
+    connector.setPort(address.getPort());
+    connector.setAcceptQueueSize(BACKLOG);
+    connector.setIdleTimeout(Call.SILENCE.toMillis());
+    server.addConnector(connector);
+    server.setErrorHandler(ApiServer::malformed);
+    server.setHandler(
+        new Handler.Abstract() {
+          @Override
+          public boolean handle(Request request, Response response, Callback done) {
+            serve(request, response, done);
+            return true;
+          }
+        });
+    connector.open();
+    LifeCycle.start(server);
+  }
+
+  private static ConnectionFactory[] protocols(Optional<SSLContext> tls) {
+    HttpConfiguration config = new HttpConfiguration();
+    config.setRequestHeaderSize(MAX_HEADER_BYTES);
+    config.setSendServerVersion(false);
+    // Each connection would otherwise keep a table of 96 KiB.
+    config.setHeaderCacheSize(0);
+    // Clients reach a gateway by its address, or a floating one, whatever its certificate says.
+    config.addCustomizer(new SecureRequestCustomizer(false));
+    HttpConnectionFactory http1 = new HttpConnectionFactory(config);
+    AbstractHTTP2ServerConnectionFactory http2 =
+        tls.isEmpty()
+            ? new HTTP2CServerConnectionFactory(config)
+            : new HTTP2ServerConnectionFactory(config);
+    http2.setInitialSessionRecvWindow(WINDOW_BYTES);
+    http2.setInitialStreamRecvWindow(WINDOW_BYTES);
+    if (tls.isEmpty()) {
+      return new ConnectionFactory[] {http1, http2};
+    }
+    SslContextFactory.Server context = new SslContextFactory.Server();
+    context.setSslContext(tls.get());
+    ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory();
+    alpn.setDefaultProtocol(http1.getProtocol());
+    return new ConnectionFactory[] {
+      new SslConnectionFactory(context, alpn.getProtocol()), alpn, http2, http1
+    };
+  }
+
+  public InetSocketAddress address() {
+    return new InetSocketAddress(connector.getHost(), connector.getLocalPort());
+  }
+
+  private void serve(Request request, Response response, Callback done) {
+    // A client may be silent while it waits for us.
+    request.addIdleTimeoutListener(_ -> false);
+    EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
+    connector.count(connection, 1);
+    try (Call call = new Call(request, response, access, budget, traffic)) {
+      dispatch(call);
+      call.finish();
+    } catch (IOException | RuntimeException e) {
+      // Whatever has been sent must not pass for a whole reply.
+      done.failed(new Request.Handler.AbortException(e));
+      return;
+    } finally {
+      connector.count(connection, -1);
+    }
+    done.succeeded();
+  }
+
+  private void dispatch(Call call) throws IOException {
+    try {
+      call.admit();
+      router.dispatch(call);
+    } catch (Refusal refusal) {
+      if (call.replied()) {
+        throw refusal;
+      }
+      call.refuse(refusal, Map.of());
+    } catch (RuntimeException e) {
+      LOG.error("{} {} failed", call.method(), call.path(), e);
+      if (call.replied()) {
+        throw e;
+      }
+      call.json(500, Map.of("error", "an internal error; the node's log has the details"));
+    }
+  }
+
+  /** Replies to what Jetty itself refuses. */
+  private static boolean malformed(Request request, Response response, Callback done) {
+    String cause = String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
+    response.getHeaders().put("Content-Type", "application/json");
+    response.write(
+        true, ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(Map.of("error", cause))), done);
+    return true;
+  }
+
+  @Override
+  public void close() {
+    LifeCycle.stop(server);
+  }
+}

@@ -1,0 +1,98 @@
+package interisland.serve.http;
+
+import interisland.base.health.Refusal;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that calls under way may hold. Half is for calls with a token and half for the rest, so
+ * that neither kind can shut the other out. Any thread may use it.
+ */
+final class Budget {
+  /** An address without a token may hold this part of its half, and one call more. */
+  private static final int ADDRESS_PARTS = 4;
+
+  private final long half;
+  private final Map<InetAddress, Long> byAddress = new HashMap<>();
+  private long withToken;
+  private long withoutToken;
+
+  /** The one call with a token that is not counted, so that the largest request always fits. */
+  private @Nullable Share overdrawn;
+
+  Budget(long bytes) {
+    half = bytes / 2;
+  }
+
+  Share share(InetAddress client, boolean token) {
+    return new Share(client, token);
+  }
+
+  /** What one call holds. */
+  final class Share implements AutoCloseable {
+    private final InetAddress client;
+    private final boolean token;
+    private long held;
+
+    private Share(InetAddress client, boolean token) {
+      this.client = client;
+      this.token = token;
+    }
+
+    /** Takes more, or with a negative number gives some back. */
+    void add(long bytes) {
+      synchronized (Budget.this) {
+        if (token) {
+          addWithToken(bytes);
+        } else {
+          addWithoutToken(bytes);
+        }
+        held += bytes;
+      }
+    }
+
+    private void addWithToken(long bytes) {
+      if (overdrawn == this) {
+        return;
+      }
+      if (bytes <= 0 || withToken + bytes <= half) {
+        withToken += bytes;
+      } else if (overdrawn == null) {
+        overdrawn = this;
+        withToken -= held;
+      } else {
+        throw full("calls with a token");
+      }
+    }
+
+    private void addWithoutToken(long bytes) {
+      long address = byAddress.getOrDefault(client, 0L);
+      if (bytes > 0 && address - held > half / ADDRESS_PARTS) {
+        throw full("the calls of " + client.getHostAddress());
+      }
+      if (bytes > 0 && withoutToken + bytes > half) {
+        throw full("calls without a token");
+      }
+      withoutToken += bytes;
+      byAddress.compute(client, (_, _) -> address + bytes == 0 ? null : address + bytes);
+    }
+
+    @Override
+    public void close() {
+      synchronized (Budget.this) {
+        add(-held);
+        if (overdrawn == this) {
+          overdrawn = null;
+        }
+      }
+    }
+  }
+
+  private static Refusal full(String whose) {
+    return new Refusal(
+        Refusal.Reason.TOO_MANY,
+        whose + " hold all the memory that they may; try again, with fewer at once");
+  }
+}

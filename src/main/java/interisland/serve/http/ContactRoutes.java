@@ -1,0 +1,96 @@
+package interisland.serve.http;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.Replica;
+import interisland.dtn.directory.Directory;
+import interisland.federation.Party;
+import interisland.federation.plan.Plan;
+import interisland.federation.plan.Window;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The contact plan around the present, for the links that this island's bundles take. */
+public final class ContactRoutes implements RouteGroup {
+  /** A hub's further links, and a link's further windows, are left out. */
+  public static final int MAX_LINKS = 32;
+
+  public static final int MAX_WINDOWS = 2000;
+
+  private static final int MAX_ROUTES = 8;
+  private static final long MAX_SPAN_S = Duration.ofDays(400).toSeconds();
+
+  private record Span(long startMs, long endMs, long bitsPerS, long delayMs) {
+    static Span of(Window window) {
+      return new Span(window.startMs(), window.endMs(), window.bitsPerSecond(), window.delayMs());
+    }
+  }
+
+  private record Ends(String from, String to) {}
+
+  /** One direction. {@code next} is the window now open or next to open, however far off. */
+  private record Link(String from, String to, @Nullable Span next, List<Span> windows) {}
+
+  private record Timeline(long nowMs, List<Link> links) {}
+
+  private final Replica replica;
+  private final Directory directory;
+
+  public ContactRoutes(Replica replica, Directory directory) {
+    this.replica = replica;
+    this.directory = directory;
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/v1/contacts", this::contacts, "before_s", "after_s");
+  }
+
+  private void contacts(Call call) throws IOException {
+    call.requireNetworkOrToken();
+    if (replica.log().role() == ReplicatedLog.Role.CATCHING_UP) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+    }
+    long now = replica.clock().now();
+    long start = now - 1000 * Math.min(call.count("before_s"), MAX_SPAN_S);
+    long end = now + 1000 * Math.min(call.count("after_s"), MAX_SPAN_S);
+    Plan plan = directory.routes().plan();
+    List<Link> links = new ArrayList<>();
+    for (Ends ends : links(now)) {
+      List<Window> windows =
+          plan.timeline(start, end, contact -> ends.equals(new Ends(contact.from(), contact.to())));
+      links.add(
+          new Link(
+              ends.from(),
+              ends.to(),
+              plan.currentOrNext(ends.from(), ends.to(), now).map(Span::of).orElse(null),
+              windows.stream().limit(MAX_WINDOWS).map(Span::of).toList()));
+    }
+    call.json(200, new Timeline(now, links));
+  }
+
+  /** Those on the routes to the first few other islands, and then the rest of our own. */
+  private List<Ends> links(long now) {
+    String self = replica.island();
+    Stream<Ends> onRoutes =
+        directory.federation().parties().stream()
+            .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
+            .limit(MAX_ROUTES)
+            .flatMap(party -> directory.routes().route(self, party.name(), now).stream())
+            .flatMap(route -> route.hops().stream())
+            .map(hop -> new Ends(hop.from(), hop.to()));
+    Stream<Ends> own =
+        directory.federation().contacts().stream()
+            .filter(contact -> contact.from().equals(self) || contact.to().equals(self))
+            .map(contact -> new Ends(contact.from(), contact.to()));
+    return Stream.concat(onRoutes, own)
+        .flatMap(ends -> Stream.of(ends, new Ends(ends.to(), ends.from())))
+        .distinct()
+        .limit(MAX_LINKS)
+        .toList();
+  }
+}

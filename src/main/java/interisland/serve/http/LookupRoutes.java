@@ -1,0 +1,162 @@
+package interisland.serve.http;
+
+import interisland.base.codec.Json;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.dns.Rdata;
+import interisland.ticket.Question;
+import interisland.ticket.Requester;
+import interisland.ticket.TicketIssuer;
+import interisland.ticket.TicketReader;
+import interisland.zone.Zones;
+import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.xbill.DNS.Type;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Lookups, tickets and the inbox. */
+public final class LookupRoutes implements RouteGroup {
+  /** A longer {@code wait_s} counts as this. */
+  public static final Duration MAX_WAIT = Duration.ofMinutes(5);
+
+  public static final int MAX_SECRET_CHARACTERS = 256;
+
+  /** A page of an inbox is longer only if its one answer is. */
+  public static final int MAX_PAGE_BYTES = 1 << 20;
+
+  // What a record takes as objects and as text, on its way into a reply.
+  private static final long HEAP_A_RECORD = 160;
+  private static final long HEAP_A_BYTE = 5;
+
+  private final Replica replica;
+  private final Views views;
+  private final TicketIssuer desk;
+  private final TicketReader counter;
+  private final LongConsumer usage;
+
+  /** The consumer notes each held name that a lookup reads. */
+  public LookupRoutes(
+      Replica replica, Views views, TicketIssuer desk, TicketReader counter, LongConsumer usage) {
+    this.replica = replica;
+    this.views = views;
+    this.desk = desk;
+    this.counter = counter;
+    this.usage = usage;
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/v1/lookup", this::lookup, "name", "type", "confirm");
+    router.get("/v1/tickets/*", this::ticket);
+    router.get("/v1/inbox", this::inbox, "after", "wait_s");
+  }
+
+  private void lookup(Call call) throws IOException {
+    call.requireNetwork();
+    Question question =
+        new Question(
+            Name.of(call.required("name")),
+            type(call.parameter("type").orElse("A")),
+            call.flag("confirm"));
+    Requester requester = requester(call);
+    Answer answer = answer(call, Call.awaitUntimed(views.read()).zones(), question);
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    if (question.isMissedBy(answer, replica.island())) {
+      TicketIssuer.Pending pending =
+          Call.await(desk.issue(requester, question.name(), question.type(), question.confirm()));
+      call.json(202, AnswerJson.pending(body, pending.id(), pending.expectedAt()));
+    } else {
+      call.json(
+          answer.status() == Answer.Status.REFUSED ? 404 : 200, AnswerJson.fill(body, answer));
+    }
+  }
+
+  private void ticket(Call call) throws IOException {
+    call.requireNetwork();
+    TicketReader.Collected collected = Call.await(counter.ticket(call.lastSegment()));
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    boolean answered = describe(call, body, collected.slips().getFirst(), collected.zones());
+    call.json(answered ? 200 : 202, body);
+  }
+
+  private void inbox(Call call) throws IOException {
+    call.requireNetwork();
+    Duration wait = wait(call.parameter("wait_s").orElse("0"));
+    TicketReader.Collected collected =
+        Call.await(
+            counter.inbox(requester(call), call.count("after"), wait.toMillis()),
+            wait.plus(Call.PATIENCE));
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode answers = body.putArray("answers");
+    long bytes = 0;
+    for (TicketReader.Slip slip : collected.slips()) {
+      ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
+      describe(call, answer, slip, collected.zones());
+      bytes += Json.MAPPER.writeValueAsBytes(answer).length;
+      if (bytes > MAX_PAGE_BYTES && !answers.isEmpty()) {
+        break;
+      }
+      answers.add(answer);
+    }
+    call.json(200, body);
+  }
+
+  /** Writes a ticket with its answer, and returns whether it has one. */
+  private boolean describe(Call call, ObjectNode body, TicketReader.Slip slip, Zones zones) {
+    Question question = slip.question();
+    body.put("ticket", slip.id()).put("name", question.name().toString());
+    body.put("type", Rdata.typeName(question.type()));
+    if (slip.seq() != 0) {
+      Answer answer = answer(call, zones, question);
+      if (answer.status() != Answer.Status.MISS || slip.homeless()) {
+        AnswerJson.fill(body, answer);
+        return true;
+      }
+    }
+    AnswerJson.pending(body, slip.id(), Call.await(counter.expectedAt(slip)));
+    return false;
+  }
+
+  private Answer answer(Call call, Zones zones, Question question) {
+    return Lookup.answer(
+        zones,
+        question.name(),
+        question.type(),
+        replica.clock().now(),
+        usage,
+        bytes -> call.hold(HEAP_A_RECORD + HEAP_A_BYTE * bytes));
+  }
+
+  private static Requester requester(Call call) {
+    String secret = call.header("Requester");
+    if (secret != null && (secret.isBlank() || secret.length() > MAX_SECRET_CHARACTERS)) {
+      throw Refusal.invalid(
+          "the header Requester takes 1 to " + MAX_SECRET_CHARACTERS + " characters");
+    }
+    return new Requester(call.client(), secret);
+  }
+
+  private static int type(String text) {
+    int type = RecordText.type(text);
+    if (type != Type.ANY && !Type.isRR(type)) {
+      throw Refusal.invalid(
+          Rdata.typeName(type) + " is not a type of record that can be looked up");
+    }
+    return type;
+  }
+
+  private static Duration wait(String seconds) {
+    if (!seconds.matches("[0-9]+(\\.[0-9]*)?")) {
+      throw Refusal.invalid("'wait_s' must be a number of seconds, not '" + seconds + "'");
+    }
+    return Duration.ofMillis(
+        (long) Math.min(Double.parseDouble(seconds) * 1000, (double) MAX_WAIT.toMillis()));
+  }
+}

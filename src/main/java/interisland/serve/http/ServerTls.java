@@ -1,0 +1,61 @@
+package interisland.serve.http;
+
+import interisland.base.health.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+
+/** Reads the HTTP server's certificate and key. */
+public final class ServerTls {
+  private static final Pattern KEY =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
+
+  private ServerTls() {}
+
+  /** Takes PEM files: a certificate chain, and its unencrypted PKCS #8 key. */
+  public static SSLContext load(Path certificateFile, Path keyFile) throws IOException {
+    Matcher pem = KEY.matcher(Files.readString(keyFile, StandardCharsets.ISO_8859_1));
+    if (!pem.find()) {
+      throw Refusal.invalid(
+          keyFile + ": no 'BEGIN PRIVATE KEY' block; 'openssl pkcs8 -topk8 -nocrypt' makes one");
+    }
+    try (InputStream in = Files.newInputStream(certificateFile)) {
+      Certificate[] chain =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(in)
+              .toArray(Certificate[]::new);
+      if (chain.length == 0) {
+        throw Refusal.invalid(certificateFile + ": there is no certificate in it");
+      }
+      PrivateKey key =
+          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
+              .generatePrivate(
+                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+      char[] password = new char[0];
+      KeyStore store = KeyStore.getInstance("PKCS12");
+      store.load(null, null);
+      store.setKeyEntry("http", key, password, chain);
+      KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+      keys.init(store, password);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keys.getKeyManagers(), null, null);
+      return context;
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw Refusal.invalid(certificateFile + " and " + keyFile + ": " + e.getMessage());
+    }
+  }
+}

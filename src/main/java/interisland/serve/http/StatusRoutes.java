@@ -1,0 +1,196 @@
+package interisland.serve.http;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Health;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.replication.partial.Partials;
+import interisland.ticket.Tickets;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Status, health and metrics. They answer on any node, whatever state it is in. */
+public final class StatusRoutes implements RouteGroup {
+  /** Zones beyond this many have no series of their own; those nearest their bounds come first. */
+  public static final int MAX_ZONE_SERIES = 1000;
+
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  /** What the rest of the node adds. All run on the call's thread, and may block briefly. */
+  public interface Extras {
+    Health health();
+
+    /** Further fields of the status. What hosts look up is only for an operator. */
+    default Map<String, ?> status(boolean operator) {
+      return Map.of();
+    }
+
+    default void metrics(Metrics metrics) {}
+  }
+
+  /** The serial and the age are null for a zone that has shown nothing yet, or is withheld. */
+  private record ZoneStatus(
+      String zone,
+      @Nullable Long serial,
+      boolean stale,
+      @Nullable Long ageS,
+      long staleAfterS,
+      String origin,
+      boolean whole,
+      long names) {}
+
+  private final String node;
+  private final Replica replica;
+  private final Views views;
+  private final Tickets tickets;
+  private final Partials partials;
+  private final Extras extras;
+
+  public StatusRoutes(
+      String node,
+      Replica replica,
+      Views views,
+      Tickets tickets,
+      Partials partials,
+      Extras extras) {
+    this.node = node;
+    this.replica = replica;
+    this.views = views;
+    this.tickets = tickets;
+    this.partials = partials;
+    this.extras = extras;
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.get("/v1/status", this::status);
+    router.get("/healthz", this::health);
+    router.get("/metrics", this::metrics);
+  }
+
+  private void health(Call call) throws IOException {
+    if (!views.mayAnswer()) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node cannot prove that it is current");
+    }
+    call.json(200, Map.of("status", "ok"));
+  }
+
+  private void status(Call call) throws IOException {
+    call.requireNetworkOrToken();
+    if (views.mayAnswer()) {
+      // So that the counts include what a client has just done on another node.
+      attempt(tickets.catchUp());
+    }
+    Optional<View> view = view();
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("island", replica.island());
+    body.put("node", node);
+    putHealth(body, extras.health());
+    body.put("role", role());
+    body.put("answering", view.isPresent());
+    body.put("time", Instant.ofEpochMilli(replica.clock().now()).toString());
+    body.put("zones", view.map(this::zones).orElse(List.of()));
+    body.put("tickets_open", tickets.open());
+    body.put("requests_sent", partials.requestsSent());
+    extras.status(call.isOperator()).forEach(body::putIfAbsent);
+    call.json(200, body);
+  }
+
+  /** The fields that a gateway's status and a relay's have in common. */
+  public static void putHealth(Map<String, Object> status, Health health) {
+    status.put("version", Health.VERSION);
+    status.put("health", health.state());
+    status.put("summary", health.summary());
+    status.put("alarms", health.alarms());
+  }
+
+  private void metrics(Call call) throws IOException {
+    call.requireNetworkOrToken();
+    Optional<View> view = view();
+    Metrics metrics = new Metrics(extras.health());
+    metrics.gauge("node", "Names this node.", 1, "island", replica.island(), "node", node);
+    metrics.gauge("leader", "Whether this node leads.", role().equals("leader") ? 1 : 0);
+    metrics.gauge("answering", "Whether this node may answer.", view.isPresent() ? 1 : 0);
+    metrics.gauge("tickets_open", "The island's pending tickets.", tickets.open());
+    metrics.counter("tickets_issued", "Tickets issued by the island.", tickets.issued());
+    metrics.counter("requests_sent", "Names requested by the island.", partials.requestsSent());
+    view.ifPresent(shown -> addZones(metrics, zones(shown)));
+    extras.metrics(metrics);
+    metrics.replyTo(call);
+  }
+
+  private static void addZones(Metrics metrics, List<ZoneStatus> zones) {
+    metrics.gauge("zones", "Zones known here.", zones.size());
+    metrics.gauge(
+        "zones_stale",
+        "Zones past their bounds.",
+        zones.stream().filter(ZoneStatus::stale).count());
+    zones.stream()
+        .filter(zone -> zone.serial != null)
+        .sorted(Comparator.comparingLong(zone -> zone.staleAfterS - requireNonNull(zone.ageS)))
+        .limit(MAX_ZONE_SERIES)
+        .forEach(
+            zone -> {
+              String[] label = {"zone", zone.zone};
+              metrics.gauge("zone_serial", "The serial shown.", requireNonNull(zone.serial), label);
+              metrics.gauge("zone_age_seconds", "The age.", requireNonNull(zone.ageS), label);
+              metrics.gauge("zone_stale_after_seconds", "The bound.", zone.staleAfterS, label);
+              metrics.gauge("zone_names", "Names held.", zone.names, label);
+            });
+  }
+
+  private String role() {
+    return replica.log().role().name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** A serial is shown here no sooner than in a lookup, or P2 would break. */
+  private Optional<View> view() {
+    return views.mayAnswer() ? attempt(views.read()) : Optional.empty();
+  }
+
+  private static <T> Optional<T> attempt(CompletableFuture<T> future) {
+    try {
+      return Optional.of(Call.await(future, PATIENCE));
+    } catch (Refusal unavailable) {
+      return Optional.empty();
+    }
+  }
+
+  private List<ZoneStatus> zones(View view) {
+    long now = replica.clock().now();
+    Zones zones = view.zones();
+    List<ZoneStatus> rows = new ArrayList<>();
+    for (Zone zone : zones.all()) {
+      Rr soa = zone.info().withheld() ? null : zone.soa();
+      rows.add(
+          new ZoneStatus(
+              zone.apex().toString(),
+              soa == null ? null : Integer.toUnsignedLong(Serials.of(soa)),
+              soa != null && zones.isStale(zone, now),
+              soa == null ? null : zones.ageMs(zone, now) / 1000,
+              zone.info().staleAfterMs() / 1000,
+              zone.info().origin(),
+              zone.whole(),
+              zone.size()));
+    }
+    rows.sort(Comparator.comparing(ZoneStatus::zone));
+    return rows;
+  }
+}

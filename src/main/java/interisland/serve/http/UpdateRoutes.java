@@ -1,0 +1,163 @@
+package interisland.serve.http;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.access.Grant;
+import interisland.dns.access.Right;
+import interisland.origin.update.Applied;
+import interisland.origin.update.Transaction;
+import interisland.origin.update.Updater;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Updates as JSON Lines. */
+public final class UpdateRoutes implements RouteGroup {
+  /** About how many records are handed over at once. */
+  private static final int BATCH_EDITS = 10_000;
+
+  /** Long records count as several. */
+  private static final int BYTES_AN_EDIT = 512;
+
+  /** The parser's buffers, with the longest record in them. */
+  private static final int PARSER_BYTES = 2 * TransactionLines.MAX_RECORD_CHARACTERS;
+
+  /** Long enough for the largest transaction; a lost majority fails much sooner. */
+  private static final Duration PATIENCE = Duration.ofMinutes(30);
+
+  private final Updater updater;
+
+  public UpdateRoutes(Updater updater) {
+    this.updater = updater;
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post("/v1/updates", call -> new Upload(call).run());
+  }
+
+  /**
+   * One call. It parses a batch while the one before is being saved, and hands it over only once
+   * that one has succeeded, so nothing after a bad line is ever applied.
+   */
+  private final class Upload {
+    private final Call call;
+    private final Map<Name, Integer> serials = new HashMap<>();
+    private long applied;
+    private int faultLine;
+    private long batchHeld;
+    private long savingHeld;
+    private @Nullable CompletableFuture<Applied> saving;
+    private List<Integer> savingLines = List.of();
+    private List<Transaction> batch = new ArrayList<>();
+    private List<Integer> batchLines = new ArrayList<>();
+
+    Upload(Call call) {
+      this.call = call;
+    }
+
+    void run() throws IOException {
+      Map<String, Object> result = new LinkedHashMap<>();
+      try {
+        saveAll(call.grant());
+        call.json(200, summary(result));
+      } catch (Refusal refusal) {
+        if (faultLine == 0) {
+          call.refuse(refusal, summary(result));
+          return;
+        }
+        result.put("line", faultLine);
+        String doubt =
+            refusal.reason() == Refusal.Reason.UNAVAILABLE
+                ? ", and some that follow may have been: check the zone's serial"
+                : "";
+        String cause =
+            "line %d: %s (%d saved before it%s)"
+                .formatted(faultLine, refusal.getMessage(), applied, doubt);
+        call.refuse(new Refusal(refusal.reason(), cause), summary(result));
+      }
+    }
+
+    private Map<String, Object> summary(Map<String, Object> result) {
+      result.put("applied", applied);
+      Map<String, Long> sorted = new TreeMap<>();
+      serials.forEach(
+          (zone, serial) -> sorted.put(zone.toString(), Integer.toUnsignedLong(serial)));
+      result.put("serials", sorted);
+      return result;
+    }
+
+    private void saveAll(Grant grant) {
+      call.hold(PARSER_BYTES);
+      TransactionLines lines = new TransactionLines(call.body(), this::hold);
+      long edits = 0;
+      for (Transaction next = read(lines, grant); next != null; next = read(lines, grant)) {
+        batch.add(next);
+        batchLines.add(lines.line());
+        edits += 1L + next.deletes().size() + next.adds().size() + lines.bytes() / BYTES_AN_EDIT;
+        if (edits >= BATCH_EDITS) {
+          handOver();
+          edits = 0;
+        }
+      }
+      handOver();
+      awaitSaved();
+    }
+
+    private @Nullable Transaction read(TransactionLines lines, Grant grant) {
+      try {
+        Transaction transaction = lines.next();
+        if (transaction != null) {
+          grant.require(Right.UPDATE, transaction.zone());
+        }
+        return transaction;
+      } catch (Refusal refusal) {
+        handOver();
+        awaitSaved();
+        faultLine = lines.line();
+        throw refusal;
+      }
+    }
+
+    private void hold(long bytes) {
+      call.hold(bytes);
+      batchHeld += bytes;
+    }
+
+    private void handOver() {
+      awaitSaved();
+      if (!batch.isEmpty()) {
+        saving = updater.apply(batch);
+        savingLines = batchLines;
+        savingHeld = batchHeld;
+        batchHeld = 0;
+        batch = new ArrayList<>();
+        batchLines = new ArrayList<>();
+      }
+    }
+
+    private void awaitSaved() {
+      if (saving == null) {
+        return;
+      }
+      faultLine = savingLines.getFirst();
+      Applied result = Call.await(saving, PATIENCE);
+      saving = null;
+      call.release(savingHeld);
+      applied += result.count();
+      serials.putAll(result.serials());
+      Refusal refusal = result.refusal();
+      if (refusal != null) {
+        faultLine = savingLines.get(Math.min(result.count(), savingLines.size() - 1));
+        throw refusal;
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** A gateway's HTTP interface: the server, and one group of routes for each subject. */
+package interisland.serve.http;

@@ -1,0 +1,2 @@
+/** The ports at which clients are answered. */
+package interisland.serve;

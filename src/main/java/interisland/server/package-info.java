@@ -1,2 +1,0 @@
-/** DNS over UDP and TCP: from a client's message, through the read fence, to its reply. */
-package interisland.server;

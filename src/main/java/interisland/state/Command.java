@@ -1,8 +1,0 @@
-package interisland.state;
-
-/**
- * A change to the replicated state, with a result of type R. It is stored as {@link
- * interisland.codec.Cbor}; the result never leaves the proposing node.
- */
-@SuppressWarnings("UnusedTypeParameter")
-public interface Command<R> {}

@@ -1,2 +1,0 @@
-/** An island's replicated state, and the frame that its subjects plug into. */
-package interisland.state;

@@ -1,2 +1,0 @@
-/** Ordered maps of bytes in a node's data folder. */
-package interisland.store;

@@ -1,0 +1,309 @@
+package interisland.ticket;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
+import interisland.base.time.Gathering;
+import interisland.base.time.Loop;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.Views;
+import interisland.dns.Name;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.Lookup;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives this node's misses their tickets, in batches. A pending ticket is read from the store. A
+ * requester's first for a question has a derived ID and goes to the {@link Journal}, so it waits
+ * for no leader and no state loop. Addresses take turns. Any thread may call.
+ */
+public final class BatchingIssuer implements TicketIssuer {
+  /** Misses that await their turn. Past this, the node turns them away rather than answer late. */
+  static final int MAX_QUEUED = 16_384;
+
+  private static final int MAX_UNFOLDED_PER_ADDRESS = Journal.MAX_UNFOLDED / 4;
+
+  /** With the lookup's own wait and a sync, it must stay under the 20 ms of a client's retry. */
+  private static final int MAX_PAUSE_MS = 12;
+
+  /** A miss may wait behind a round on its own node and on a peer, and behind their replies. */
+  private static final int MAX_ROUND = 128;
+
+  private static final long ALONE_NANOS = 1_000_000_000;
+  private static final long BUSY_NANOS = 100_000_000;
+
+  private final Tickets tickets;
+  private final Replica replica;
+  private final Journal journal;
+  private final Views views;
+  private final Loop loop;
+  private final Queue<Miss> arrived = new ConcurrentLinkedQueue<>();
+
+  /** The misses that are not yet in the log. A client's retries and repeats join them. */
+  private final Map<String, CompletableFuture<Pending>> underWay = new ConcurrentHashMap<>();
+
+  private final AtomicInteger queued = new AtomicInteger();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private volatile long lastCameAt;
+
+  // The ticket loop owns these.
+  private final Turns<Host, Miss> turns = new Turns<>(MAX_UNFOLDED_PER_ADDRESS);
+  private final Repeats repeats;
+  private final LogIssuer log;
+  private final Gathering gathering;
+  private long rounds;
+  private long pausedAt;
+  private @Nullable Host lastHost;
+
+  /** When a miss last came from another address than the one before. */
+  private long sharedAt;
+
+  public BatchingIssuer(Tickets tickets, Journal journal, Views views) {
+    this.tickets = tickets;
+    this.journal = journal;
+    this.views = views;
+    replica = tickets.replica;
+    loop = journal.loop;
+    repeats = tickets.repeats;
+    log = new LogIssuer(tickets, journal, this::leave);
+    gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
+    pausedAt = loop.nanos();
+    sharedAt = pausedAt;
+    journal.beforeSyncing(this::join);
+  }
+
+  @Override
+  public CompletableFuture<Pending> issue(
+      Requester requester, Name name, int type, boolean confirm) {
+    Question question = new Question(name, type, confirm);
+    TicketRequest application =
+        new TicketRequest(requester.inbox(), requester.address().getAddress(), question);
+    String key = application.key();
+    Pending known = repeats.find(key);
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
+    CompletableFuture<Pending> result = new CompletableFuture<>();
+    // One who wants a fresh confirmation must not be given a ticket that has just been answered.
+    CompletableFuture<Pending> earlier = confirm ? null : underWay.putIfAbsent(key, result);
+    if (earlier != null) {
+      return earlier;
+    }
+    Miss miss = new Miss(Host.of(application.address()), application, key, result);
+    if (queued.incrementAndGet() > MAX_QUEUED) {
+      leave(miss);
+      result.completeExceptionally(
+          new Refusal(Refusal.Reason.UNAVAILABLE, "too many misses await a ticket on this node"));
+    } else {
+      lastCameAt = loop.nanos();
+      arrived.add(miss);
+      wake();
+    }
+    return result;
+  }
+
+  private void leave(Miss miss) {
+    queued.decrementAndGet();
+    underWay.remove(miss.key(), miss.result());
+  }
+
+  private void wake() {
+    if (scheduled.compareAndSet(false, true)) {
+      loop.execute(this::step);
+    }
+  }
+
+  private void step() {
+    scheduled.set(false);
+    round();
+  }
+
+  /**
+   * A busy node keeps to a peer's rhythm, even when it has nothing to add. Early in its own pause
+   * it does not, or each batch would call forth another from every peer.
+   */
+  private void join() {
+    long now = loop.nanos();
+    if (now - pausedAt >= gathering.pauseMs() * 500_000
+        && !round()
+        && now - lastCameAt < BUSY_NANOS) {
+      pause(gathering.pauseMs());
+    }
+  }
+
+  /** Takes a batch, if there is one, and begins a pause. */
+  private boolean round() {
+    for (Miss next; (next = arrived.poll()) != null; ) {
+      turns.add(next.host(), next);
+      sharedAt = next.host().equals(lastHost) ? sharedAt : lastCameAt;
+      lastHost = next.host();
+    }
+    if (!turns.hasNext() || journal.unfolded() >= Journal.MAX_UNFOLDED) {
+      return false;
+    }
+    Round round = new Round();
+    for (int taken = 0; taken < MAX_ROUND && turns.hasNext(); taken++) {
+      round.take(turns.take());
+    }
+    round.append();
+    log.propose();
+    long pauseMs = gathering.pauseMs(lastCameAt, loop.nanos());
+    // One address would otherwise take all of the processors that the others' misses need.
+    boolean goesOn =
+        turns.waiting() > 1 || (turns.hasNext() && loop.nanos() - sharedAt > ALONE_NANOS);
+    pause(goesOn ? 0 : pauseMs);
+    return true;
+  }
+
+  private void pause(long millis) {
+    long begun = ++rounds;
+    pausedAt = loop.nanos();
+    scheduled.set(true);
+    loop.schedule(
+        millis,
+        () -> {
+          if (rounds == begun) {
+            step();
+          }
+        });
+  }
+
+  /** One batch, judged by one state of the island. */
+  private final class Round {
+    private final List<Miss> fresh = new ArrayList<>();
+    private final List<Pending> ids = new ArrayList<>();
+    private final Terms terms = tickets.terms();
+    private final boolean current = tickets.hasUsedOwnSecret();
+    private final boolean open =
+        current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
+
+    void take(Miss miss) {
+      try {
+        if (judge(miss)) {
+          return;
+        }
+      } catch (Refusal | UncheckedIOException _) {
+        // The store is being replaced, or has failed. The log will say what can be done.
+        log.add(miss, false);
+      }
+      turns.done(miss.host());
+    }
+
+    /** Returns whether the miss is for the journal. */
+    private boolean judge(Miss miss) {
+      TicketRequest application = miss.application();
+      byte[] fingerprint = terms.ids().fingerprint(application);
+      Ticket ticket = TicketStore.latest(replica.store(), fingerprint);
+      if (ticket != null && !ticket.answered() && ticket.number() <= terms.issued()) {
+        repeat(miss, ticket);
+      } else if (ticket != null || !open) {
+        log.add(miss, false);
+      } else if (!terms.allow(
+          application.address(),
+          turns.taken(miss.host()),
+          journal.unfolded() + fresh.size() + 1L)) {
+        log.add(miss, true);
+      } else {
+        ids.add(new Pending(terms.ids().derive(fingerprint, terms.era()), expectedAt(miss)));
+        fresh.add(miss);
+        queued.decrementAndGet();
+        return true;
+      }
+      return false;
+    }
+
+    private void repeat(Miss miss, Ticket ticket) {
+      Pending pending = new Pending(terms.ids().id(ticket), expectedAt(miss));
+      if (!ticket.question().confirm()) {
+        repeats.note(miss.key(), pending, loop);
+        // An answer that came in between had nothing to forget.
+        Ticket again = TicketStore.get(replica.store(), ticket.number());
+        if (again == null || again.answered()) {
+          repeats.forget(miss.application());
+        }
+      }
+      leave(miss);
+      miss.result().complete(pending);
+    }
+
+    /** A store that has just gone back to a checkpoint may lack the tickets of earlier eras. */
+    private boolean storeIsOfEra() {
+      try {
+        return Eras.isAt(replica.store(), terms.era().number());
+      } catch (Refusal | UncheckedIOException _) {
+        return false;
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
+    void append() {
+      if (fresh.isEmpty()) {
+        return;
+      }
+      if (!storeIsOfEra()) {
+        for (Miss miss : fresh) {
+          queued.incrementAndGet();
+          turns.done(miss.host());
+          log.add(miss, false);
+        }
+        return;
+      }
+      ByteWriter out = new ByteWriter();
+      fresh.forEach(miss -> miss.application().write(out));
+      Journal.Held held = journal.append(terms.era(), fresh.size(), out.finish());
+      held.durable.whenComplete(
+          (durable, failure) -> {
+            for (int i = 0; i < fresh.size(); i++) {
+              Miss miss = fresh.get(i);
+              if (failure != null) {
+                underWay.remove(miss.key(), miss.result());
+                miss.result().completeExceptionally(failure);
+              } else if (durable) {
+                miss.result().complete(ids.get(i));
+              }
+            }
+          });
+      held.released.thenRun(
+          () -> {
+            for (Miss miss : fresh) {
+              turns.done(miss.host());
+              if (miss.result().isDone()) {
+                underWay.remove(miss.key(), miss.result());
+              } else {
+                queued.incrementAndGet();
+                arrived.add(miss);
+              }
+            }
+            if (turns.hasNext() || !arrived.isEmpty()) {
+              wake();
+            }
+          });
+    }
+  }
+
+  private Expectation expectedAt(Miss miss) {
+    Question question = miss.application().question();
+    Zones zones = views.latest().zones();
+    long now = replica.clock().now();
+    Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
+    return question.isMissedBy(answer, replica.island())
+        ? tickets.partials.expectedAt(
+            zones,
+            answer.last(),
+            question.type(),
+            () -> tickets.terms().counts().peekPending(miss.application().address()),
+            journal.unfolded())
+        : Expectation.of(now);
+  }
+}

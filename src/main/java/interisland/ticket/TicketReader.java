@@ -1,0 +1,155 @@
+package interisland.ticket;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
+import interisland.cluster.state.Views;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.Lookup;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Where tickets are collected. A read first passes the fence, so it sees every answer that any node
+ * has shown, and its records come from a fenced view (P2). Any thread may call.
+ */
+public final class TicketReader {
+  /** The most answers in one page of an inbox. */
+  public static final int MAX_PAGE = 1000;
+
+  /**
+   * A ticket, as its holder sees it.
+   *
+   * @param seq its place in its inbox; 0 while it is pending
+   * @param homeless its origin has no zone for a name of its chain
+   */
+  public record Slip(String id, Question question, long seq, boolean homeless) {}
+
+  /** Tickets, and zones that hold whatever answered them. */
+  public record Collected(List<Slip> slips, Zones zones) {}
+
+  private final Tickets tickets;
+  private final Replica replica;
+  private final Views views;
+
+  public TicketReader(Tickets tickets, Views views) {
+    this.tickets = tickets;
+    this.replica = tickets.replica;
+    this.views = views;
+  }
+
+  /**
+   * The ticket with this ID. Fails as NOT_FOUND if there is none. It is never pending once a lookup
+   * of its name would be answered.
+   */
+  public CompletableFuture<Collected> ticket(String id) {
+    return catchUp()
+        .thenComposeAsync(
+            _ -> tickets.book().find(id) == null ? await(id) : show(id), replica.loop());
+  }
+
+  /** The ticket may be in the log or this node's journal, or rarely in the others' alone. */
+  private CompletableFuture<Collected> await(String id) {
+    return tickets
+        .catchUp()
+        .thenComposeAsync(
+            _ ->
+                tickets.book().find(id) == null
+                        && tickets.book().ids.mayBeOf(tickets.terms().era(), id)
+                    ? tickets.turnover.drain().thenComposeAsync(_ -> show(id), replica.loop())
+                    : show(id),
+            replica.loop());
+  }
+
+  /** Only from format 2 does every answer make a view. */
+  private CompletableFuture<?> catchUp() {
+    return replica.format() > 1 ? views.read() : replica.log().barrier();
+  }
+
+  private CompletableFuture<Collected> show(String id) {
+    Ticket ticket = find(id);
+    return tickets.awaitsItsTurn(ticket)
+        ? replica
+            .propose(new TicketCommand.Hasten(id))
+            .thenComposeAsync(_ -> collect(List.of(find(id))), replica.loop())
+        : collect(List.of(ticket));
+  }
+
+  private Ticket find(String id) {
+    Ticket ticket = tickets.book().find(id);
+    if (ticket == null) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "no such ticket on this island; an answered one is kept for 30 days");
+    }
+    return ticket;
+  }
+
+  /** The requester's answered tickets that follow a seq, waiting this long for the first. */
+  public CompletableFuture<Collected> inbox(Requester requester, long after, long waitMs) {
+    long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    byte[] inbox = requester.inbox();
+    return catchUp().thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
+  }
+
+  private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {
+    Counts counts = tickets.book().counts;
+    OptionalLong base = counts.base(inbox);
+    if (base.isEmpty() && counts.mayResumeFrom(after)) {
+      return replica
+          .propose(new TicketCommand.Resume(inbox, after))
+          .thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
+    }
+    List<Ticket> page =
+        base.isEmpty()
+            ? List.of()
+            : tickets.book().inbox(inbox, Math.max(0, after - base.getAsLong()), MAX_PAGE);
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
+    return page.isEmpty() && leftMs > 0
+        ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
+        : collect(page);
+  }
+
+  private CompletableFuture<Collected> collect(List<Ticket> page) {
+    TicketIds ids = tickets.book().ids;
+    long base =
+        page.isEmpty() || !page.getFirst().answered()
+            ? 0
+            : tickets.book().counts.base(page.getFirst().application().inbox()).orElse(0);
+    List<Slip> slips =
+        page.stream()
+            .map(
+                each -> new Slip(ids.id(each), each.question(), base + each.seq(), each.homeless()))
+            .toList();
+    return views
+        .readAtLeast(views.latest().position())
+        .thenApply(view -> new Collected(slips, view.zones()));
+  }
+
+  /**
+   * When the answer of a ticket that cannot be shown is expected. An answered ticket may need a
+   * name that is no longer held, if its alias was changed or its zone was replaced; that is asked
+   * for.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // the holder's next call asks again
+  public CompletableFuture<Expectation> expectedAt(Slip slip) {
+    Question question = slip.question;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long now = replica.clock().now();
+          Zones zones = replica.zones().snapshot();
+          Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
+          if (!question.isMissedBy(answer, replica.island())) {
+            return Expectation.of(now);
+          }
+          if (slip.seq != 0 && !tickets.partials.isComing(answer.last(), question.type())) {
+            replica.propose(new TicketCommand.Refetch(question.name(), question.type()));
+          }
+          return tickets.partials.expectedAt(answer.last(), question.type());
+        },
+        replica.loop());
+  }
+}

@@ -1,2 +1,0 @@
-/** Real time and mission time, in forms that a simulation can replace. */
-package interisland.time;

@@ -1,0 +1,85 @@
+package interisland.tools.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.node.recovery.BackupFile;
+import interisland.node.recovery.RecoveryRoutes;
+import interisland.tools.client.ApiClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland backup}. */
+@Command(
+    name = "backup",
+    description = "Save a running island to one file, which holds its private keys.")
+final class BackupCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "Replaced only by a complete backup.")
+  private Path file = Path.of("");
+
+  @Option(names = "--check", description = "Read an existing backup through, and take none.")
+  private boolean check;
+
+  @Mixin private final Target target = new Target();
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    BackupFile.Label label = check ? BackupFile.check(file) : take();
+    Map<String, Object> result = new LinkedHashMap<>();
+    result.put("file", file.toString());
+    long bytes = Files.size(file);
+    result.put("bytes", bytes);
+    result.put("island", label.island());
+    result.put("epoch", label.epoch());
+    result.put("position", label.position());
+    result.put("taken_at", Instant.ofEpochMilli(label.takenAt()).toString());
+    output.result(
+        result,
+        () ->
+            "%s is a sound backup of %s as of %s (%,d bytes).\nIt holds the island's private keys."
+                .formatted(file, label.island(), result.get("taken_at"), bytes));
+    return 0;
+  }
+
+  private BackupFile.Label take() throws IOException {
+    ApiClient island = target.authorized();
+    Path folder = requireNonNull(file.toAbsolutePath().getParent());
+    if (!Files.isDirectory(folder) || Files.isDirectory(file)) {
+      throw new Refusal(Refusal.Reason.INVALID, file + " is not a file in a folder that exists");
+    }
+    // A temporary file is its owner's alone from the start.
+    Path draft = Files.createTempFile(folder, "." + file.getFileName(), ".part");
+    draft.toFile().deleteOnExit();
+    try {
+      output.note("Waiting for a checkpoint, and copying it");
+      try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
+          InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
+        in.transferTo(Channels.newOutputStream(out));
+        out.force(true);
+      }
+      output.note("Checking the copy");
+      BackupFile.Label label = BackupFile.check(draft);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(folder);
+      return label;
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package interisland.tools.cli;
+
+import interisland.base.health.Health;
+import interisland.dns.Name;
+import interisland.tools.client.ApiClient;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The list of commands, and the reading of a command line. */
+@Command(
+    name = "interisland",
+    description = "A name gateway for networks whose links are slow and usually down.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Commands.Version.class,
+    usageHelpAutoWidth = true,
+    sortOptions = false)
+final class Commands {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          LookupCommand.class,
+          SendUpdatesCommand.class,
+          StatusCommand.class,
+          ZoneCommands.class,
+          ZoneCommands.History.class,
+          PlanCommand.class,
+          PartyCommands.class,
+          KeyCommands.class,
+          FeedCommands.Subscribe.class,
+          FeedCommands.Unsubscribe.class,
+          FeedCommands.Hide.class,
+          FeedCommands.Publish.class,
+          FeedCommands.Trace.class,
+          FeedCommands.Refill.class,
+          FeedCommands.Adopt.class,
+          FeedCommands.ServeStale.class,
+          ZoneCommands.Rewind.class,
+          FeedCommands.Dismiss.class,
+          FeedCommands.TicketLimit.class,
+          PrimaryCommands.class,
+          SecondaryCommands.class,
+          ResolverCommand.class,
+          PreloadCommand.class,
+          NamesCommand.class,
+          OverrideCommand.class,
+          CheckCommand.class,
+          InitCommand.class,
+          FormCommand.class,
+          NodeCommand.class,
+          StationCommand.class,
+          MemberCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          SalvageCommand.class,
+          VouchCommand.class,
+          SkipCommand.class,
+          AcceptClocksCommand.class,
+          LabCommand.class,
+          CommandLine.HelpCommand.class,
+          EmulatorCommand.class,
+          RehearseCommand.class);
+
+  private Commands() {}
+
+  static int run(String... arguments) {
+    // Loading these takes as long as reading the command line, so they go side by side.
+    Thread.ofPlatform().daemon().start(ApiClient::load);
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.sql.*");
+    return commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+  }
+
+  /** Reading every command's options takes long, so only the one named is read, if there is one. */
+  static CommandLine commandLine(String name) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type != CommandLine.HelpCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    CommandLine line = new CommandLine(new Commands());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    return line.registerConverter(Name.class, Converters::name)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Commands::misused)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> Main.failed(failure, command.getErr()));
+  }
+
+  private static int misused(ParameterException mistake, String[] arguments) {
+    CommandLine command = mistake.getCommandLine();
+    command.getErr().println("interisland: " + mistake.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().println("Try: " + command.getCommandSpec().qualifiedName() + " --help");
+    } else {
+      command.usage(command.getErr());
+    }
+    return Main.USAGE;
+  }
+
+  /** The version in the jar's manifest. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"interisland " + Health.VERSION};
+    }
+  }
+}

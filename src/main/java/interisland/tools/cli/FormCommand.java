@@ -1,0 +1,76 @@
+package interisland.tools.cli;
+
+import interisland.node.Founder;
+import interisland.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland form}. */
+@Command(
+    name = "form",
+    description = "Give a gateway of a new island its first state. Run it once on each node.")
+final class FormCommand implements Callable<Integer> {
+  private static final int REBUILT_LEAP = 1_000_000_000;
+
+  @Parameters(paramLabel = "CONFIG")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "N",
+      description = "On every node but the first: the number that the first one printed.")
+  private @Nullable Long epoch;
+
+  @Option(
+      names = "--rebuilt",
+      description =
+          "The island has run before, so clients must not see its zone files' serials again.")
+  private boolean rebuilt;
+
+  @Option(
+      names = "--leap",
+      paramLabel = "N",
+      description = "As --rebuilt, which raises every serial by 1000 million, but by this much.")
+  private @Nullable Integer leap;
+
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    NewEpoch.checkLeap(leap);
+    NodeConfig config = NodeConfig.read(file);
+    long formed =
+        Founder.form(
+            config,
+            epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch),
+            leap != null ? leap : rebuilt ? REBUILT_LEAP : 0);
+    output.result(
+        new TreeMap<>(
+            Map.of("node", config.node(), "data", config.data().toString(), "epoch", formed)),
+        () ->
+            "Formed %s in %s.%s\nStart it with:\n  interisland node %s"
+                .formatted(config.node(), config.data(), others(config, formed), file));
+    return 0;
+  }
+
+  private String others(NodeConfig config, long formed) {
+    String options = leap != null ? " --leap " + leap : rebuilt ? " --rebuilt" : "";
+    return epoch != null
+        ? ""
+        : NewEpoch.forOthers(
+            List.of(config),
+            file,
+            "Form each of the others on its own machine, from the same zone files:",
+            other -> "form " + other + " --epoch " + formed + options);
+  }
+}

@@ -1,0 +1,80 @@
+package interisland.tools.cli;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
+
+/** The {@code interisland} command. */
+public final class Main {
+  static final int FAILED = 1;
+  static final int USAGE = 2;
+  static final int PENDING = 3;
+  static final int UNREACHABLE = 4;
+  static final int TROUBLE = 5;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(arguments));
+  }
+
+  /** A node would hold the parser's classes for life, so its plain command line goes without. */
+  static int run(String... arguments) {
+    return arguments.length == 2 && arguments[0].equals("node") && !arguments[1].startsWith("-")
+        ? runNode(arguments[1])
+        : Commands.run(arguments);
+  }
+
+  private static int runNode(String config) {
+    PrintWriter errors = new PrintWriter(System.err, true, System.err.charset());
+    try {
+      return NodeCommand.run(Path.of(config));
+    } catch (Exception failure) {
+      return failed(failure, errors);
+    }
+  }
+
+  /** The folder that holds {@code bin} and {@code examples}, which the launcher passes in. */
+  static Path home() {
+    return Path.of(System.getProperty("interisland.home", "")).toAbsolutePath();
+  }
+
+  static Path launcher() {
+    return home().resolve("bin/interisland");
+  }
+
+  /** Expected failures get one message, and faults of the program keep their stack. */
+  static int failed(Exception failure, PrintWriter errors) {
+    Throwable cause = failure;
+    while ((cause instanceof UncheckedIOException || cause instanceof CompletionException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    if (!(cause instanceof IOException
+        || cause instanceof Refusal
+        || cause instanceof MalformedException)) {
+      failure.printStackTrace(errors);
+      errors.flush();
+      return FAILED;
+    }
+    String message =
+        switch (cause) {
+          case NoSuchFileException e -> e.getFile() + ": no such file";
+          case AccessDeniedException e -> e.getFile() + ": permission denied";
+          case FileAlreadyExistsException e -> e.getFile() + ": is already there";
+          default -> cause.getMessage();
+        };
+    LoggerFactory.getLogger(Main.class).debug("the command failed", failure);
+    errors.println("interisland: " + message);
+    return cause instanceof ConnectException ? UNREACHABLE : FAILED;
+  }
+}

@@ -1,0 +1,63 @@
+package interisland.tools.cli;
+
+import interisland.node.GatewayProcess;
+import interisland.node.config.Addresses;
+import interisland.node.config.NodeConfig;
+import interisland.node.relay.RelayProcess;
+import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland node}. */
+@Command(name = "node", description = "Run one gateway or relay.")
+final class NodeCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+
+  @Parameters(paramLabel = "CONFIG")
+  private Path file = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    return run(file);
+  }
+
+  static int run(Path file) throws IOException {
+    NodeConfig config = NodeConfig.read(file);
+    config
+        .unaddressedNeighbours()
+        .forEach(name -> LOG.warn("[neighbours] has no address for {}", name));
+    try {
+      if (config.gateway().isPresent()) {
+        GatewayProcess.run(config);
+      } else {
+        RelayProcess.run(config);
+      }
+    } catch (BindException e) {
+      throw new IOException(
+          "cannot listen: %s. Is the node running already, or is one of these not for it to use? %s"
+              .formatted(e.getMessage(), ports(config)),
+          e);
+    }
+    return 0;
+  }
+
+  private static String ports(NodeConfig config) {
+    return config
+            .gateway()
+            .map(
+                own ->
+                    "dns %s, http %s, peer %s, "
+                        .formatted(
+                            Addresses.format(own.dns()),
+                            Addresses.format(own.http()),
+                            Addresses.format(own.peer())))
+            .orElse("")
+        + "link "
+        + Addresses.format(config.link());
+  }
+}

@@ -1,0 +1,133 @@
+package interisland.tools.cli;
+
+import interisland.base.codec.Json;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.node.admin.OutsideRoutes;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code interisland preload}. */
+@Command(
+    name = "preload",
+    description = "Fetch a list of names now, so that they are held in a blackout.")
+final class PreloadCommand extends Order {
+  private static final long MAX_FILE_BYTES = 64 << 20;
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final int SHOWN = 5;
+
+  private record Tally(int held, List<String> pending, List<String> refused) {}
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A name at the start of each line; # starts a comment.")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "Wait this long for all to be held.")
+  private long waitS;
+
+  @Override
+  JsonNode send() throws IOException {
+    List<String> pending = read();
+    int total = pending.size();
+    List<String> refused = new ArrayList<>();
+    long began = System.nanoTime();
+    while (true) {
+      pending = ask(pending, refused);
+      if (pending.isEmpty() || Duration.ofNanos(System.nanoTime() - began).toSeconds() >= waitS) {
+        break;
+      }
+      output.note("Waiting for " + pending.size() + " of " + total + " names");
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+
+    return Json.MAPPER.valueToTree(
+        new Tally(total - pending.size() - refused.size(), pending, refused));
+  }
+
+  @Override
+  int exitStatus(JsonNode tally) {
+    return !tally.path("refused").isEmpty()
+        ? Main.FAILED
+        : tally.path("pending").isEmpty() ? 0 : Main.PENDING;
+  }
+
+  /** Returns those that are still pending. */
+  private List<String> ask(List<String> names, List<String> refused) throws IOException {
+    List<String> pending = new ArrayList<>();
+    for (int from = 0; from < names.size(); from += OutsideRoutes.MAX_PRELOAD_NAMES) {
+      byte[] body =
+          Json.MAPPER.writeValueAsBytes(
+              names.subList(from, Math.min(names.size(), from + OutsideRoutes.MAX_PRELOAD_NAMES)));
+      JsonNode reply = upload(out -> out.write(body), "preload");
+      reply.path("pending").forEach(name -> pending.add(name.asString()));
+      reply.path("refused").forEach(name -> refused.add(name.asString()));
+    }
+    return pending;
+  }
+
+  /** The whole file is checked before any name is asked for. */
+  private List<String> read() throws IOException {
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new Refusal(
+          Refusal.Reason.TOO_LARGE, file + ": is over " + (MAX_FILE_BYTES >> 20) + " MiB");
+    }
+    List<String> lines =
+        new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+            .replace("\ufeff", "")
+            .lines()
+            .toList();
+    Set<String> names = new LinkedHashSet<>();
+    for (int i = 0; i < lines.size(); i++) {
+      String word = lines.get(i).strip().split("[\\s#]", 2)[0];
+      try {
+        if (!word.matches("[!-~&&[^/:,;\"]]*")) {
+          throw new Refusal(
+              Refusal.Reason.INVALID,
+              "is not a domain name in ASCII; give no URL, and write others as xn--");
+        }
+        if (!word.isEmpty()) {
+          names.add(Name.of(word).toString());
+        }
+      } catch (Refusal bad) {
+        throw new Refusal(bad.reason(), file + ":" + (i + 1) + ": " + bad.getMessage());
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  @Override
+  String describe(JsonNode tally) {
+    String text =
+        "%d held, %d pending, %d refused."
+            .formatted(
+                tally.path("held").asInt(),
+                tally.path("pending").size(),
+                tally.path("refused").size());
+    if (!tally.path("pending").isEmpty()) {
+      text +=
+          "\nThose pending are asked for in the next contact. Run this again to see them arrive.";
+    }
+    if (!tally.path("refused").isEmpty()) {
+      List<String> some =
+          tally.path("refused").valueStream().limit(SHOWN).map(JsonNode::asString).toList();
+      text += "\nNo island can fetch, among others: " + String.join(", ", some);
+    }
+    return text;
+  }
+}

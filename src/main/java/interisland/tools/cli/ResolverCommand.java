@@ -1,0 +1,114 @@
+package interisland.tools.cli;
+
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code interisland resolver}. */
+@Command(
+    name = "resolver",
+    description = "Make this island the way out to a recursive resolver.",
+    subcommands = {
+      ResolverCommand.Add.class,
+      ResolverCommand.Remove.class,
+      ResolverCommand.Show.class
+    })
+final class ResolverCommand {
+  private static final String ZONE =
+      "The names that it resolves: one of the island's suffixes, such as '.', or a name below one.";
+
+  private ResolverCommand() {}
+
+  /** Every order ends by showing the resolvers. */
+  abstract static class Listing extends Order {
+    @Override
+    String describe(JsonNode result) {
+      return Output.table(
+          result.path("resolvers"),
+          row ->
+              Stream.of("zone", "address", "serial", "names", "max_names", "failing", "trouble")
+                  .map(field -> Output.cell(row, field))
+                  .toList(),
+          "ZONE",
+          "RESOLVER",
+          "SERIAL",
+          "NAMES",
+          "LIMIT",
+          "FAILING",
+          "TROUBLE");
+    }
+  }
+
+  @Command(name = "add", description = "Name a resolver, or replace its settings.")
+  static final class Add extends Listing {
+    @Parameters(index = "0", paramLabel = "ZONE", description = ZONE)
+    private String zone = "";
+
+    @Parameters(index = "1", paramLabel = "ADDRESS", description = KeyedOrder.ADDRESS)
+    private String address = "";
+
+    @Option(
+        names = "--min-ttl",
+        converter = Converters.Seconds.class,
+        paramLabel = "SECONDS",
+        description = "The least time between two looks at a name. Default: 300.")
+    private @Nullable Long minTtlS;
+
+    @Option(names = "--max-names", paramLabel = "COUNT", description = "Default: 100000.")
+    private @Nullable Long maxNames;
+
+    @Option(
+        names = "--types",
+        paramLabel = "A,AAAA,...",
+        description = "The record types to fetch. Default: the 14 usual ones.")
+    private @Nullable String types;
+
+    @Option(
+        names = "--stale-after",
+        converter = Converters.Seconds.class,
+        paramLabel = "SECONDS",
+        description = "The zone's staleness bound. Default: 2 days.")
+    private @Nullable Long staleAfterS;
+
+    @Override
+    JsonNode send() throws IOException {
+      return post(
+          "resolvers/add",
+          "zone",
+          zone,
+          "address",
+          address,
+          "min_ttl_s",
+          minTtlS,
+          "max_names",
+          maxNames,
+          "types",
+          types,
+          "stale_after_s",
+          staleAfterS);
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a resolver, and its names from every island.")
+  static final class Remove extends Listing {
+    @Parameters(paramLabel = "ZONE", description = ZONE)
+    private String zone = "";
+
+    @Override
+    JsonNode send() throws IOException {
+      return post("resolvers/remove", "zone", zone);
+    }
+  }
+
+  @Command(name = "list", description = "Show the resolvers, and how many names each fills.")
+  static final class Show extends Listing {
+    @Override
+    JsonNode send() throws IOException {
+      return get("resolvers");
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package interisland.tools.cli;
+
+import interisland.node.config.NodeConfig;
+import interisland.node.gateway.Restoration;
+import interisland.node.recovery.StoppedNode;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland salvage}. */
+@Command(
+    name = "salvage",
+    description = "Carry an island on from one stopped gateway, when a majority is gone for good.")
+final class SalvageCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "CONFIG", description = "The survivor's.")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--accept-loss",
+      description = "Do it. Without this, only say what the node holds and what may be lost.")
+  private boolean accepted;
+
+  @Mixin private final NewEpoch newEpoch = new NewEpoch();
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() {
+    NodeConfig config = NodeConfig.read(file);
+    StoppedNode.Choices choices = newEpoch.choices(null);
+    try (StoppedNode node = new StoppedNode(config)) {
+      output.note("Reading the log in " + config.data());
+      Restoration.Salvaged salvaged = node.salvage();
+      Map<String, Long> held = new LinkedHashMap<>();
+      salvaged
+          .serials()
+          .forEach((zone, serial) -> held.put(zone.toString(), Integer.toUnsignedLong(serial)));
+      Map<String, Object> result = new LinkedHashMap<>();
+      result.put("done", accepted);
+      result.put("position", salvaged.position());
+      result.put("holds_until", Instant.ofEpochMilli(salvaged.time()).toString());
+      result.put("held_serials", held);
+      result.put("skipped", salvaged.skipped());
+      if (!salvaged.skipped().isEmpty()) {
+        output.note("These log entries cannot be applied, and are left out: " + salvaged.skipped());
+      }
+      String risk = risk(config, salvaged, held);
+      if (!accepted) {
+        output.result(result, () -> risk);
+        output.note(
+            "Nothing was changed. If the other members cannot come back, give --accept-loss.");
+        return Main.FAILED;
+      }
+      StoppedNode.Renewal renewal = node.carryOn(salvaged, choices);
+      result.putAll(NewEpoch.result(config, renewal));
+      output.result(
+          result,
+          () ->
+              """
+              %s
+
+              %s
+              %s is its only member: start it. Start each of the others only with an empty data
+              folder, and run `interisland member add` for it."""
+                  .formatted(risk, NewEpoch.report(config, renewal), config.node()));
+      return 0;
+    }
+  }
+
+  private static String risk(
+      NodeConfig config, Restoration.Salvaged salvaged, Map<String, Long> held) {
+    return """
+        %s holds the log up to position %d, which is all that it heard until at least %s.
+        %s
+        What may be lost: updates after these serials, and tickets and inbox entries, that only the
+        other members saved. An update that was never acknowledged may take effect."""
+        .formatted(
+            config.node(),
+            salvaged.position(),
+            Instant.ofEpochMilli(salvaged.time()),
+            NewEpoch.table(
+                List.of("ZONE", "SERIAL"),
+                held.entrySet().stream()
+                    .map(zone -> List.of(zone.getKey(), zone.getValue().toString()))
+                    .toList()));
+  }
+}

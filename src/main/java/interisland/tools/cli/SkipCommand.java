@@ -1,0 +1,42 @@
+package interisland.tools.cli;
+
+import interisland.node.config.NodeConfig;
+import interisland.node.recovery.StoppedNode;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code interisland skip}. */
+@Command(
+    name = "skip",
+    description = {
+      "Have a stopped gateway give up one log entry that it cannot get past.",
+      "Run it for every gateway. The changes in that entry are lost."
+    })
+final class SkipCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "CONFIG")
+  private Path file = Path.of("");
+
+  @Parameters(index = "1", paramLabel = "POSITION", description = "The entry's place in the log.")
+  private long position;
+
+  @Mixin private final Output output = new Output();
+
+  @Override
+  public Integer call() {
+    NodeConfig config = NodeConfig.read(file);
+    try (StoppedNode node = new StoppedNode(config)) {
+      node.skip(position);
+    }
+    output.result(
+        new TreeMap<>(Map.of("node", config.node(), "position", position)),
+        () ->
+            "%s will ask its island to skip entry %d. Do the same for the others, and start them."
+                .formatted(config.node(), position));
+    return 0;
+  }
+}

@@ -1,0 +1,257 @@
+package interisland.tools.cli;
+
+import interisland.dns.Name;
+import interisland.node.admin.ZoneUpload;
+import interisland.serve.http.Call;
+import interisland.tools.client.Wording;
+import interisland.zone.Zone;
+import interisland.zone.file.ZoneFiles;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code interisland zone}, {@code rewind} and {@code history}. */
+@Command(
+    name = "zone",
+    description = "Add, load, export, set or remove an island's own zones.",
+    subcommands = {
+      ZoneCommands.Add.class,
+      ZoneCommands.Load.class,
+      ZoneCommands.Export.class,
+      ZoneCommands.SetBound.class,
+      ZoneCommands.Remove.class
+    })
+final class ZoneCommands {
+  static final String ORIGIN = "The zone's name, for a file that has no $ORIGIN line.";
+  private static final String BOUND =
+      "How old a copy may be before its answers are marked stale, such as 3600 or 2d.";
+
+  private ZoneCommands() {}
+
+  /** Reads the file here, so that its faults name it and its $INCLUDEs are found. */
+  abstract static class FromFile extends Order {
+    private static final long LARGE_FILE_BYTES = 8 << 20;
+
+    @Parameters(paramLabel = "FILE", description = "A zone file.")
+    private Path file = Path.of("");
+
+    @Option(names = "--origin", paramLabel = "ZONE", description = ORIGIN)
+    private @Nullable Name origin;
+
+    JsonNode sendFile(String call, @Nullable Object... query) throws IOException {
+      var _ = target.authorized();
+      boolean large = Files.size(file) > LARGE_FILE_BYTES;
+      step(large, "[1/3] reading " + file);
+      Zone zone = ZoneFiles.read(file, origin, text -> output.note("warning: " + text));
+      step(large, "[2/3] sending %,d names".formatted(zone.size()));
+      return upload(
+          out -> {
+            ZoneUpload.write(zone, out);
+            step(large, "[3/3] waiting for the island");
+          },
+          call,
+          Stream.concat(Stream.of("zone", zone.apex(), "format", "records"), Arrays.stream(query))
+              .toArray());
+    }
+
+    private void step(boolean shown, String text) {
+      if (shown) {
+        output.note(text);
+      }
+    }
+  }
+
+  @Command(name = "add", description = "Add a zone from a file.")
+  static final class Add extends FromFile {
+    @Option(
+        names = "--stale-after",
+        converter = Converters.Seconds.class,
+        paramLabel = "SECONDS",
+        description = BOUND)
+    private @Nullable Long bound;
+
+    @Option(
+        names = "--keep-serial",
+        description = "Take the file's serial, even if clients may have seen a later one.")
+    private boolean keepSerial;
+
+    @Override
+    JsonNode send() throws IOException {
+      return sendFile("zones/add", "stale_after_s", bound, "keep_serial", keepSerial);
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return "Added %s at serial %s, with %s names."
+              .formatted(
+                  result.path("zone").asString(), result.path("serial"), result.path("names"))
+          + (result.path("raised").asBoolean()
+              ? " That is above the file's, as clients may have seen this zone before."
+              : "");
+    }
+  }
+
+  @Command(name = "load", description = "Make a zone equal to an edited file, in one transaction.")
+  static final class Load extends FromFile {
+    @Option(names = "--dry-run", description = "Only show what would change.")
+    private boolean dryRun;
+
+    @Option(names = "--force", description = "Load a file whose serial is older than the zone's.")
+    private boolean force;
+
+    @Override
+    JsonNode send() throws IOException {
+      return sendFile("zones/load", "dry_run", dryRun, "force", force);
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      String zone = result.path("zone").asString();
+      return result.path("changed").asBoolean()
+          ? (dryRun ? "Would load " : "Loaded ") + zone + " as " + change(result.path("change"))
+          : zone
+              + " already equals the file, at serial "
+              + result.path("change").path("serial")
+              + ".";
+    }
+  }
+
+  @Command(name = "export", description = "Print a zone, at one serial, as a zone file.")
+  static final class Export implements Callable<Integer> {
+    @Mixin private final Target target = new Target();
+
+    @Parameters(paramLabel = "ZONE", description = "Any zone that the island holds whole.")
+    private String zone = "";
+
+    @Override
+    public Integer call() throws IOException {
+      String path = Order.path("/v1/admin/zones/export", "zone", zone);
+      try (InputStream in = target.authorized().download(path, Call.PATIENCE)) {
+        // Unlike System.out, this reports a full disk.
+        in.transferTo(new FileOutputStream(FileDescriptor.out));
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "set", description = "Set a zone's staleness bound.")
+  static final class SetBound extends Order {
+    @Parameters(paramLabel = "ZONE", description = "One of the island's own.")
+    private String zone = "";
+
+    @Option(
+        names = "--stale-after",
+        converter = Converters.Seconds.class,
+        required = true,
+        paramLabel = "SECONDS",
+        description = BOUND)
+    private long bound;
+
+    @Override
+    JsonNode send() throws IOException {
+      return post("zones/set", "zone", zone, "stale_after_s", bound);
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return "Copies of %s are stale after %s.".formatted(zone, Wording.span((double) bound));
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Remove a zone and its history, here and at every island.")
+  static final class Remove extends Order {
+    @Parameters(paramLabel = "ZONE", description = "One of the island's own.")
+    private String zone = "";
+
+    @Override
+    JsonNode send() throws IOException {
+      return post("zones/remove", "zone", zone);
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return "Removed %s, which was at serial %s.".formatted(zone, result.path("serial"));
+    }
+  }
+
+  @Command(
+      name = "rewind",
+      description =
+          "Show a zone that is held back for its serial, though clients may have seen a later one.")
+  static final class Rewind extends PatternOrder {
+    @Override
+    JsonNode send() throws IOException {
+      return choose("rewind");
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return "Clients may now see an older serial of: " + list(result.path("zones"));
+    }
+  }
+
+  @Command(name = "history", description = "Show what changed in a zone, oldest first.")
+  static final class History extends Order {
+    @Parameters(paramLabel = "ZONE", description = "A zone that is held whole.")
+    private String zone = "";
+
+    @Option(
+        names = "--after",
+        paramLabel = "SERIAL",
+        description = "Start here, in place of showing the latest.")
+    private @Nullable String after;
+
+    @Option(
+        names = "--limit",
+        paramLabel = "COUNT",
+        description = "How many transactions. Default: 10.")
+    private @Nullable Integer limit;
+
+    @Override
+    JsonNode send() throws IOException {
+      return get("history", "zone", zone, "after", after, "limit", limit);
+    }
+
+    @Override
+    String describe(JsonNode result) {
+      return result
+              .path("changes")
+              .valueStream()
+              .map(each -> change(each) + "\n")
+              .collect(Collectors.joining())
+          + "; %s is at serial %s; transactions kept: %s"
+              .formatted(
+                  result.path("zone").asString(), result.path("serial"), result.path("kept"));
+    }
+  }
+
+  private static String change(JsonNode change) {
+    StringBuilder text =
+        new StringBuilder(
+            "serial %s: %s deleted, %s added"
+                .formatted(change.path("serial"), change.path("deleted"), change.path("added")));
+    change.path("delete").forEach(record -> text.append("\n  - ").append(record.asString()));
+    change.path("add").forEach(record -> text.append("\n  + ").append(record.asString()));
+    int hidden =
+        change.path("deleted").asInt()
+            + change.path("added").asInt()
+            - change.path("delete").size()
+            - change.path("add").size();
+    return hidden == 0 ? text.toString() : text + "\n  and %,d more".formatted(hidden);
+  }
+}

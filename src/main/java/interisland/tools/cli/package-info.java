@@ -1,0 +1,2 @@
+/** The interisland command, with a class for each subcommand. */
+package interisland.tools.cli;

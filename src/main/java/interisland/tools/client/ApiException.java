@@ -1,0 +1,27 @@
+package interisland.tools.client;
+
+import java.io.IOException;
+import java.net.URI;
+import tools.jackson.databind.JsonNode;
+
+/** A server's reply that is an error. */
+public final class ApiException extends IOException {
+  private final int status;
+  private final transient JsonNode body;
+
+  ApiException(URI server, int status, JsonNode body) {
+    super(
+        "%s (HTTP %d from %s)"
+            .formatted(body.path("error").asString(body.toString()), status, server));
+    this.status = status;
+    this.body = body;
+  }
+
+  public int status() {
+    return status;
+  }
+
+  public JsonNode body() {
+    return body;
+  }
+}

@@ -1,0 +1,2 @@
+/** Calls an island's HTTP interface, failing over between its nodes. */
+package interisland.tools.client;

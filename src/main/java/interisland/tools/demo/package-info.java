@@ -1,0 +1,2 @@
+/** The story that the demo tells. */
+package interisland.tools.demo;

@@ -1,0 +1,106 @@
+package interisland.tools.lab;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.node.site.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One process of a lab, with its folder. It runs in a session of its own, so it outlives the
+ * command that started it. A recorded pid counts only while that process's command line names our
+ * config.
+ */
+record LabProcess(Spec spec, Path folder) {
+  static final String NODE = "node";
+  static final String EMULATOR = "emulator";
+
+  private static final int SHOWN_LOG_LINES = 25;
+
+  /**
+   * What {@code lab.json} records of it.
+   *
+   * @param command {@code node} or {@code emulator}
+   * @param cpus a list for taskset, or empty
+   * @param ready a URL that answers 200 once it is ready
+   * @param spare whether it is neither founded nor started until someone asks
+   */
+  record Spec(String name, String command, String cpus, String ready, boolean spare) {}
+
+  String name() {
+    return spec.name();
+  }
+
+  boolean isEmulator() {
+    return spec.command().equals(EMULATOR);
+  }
+
+  /** Whether it belongs running, which a spare does only once it has been started. */
+  boolean isWanted() {
+    return !spec.spare() || Files.exists(folder.resolve("pid"));
+  }
+
+  Path config() {
+    return folder.resolve(spec.command() + ".toml");
+  }
+
+  Path log() {
+    return folder.resolve(spec.command() + ".log");
+  }
+
+  /** Starts it. Each program in the chain replaces the last, so the pid is the JVM's. */
+  Process start(Path launcher) throws IOException {
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    if (!spec.cpus().isEmpty()) {
+      command.addAll(List.of("taskset", "--cpu-list", spec.cpus()));
+    }
+    command.addAll(List.of(launcher.toString(), spec.command(), config().toString()));
+    Process process =
+        new ProcessBuilder(command)
+            .directory(folder.toFile())
+            .redirectInput(Path.of("/dev/null").toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log().toFile()))
+            .start();
+    PrivateFiles.replace(folder.resolve("pid"), process.pid() + "\n");
+    return process;
+  }
+
+  /** The process, unless it has ended and let go of its ports and files. */
+  Optional<ProcessHandle> running() {
+    try {
+      long pid = Long.parseLong(Files.readString(folder.resolve("pid")).strip());
+      String command = new String(Files.readAllBytes(Path.of("/proc/" + pid + "/cmdline")), UTF_8);
+      boolean ours = command.isEmpty() ? isDying(pid) : command.endsWith("\0" + config() + "\0");
+      return ours ? ProcessHandle.of(pid) : Optional.empty();
+    } catch (IOException | UncheckedIOException gone) {
+      return Optional.empty();
+    }
+  }
+
+  /** A killed process loses its command line first, then its threads, and its sockets last. */
+  private static boolean isDying(long pid) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      return threads.count() > 1;
+    }
+  }
+
+  /** A message that ends with the last lines of the log. */
+  String explain(String what) throws IOException {
+    List<String> lines = new String(Files.readAllBytes(log()), UTF_8).lines().toList();
+    return "%s %s. The end of %s:\n  %s"
+        .formatted(
+            name(),
+            what,
+            log(),
+            String.join(
+                "\n  ", lines.subList(Math.max(0, lines.size() - SHOWN_LOG_LINES), lines.size())));
+  }
+}

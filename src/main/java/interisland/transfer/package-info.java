@@ -1,2 +1,0 @@
-/** The DNS requests that need a TSIG key: UPDATE, AXFR and IXFR. */
-package interisland.transfer;

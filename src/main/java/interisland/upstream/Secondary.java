@@ -1,7 +1,0 @@
-package interisland.upstream;
-
-import interisland.dns.ZonePattern;
-import java.util.List;
-
-/** An ordinary server that is sent NOTIFY when one of these zones changes. */
-public record Secondary(Server server, List<ZonePattern> zones) {}

@@ -1,8 +1,0 @@
-/**
- * Ordinary DNS servers beside an island: the primaries that it follows, and secondaries that follow
- * it.
- */
-@NullMarked
-package interisland.upstream;
-
-import org.jspecify.annotations.NullMarked;

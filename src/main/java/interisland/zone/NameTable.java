@@ -1,0 +1,163 @@
+package interisland.zone;
+
+import interisland.dns.Name;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One version of a zone's entries. Any thread may read it. Every access to a shard ends with a
+ * reachability fence, since the memory goes when the layout does.
+ */
+record NameTable(Name apex, ShardMap layout, long version) {
+  /** Copies the entry of a name within the zone, if it has one. */
+  boolean read(byte[] name, int from, int to, long hash, Node into) {
+    try {
+      int slot =
+          layout.shard(hash).find(hash, name, from, to - from - apex.length(), version, into);
+      return slot >= 0 && !into.has(Node.DELETED);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** Readies the node for {@link TableWriter#write}. It is empty if the name has no entry. */
+  void seek(byte[] name, int from, int to, long hash, Node into) {
+    try {
+      into.slot =
+          layout.shard(hash).find(hash, name, from, to - from - apex.length(), version, into);
+      if (into.slot < 0 || into.has(Node.DELETED)) {
+        into.clear();
+      }
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  boolean read(byte[] name, int from, int to, Node into) {
+    return read(name, from, to, Name.hash(name, from, to - from), into);
+  }
+
+  boolean read(Name name, Node into) {
+    return name.isWithin(apex) && read(name.wire(), 0, name.length(), name.hash(), into);
+  }
+
+  int touch(long hash, boolean deep) {
+    try {
+      return layout.shard(hash).touch(hash, deep);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** The index is read for every tag before any entry is, so that the cache misses overlap. */
+  int touch(int[] tags, int count) {
+    try {
+      int sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += layout.shard(lowestHash(tags[i])).touch(lowestHash(tags[i]), false);
+      }
+      for (int i = 0; i < count; i++) {
+        sum += layout.shard(lowestHash(tags[i])).touchNear(lowestHash(tags[i]));
+      }
+      return sum;
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** For the writer alone, on its latest version. */
+  void withTag(int tag, Namesakes into) {
+    try {
+      into.begin(apex, tag);
+      Shard shard = layout.shard(lowestHash(tag));
+      if (!shard.findNear(lowestHash(tag), version, into)) {
+        into.list(this, shard.tagIndex(apex, version).withTag(tag));
+      }
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** The order depends on the names alone, so it is the same on every node. */
+  Iterable<Name> names(Predicate<Node> wanted) {
+    return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
+  }
+
+  /** The memory that it takes. */
+  long bytes() {
+    return layout.shards().stream().mapToLong(Shard::capacity).sum();
+  }
+
+  void forEach(Consumer<Node> visitor) {
+    try {
+      layout.shards().forEach(shard -> shard.forEach(version, visitor));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** The entries, deleted ones too, that a shard has gained since a base that holds it. */
+  void forEachSince(LargeZoneFiles.Base base, Shard shard, Consumer<Node> visitor) {
+    try {
+      if (base.equals(shard.base)) {
+        shard.forEachBetween(base.version(), version, visitor);
+      }
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  /** A compact image of each shard, made as it is asked for. */
+  Stream<ShardImage> images() {
+    return layout.shards().stream().map(this::image);
+  }
+
+  /**
+   * A shard's block as a checkpoint holds it. It may lie in the scratch, which has its capacity.
+   */
+  ByteBuffer block(Shard shard, MemorySegment scratch) {
+    try {
+      int length = shard.save(scratch.address(), version);
+      return length > 0
+          ? scratch.asSlice(0, length).asByteBuffer()
+          : ByteBuffer.wrap(image(shard).pack(ShardImage.Room.SERVING, 0, false));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  ShardImage image(Shard shard) {
+    try {
+      return shard.image(apex, version);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
+  private Stream<Name> names(Shard shard, Predicate<Node> wanted) {
+    List<Name> names = new ArrayList<>();
+    try {
+      shard.forEach(
+          version,
+          node -> {
+            if (wanted.test(node)) {
+              names.add(node.name(apex));
+            }
+          });
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+    names.sort(NameTrie.HASH_ORDER);
+    return names.stream();
+  }
+
+  private static long lowestHash(int tag) {
+    return (long) tag << (Long.SIZE - Name.TAG_BITS);
+  }
+}

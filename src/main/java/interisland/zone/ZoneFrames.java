@@ -1,0 +1,183 @@
+package interisland.zone;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a file of zones. After a magic number and a version come frames, each a length, a
+ * CRC-32C of the frame's number and bytes, and the bytes.
+ */
+final class ZoneFrames {
+  private static final int MAGIC = 0x49495a4e; // "IIZN"
+
+  /** In version 2 a main file may name deltas, which a reader of 1 would pass over. */
+  static final int VERSION = 2;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private ZoneFrames() {}
+
+  private static int checksum(int frame, ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(new ByteWriter().u32(frame).toBytes());
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  /** A frame that lies in a mapped file. The mapping goes once no frame of it is reachable. */
+  record Mapped(MemorySegment bytes, int number, int checksum, Path file) {
+    /** Checks the frame, or a copy of it. */
+    void check(MemorySegment contents) {
+      if (ZoneFrames.checksum(number, contents.asByteBuffer()) != checksum) {
+        throw new MalformedException(file + " is damaged at frame " + number);
+      }
+    }
+  }
+
+  /** Maps a file of version 1, and checks its first frames. */
+  static List<Mapped> map(Path file, long count) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      MemorySegment all =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+      ByteBuffer start = all.asSlice(0, Long.BYTES).asByteBuffer();
+      if (start.getInt() != MAGIC || start.getInt() != 1) {
+        throw new MalformedException(file + " is not a zones file of version 1");
+      }
+      List<Mapped> frames = new ArrayList<>();
+      for (long at = Long.BYTES; frames.size() < count; ) {
+        ByteBuffer header = all.asSlice(at, Long.BYTES).asByteBuffer();
+        MemorySegment bytes = all.asSlice(at + Long.BYTES, header.getInt());
+        frames.add(new Mapped(bytes, frames.size(), header.getInt(), file));
+        frames.getLast().check(bytes);
+        at += Long.BYTES + bytes.byteSize();
+      }
+      return frames;
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedException(file + " ends early", e);
+    } catch (InternalError e) {
+      // How the JVM reports a page that the disk could not give.
+      throw new IOException("cannot read " + file, e);
+    }
+  }
+
+  static final class Writer implements AutoCloseable {
+    private final FileChannel channel;
+    private final Consumer<byte[]> contents;
+    private final Arena arena = Arena.ofConfined();
+    private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
+    private MemorySegment scratch = MemorySegment.NULL;
+    private int frame;
+
+    /** {@code contents} hears the checksum of each frame, with its length. */
+    Writer(FileChannel channel, int version, Consumer<byte[]> contents) {
+      this.contents = contents;
+      this.channel = channel;
+      buffer.putInt(MAGIC).putInt(version);
+    }
+
+    MemorySegment scratch(int bytes) {
+      if (scratch.byteSize() < bytes) {
+        scratch = arena.allocate(2L * bytes);
+      }
+      return scratch;
+    }
+
+    void write(byte[] bytes) throws IOException {
+      write(ByteBuffer.wrap(bytes));
+    }
+
+    void write(ByteBuffer bytes) throws IOException {
+      int checksum = checksum(frame++, bytes);
+      contents.accept(new ByteWriter().u32(checksum).u32(bytes.remaining()).toBytes());
+      if (buffer.remaining() < 2 * Integer.BYTES) {
+        flush();
+      }
+      buffer.putInt(bytes.remaining()).putInt(checksum);
+      if (bytes.remaining() <= buffer.remaining()) {
+        buffer.put(bytes);
+      } else {
+        flush();
+        writeFully(bytes);
+      }
+    }
+
+    void sync() throws IOException {
+      flush();
+      channel.force(true);
+    }
+
+    @Override
+    public void close() {
+      arena.close();
+    }
+
+    private void flush() throws IOException {
+      writeFully(buffer.flip());
+      buffer.clear();
+    }
+
+    private void writeFully(ByteBuffer bytes) throws IOException {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    }
+  }
+
+  static final class Reader {
+    final DataInputStream stream;
+    byte[] buffer = {};
+    final Path file;
+    private final long fileBytes;
+    private int frame;
+
+    Reader(InputStream in, Path file) throws IOException {
+      this.stream = new DataInputStream(new BufferedInputStream(in));
+      this.file = file;
+      this.fileBytes = Files.size(file);
+      if (stream.readInt() != MAGIC
+          || Integer.compareUnsigned(stream.readInt() - 1, VERSION) >= 0) {
+        throw new MalformedException(file + " is not a zones file of a version up to " + VERSION);
+      }
+    }
+
+    ByteReader next() throws IOException {
+      return new ByteReader(nextBytes());
+    }
+
+    byte[] nextBytes() throws IOException {
+      int length = fill();
+      return Arrays.copyOf(buffer, length);
+    }
+
+    /** Reads a frame into the buffer, and returns its length. */
+    int fill() throws IOException {
+      int length = stream.readInt();
+      int expected = stream.readInt();
+      if (length >= 0 && length <= fileBytes) {
+        buffer = length > buffer.length ? new byte[length] : buffer;
+        stream.readFully(buffer, 0, length);
+        if (checksum(frame, ByteBuffer.wrap(buffer, 0, length)) == expected) {
+          frame++;
+          return length;
+        }
+      }
+      throw new MalformedException(file + " is damaged at frame " + frame);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package interisland.zone.delta;
+
+import java.util.List;
+
+/**
+ * Packs the scripts of many transactions, of any number of zones, for the link. Any thread may
+ * call.
+ */
+public final class DeltaCodec {
+  /** A transaction whose script was written when it was committed. */
+  public interface Scripted {
+    byte[] script();
+  }
+
+  private DeltaCodec() {}
+
+  public static byte[] encode(List<? extends Scripted> steps) {
+    Columns columns = new Columns();
+    steps.forEach(step -> columns.append(step.script()));
+    return columns.pack();
+  }
+
+  public static ScriptReader open(byte[] encoded) {
+    return new ScriptReader(Columns.unpack(encoded));
+  }
+
+  /** Reads one script as history keeps it. */
+  public static ScriptReader open(Scripted step) {
+    Columns columns = new Columns();
+    columns.append(step.script());
+    return new ScriptReader(columns.fields());
+  }
+}

@@ -1,0 +1,2 @@
+/** Zones and their changes, encoded for a slow link. */
+package interisland.zone.delta;

@@ -1,0 +1,158 @@
+package interisland.zone.file;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Rdata;
+import interisland.dns.Rr;
+import interisland.dns.Strays;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Type;
+
+/**
+ * Builds zones from RFC 1035 text. The apex is the owner of the SOA. Any thread may call. A fault
+ * is refused as {@code file:line: cause}.
+ */
+public final class ZoneFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneFiles.class);
+
+  private ZoneFiles() {}
+
+  public static Zone read(Path file) {
+    return read(file, null);
+  }
+
+  /** The origin is for a file that names none, as is usual where a server's config does. */
+  public static Zone read(Path file, @Nullable Name origin) {
+    return read(file, origin, LOG::warn);
+  }
+
+  /** As above, and tells the caller, not the log, what is left out. */
+  public static Zone read(Path file, @Nullable Name origin, Consumer<String> warnings) {
+    Zone zone = build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings);
+    if (origin != null && !zone.apex().equals(origin)) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, file + ": holds the zone " + zone.apex() + ", not " + origin);
+    }
+    return zone;
+  }
+
+  /**
+   * Reads text that came from no file, and so may not use $INCLUDE. The label names it in faults.
+   */
+  public static Zone parse(String text, String label) {
+    return parse(text.getBytes(StandardCharsets.UTF_8), label);
+  }
+
+  /** As above, with the same result as for a file of these bytes. */
+  public static Zone parse(byte[] text, String label) {
+    return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn);
+  }
+
+  /** A file itself, or a folder's {@code *.zone} files in order, hidden ones aside. */
+  public static List<Path> list(Path fileOrFolder) {
+    if (!Files.isDirectory(fileOrFolder)) {
+      return List.of(fileOrFolder);
+    }
+    try (Stream<Path> files = Files.list(fileOrFolder)) {
+      return files.filter(ZoneFiles::isZoneFile).sorted().toList();
+    } catch (IOException e) {
+      throw new Refusal(Refusal.Reason.INVALID, fileOrFolder + ": cannot be listed: " + e);
+    }
+  }
+
+  /** Reads files and folders, and refuses two files of one zone. */
+  public static List<Zone> readAll(List<Path> filesOrFolders) {
+    return readAll(filesOrFolders, LOG::warn);
+  }
+
+  public static List<Zone> readAll(List<Path> filesOrFolders, Consumer<String> warnings) {
+    Map<Name, Path> sources = new HashMap<>();
+    List<Zone> zones = new ArrayList<>();
+    for (Path path : filesOrFolders) {
+      for (Path file : list(path)) {
+        Zone zone = read(file, null, warnings);
+        Path earlier = sources.put(zone.apex(), file);
+        if (earlier != null) {
+          throw new Refusal(
+              Refusal.Reason.INVALID,
+              file + ": the zone " + zone.apex() + " is also in " + earlier);
+        }
+        zones.add(zone);
+      }
+    }
+    return zones;
+  }
+
+  private static boolean isZoneFile(Path file) {
+    String name = String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+    return name.endsWith(".zone") && !name.startsWith(".") && !Files.isDirectory(file);
+  }
+
+  private static Zone build(
+      String label, Consumer<ZoneReader.Sink> reading, Consumer<String> warnings) {
+    Collector collector = new Collector();
+    reading.accept(collector);
+    ZoneBuilder builder = collector.builder;
+    if (builder == null) {
+      throw new Refusal(Refusal.Reason.INVALID, label + ": there is no SOA record");
+    }
+    collector.strays.warning().ifPresent(warnings);
+    try {
+      return builder.finish();
+    } catch (Refusal refusal) {
+      // The builder keeps no places, so read again for the bad record, or its name's last.
+      AtomicReference<String> place = new AtomicReference<>(label);
+      AtomicBoolean exact = new AtomicBoolean();
+      reading.accept(
+          (record, file, line) -> {
+            if (record.owner().equals(builder.faultyOwner()) && !exact.get()) {
+              place.set(file + ":" + line);
+              String fault = Rdata.fault(record.type(), record.data());
+              exact.set(fault != null && refusal.getMessage().endsWith(fault));
+            }
+          });
+      throw new Refusal(refusal.reason(), place.get() + ": " + refusal.getMessage());
+    }
+  }
+
+  /** Holds records back until an SOA names the apex. */
+  private static final class Collector implements ZoneReader.Sink {
+    private final List<Runnable> early = new ArrayList<>();
+    private Name apex = Name.ROOT;
+    final Strays strays = new Strays();
+    @Nullable ZoneBuilder builder;
+
+    @Override
+    public void accept(Rr record, String file, int line) {
+      if (builder == null && record.type() == Type.SOA) {
+        apex = record.owner();
+        builder = ZoneBuilder.admitting(apex);
+        early.forEach(Runnable::run);
+      }
+      if (builder == null) {
+        early.add(() -> accept(record, file, line));
+      } else if (record.owner().isWithin(apex)) {
+        builder.add(record);
+      } else {
+        strays.add(file + ":" + line, record, apex);
+      }
+    }
+  }
+}

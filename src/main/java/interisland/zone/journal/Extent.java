@@ -1,0 +1,35 @@
+package interisland.zone.journal;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+
+/** What is kept of one zone's history. Bytes count from its start. */
+final class Extent {
+  long oldest;
+  long oldestBytes;
+
+  /** As stored, it may be behind the last {@link Header}'s, but is 0 only if there is none. */
+  long bytes;
+
+  /** Whether every serial has been one more than the last. */
+  boolean regular = true;
+
+  /** How many pieces of the next transaction there are. */
+  int staged;
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().varint(oldest).varint(oldestBytes).varint(bytes);
+    return out.u8(regular ? 1 : 0).varint(staged).toBytes();
+  }
+
+  static Extent decode(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    Extent extent = new Extent();
+    extent.oldest = in.varint();
+    extent.oldestBytes = in.varint();
+    extent.bytes = in.varint();
+    extent.regular = in.u8() == 1;
+    extent.staged = in.remaining() == 0 ? 0 : in.count(Integer.MAX_VALUE);
+    return extent;
+  }
+}

@@ -1,0 +1,381 @@
+package interisland.zone.journal;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each zone's transactions, in the replicated store. They are kept in blocks, keyed by their last
+ * sequence, and each block has a small header apart, so that a search reads no transactions. A
+ * large transaction has a block to itself, and its pieces are kept one by one.
+ */
+final class History {
+  /** A block is closed before it passes this size, so finding a head replays little. */
+  static final int BLOCK_BYTES = 64 << 10;
+
+  /** What stays of a released history: this much, or about the zone's size if that is more. */
+  private static final long RECENT_BYTES = 16 << 20;
+
+  private static final long RECENT_BYTES_A_NAME = 64;
+  private static final int MAX_BLOCKS_A_RELEASE = 2048;
+
+  private static final int EXTENTS = 0;
+  private static final int HEADERS = 1;
+  private static final int BLOCKS = 2;
+  private static final int PIECES = 3;
+
+  /** These only guide a sender, so it does no harm that an earlier version wrote none. */
+  private static final int SURCHARGES = 4;
+
+  /** Transactions that follow a head. */
+  record Stretch(Head before, List<Step> steps) {}
+
+  /**
+   * A block to be stored.
+   *
+   * @param regular whether each serial is one more than the last
+   * @param bytes the size of its steps and their pieces
+   * @param steps each {@link Step#stored}, after its length
+   */
+  record Block(
+      Head before,
+      Rr soaBefore,
+      long last,
+      int serialAfter,
+      boolean regular,
+      int pieces,
+      long bytes,
+      byte[] steps) {}
+
+  record Piece(long sequence, int index, byte[] stored) {}
+
+  private final Store store;
+  private final Function<Name, Zone> zones;
+
+  /** Those that have been read, so that a commit reads nothing and writes one key. */
+  private final Map<Name, Extent> extents = new HashMap<>();
+
+  /** The function gives the zone at the end of its history. */
+  History(Store store, Function<Name, Zone> zones) {
+    this.store = store;
+    this.zones = zones;
+  }
+
+  void reload() {
+    extents.clear();
+  }
+
+  void start(Name apex, long sequence) {
+    remove(apex);
+    Extent extent = new Extent();
+    extent.oldest = sequence;
+    save(apex, extent);
+  }
+
+  void remove(Name apex) {
+    extents.remove(apex);
+    byte[] key = key(EXTENTS, apex).toBytes();
+    byte[] stored = store.get(key);
+    if (stored != null) {
+      Extent extent = Extent.decode(stored);
+      if (extent.bytes > 0 || extent.staged > 0) {
+        store.deletePrefix(key(SURCHARGES, apex).toBytes());
+        store.deletePrefix(key(PIECES, apex).toBytes());
+        store.deletePrefix(key(HEADERS, apex).toBytes());
+        store.deletePrefix(key(BLOCKS, apex).toBytes());
+      }
+      store.delete(key);
+    }
+  }
+
+  /**
+   * Adds a draft's work to the history that ends at this sequence. Staged pieces that are not the
+   * draft's own are dropped.
+   */
+  void append(Name apex, long sequence, Steps steps) {
+    Extent extent = extent(apex);
+    deletePieces(apex, sequence + 1, steps.storedPieces(), extent.staged);
+    for (Piece piece : steps.takePieces()) {
+      store.put(pieceKey(apex, piece.sequence(), piece.index()), piece.stored());
+    }
+    steps
+        .surcharges()
+        .forEach(
+            (heavy, bytes) ->
+                store.put(key(SURCHARGES, apex, heavy), new ByteWriter().varint(bytes).toBytes()));
+    boolean changed = extent.staged != steps.openPieces();
+    extent.staged = steps.openPieces();
+    for (Block block : steps.blocks()) {
+      boolean small = block.steps().length <= Header.MAX_STEPS_BYTES;
+      if (!small) {
+        store.put(key(BLOCKS, apex, block.last()), block.steps());
+      }
+      Header header =
+          new Header(
+              block.before(),
+              block.last(),
+              extent.bytes,
+              extent.bytes + block.bytes(),
+              block.serialAfter(),
+              block.soaBefore(),
+              block.pieces(),
+              small ? block.steps() : new byte[0]);
+      store.put(key(HEADERS, apex, block.last()), header.encode());
+      changed |= extent.bytes == 0 || (extent.regular && !block.regular());
+      extent.bytes = header.bytesAfter();
+      extent.regular &= block.regular();
+    }
+    if (changed) {
+      save(apex, extent);
+    }
+  }
+
+  int staged(Name apex) {
+    return extent(apex).staged;
+  }
+
+  @Nullable Step piece(Name apex, long sequence, int index) {
+    byte[] stored = store.get(pieceKey(apex, sequence, index));
+    return stored == null ? null : new Step(sequence, Rr.read(Step.atDelta(stored)), stored, 0);
+  }
+
+  /** The steps with the edits of the block that ends at a sequence. Pieces are read one by one. */
+  Stream<Step> steps(Name apex, long last) {
+    Header header = header(apex, last);
+    return header.pieces() == 0
+        ? steps(apex, header).stream()
+        : IntStream.range(0, header.pieces())
+            .mapToObj(index -> requireNonNull(piece(apex, last, index)));
+  }
+
+  long oldest(Name apex) {
+    return extent(apex).oldest;
+  }
+
+  List<Step> after(Name apex, long sequence, int maxBytes) {
+    List<Step> result = new ArrayList<>();
+    if (sequence < oldest(apex)) {
+      return result;
+    }
+    long[] room = {maxBytes};
+    Map<Long, Long> surcharges = surcharges(apex, sequence, maxBytes);
+    headers(
+        apex,
+        sequence,
+        header -> {
+          if (!result.isEmpty()
+              && (header.pieces() > 0
+                  || header.bytesAfter() - header.bytesBefore() > Math.max(room[0], BLOCK_BYTES))) {
+            return false;
+          }
+          for (Step step : steps(apex, header)) {
+            if (step.sequence() > sequence) {
+              Step weighed = step.heavier(surcharges.getOrDefault(step.sequence(), 0L));
+              room[0] -= weighed.weight();
+              if (room[0] < 0 && !result.isEmpty()) {
+                return false;
+              }
+              result.add(weighed);
+            }
+          }
+          return room[0] > 0 && header.pieces() == 0;
+        });
+    return result;
+  }
+
+  /**
+   * The part of a block that leads from its first head up to a sequence, which must be followed by
+   * more.
+   */
+  Stretch upTo(Name apex, long sequence) {
+    Header header = following(apex, sequence);
+    if (header == null || header.before().sequence() > sequence) {
+      throw new IllegalArgumentException(
+          "sequence " + sequence + " of " + apex + " is not in its history");
+    }
+    return new Stretch(header.before(), prefix(apex, header, sequence));
+  }
+
+  long bytesAfter(Name apex, long sequence) {
+    Header header = following(apex, sequence);
+    if (header == null) {
+      return 0;
+    }
+    return extent(apex).bytes
+        - header.bytesBefore()
+        - prefix(apex, header, sequence).stream().mapToLong(step -> step.stored().length).sum();
+  }
+
+  OptionalLong sequenceOf(Name apex, int serial, long headSequence, int headSerial) {
+    Extent extent = extent(apex);
+    if (extent.regular || serial == headSerial) {
+      long sequence = headSequence - Integer.toUnsignedLong(headSerial - serial);
+      return sequence >= extent.oldest ? OptionalLong.of(sequence) : OptionalLong.empty();
+    }
+    long[] found = {-1};
+    headers(
+        apex,
+        extent.oldest,
+        header -> {
+          int first = Serials.of(header.soaBefore());
+          if (Integer.compareUnsigned(serial - first, header.serialAfter() - first) < 0) {
+            for (Step step : steps(apex, header)) {
+              if (Serials.of(step.soaBefore()) == serial) {
+                found[0] = step.sequence() - 1;
+              }
+            }
+          }
+          return true;
+        });
+    return found[0] < 0 ? OptionalLong.empty() : OptionalLong.of(found[0]);
+  }
+
+  void release(Name apex, long sequence) {
+    Extent extent = extent(apex);
+    long kept = extent.bytes - extent.oldestBytes;
+    if (kept <= RECENT_BYTES || sequence <= extent.oldest) {
+      return;
+    }
+    long keepFrom =
+        extent.bytes - Math.max(RECENT_BYTES, zones.apply(apex).size() * RECENT_BYTES_A_NAME);
+    if (keepFrom <= extent.oldestBytes) {
+      return;
+    }
+    List<Header> gone = new ArrayList<>();
+    headers(
+        apex,
+        extent.oldest,
+        header ->
+            header.last() <= sequence
+                && header.bytesAfter() <= keepFrom
+                && gone.add(header)
+                && gone.size() < MAX_BLOCKS_A_RELEASE);
+    for (Header header : gone) {
+      store.delete(key(HEADERS, apex, header.last()));
+      if (header.steps().length == 0) {
+        store.delete(key(BLOCKS, apex, header.last()));
+      }
+      deletePieces(apex, header.last(), 0, header.pieces());
+    }
+    if (!gone.isEmpty()) {
+      if (!surcharges(apex, extent.oldest, 0).isEmpty()) {
+        store.deleteRange(
+            key(SURCHARGES, apex, 0), key(SURCHARGES, apex, gone.getLast().last() + 1));
+      }
+      extent.oldest = gone.getLast().last();
+      extent.oldestBytes = gone.getLast().bytesAfter();
+      save(apex, extent);
+    }
+  }
+
+  /** Those after a sequence, until they pass this sum. */
+  private Map<Long, Long> surcharges(Name apex, long sequence, long sum) {
+    Map<Long, Long> found = new HashMap<>();
+    long[] room = {sum};
+    store.scan(
+        key(SURCHARGES, apex, sequence + 1),
+        Store.after(key(SURCHARGES, apex).toBytes()),
+        (key, value) -> {
+          long bytes = new ByteReader(value).varint();
+          found.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), bytes);
+          room[0] -= bytes;
+          return room[0] >= 0;
+        });
+    return found;
+  }
+
+  private List<Step> prefix(Name apex, Header header, long sequence) {
+    int count = (int) Math.max(0, sequence - header.before().sequence());
+    return count == 0 ? List.of() : steps(apex, header).subList(0, count);
+  }
+
+  private @Nullable Header following(Name apex, long sequence) {
+    List<Header> first = new ArrayList<>();
+    headers(apex, sequence, header -> !first.add(header));
+    return first.isEmpty() ? null : first.getFirst();
+  }
+
+  /** Visits the headers of the blocks that go past a sequence. */
+  private void headers(Name apex, long sequence, Predicate<Header> visitor) {
+    store.scan(
+        key(HEADERS, apex, sequence + 1),
+        Store.after(key(HEADERS, apex).toBytes()),
+        (key, value) -> visitor.test(Header.decode(value)));
+  }
+
+  private List<Step> steps(Name apex, Header header) {
+    ByteReader in =
+        new ByteReader(
+            header.steps().length > 0
+                ? header.steps()
+                : requireNonNull(store.get(key(BLOCKS, apex, header.last()))));
+    List<Step> steps = new ArrayList<>();
+    Rr soa = header.soaBefore();
+    for (long sequence = header.before().sequence() + 1; in.remaining() > 0; sequence++) {
+      steps.add(new Step(sequence, soa, in.sized(), header.pieces()));
+      soa = steps.getLast().soa();
+    }
+    return steps;
+  }
+
+  private Extent extent(Name apex) {
+    return extents.computeIfAbsent(apex, this::load);
+  }
+
+  private Extent load(Name apex) {
+    byte[] stored = store.get(key(EXTENTS, apex).toBytes());
+    if (stored == null) {
+      throw new IllegalArgumentException(apex + " has no history");
+    }
+    Extent extent = Extent.decode(stored);
+    if (extent.bytes > 0) {
+      extent.bytes = header(apex, zones.apply(apex).head().sequence()).bytesAfter();
+    }
+    return extent;
+  }
+
+  private void save(Name apex, Extent extent) {
+    store.put(key(EXTENTS, apex).toBytes(), extent.encode());
+  }
+
+  private Header header(Name apex, long last) {
+    return Header.decode(requireNonNull(store.get(key(HEADERS, apex, last))));
+  }
+
+  private void deletePieces(Name apex, long sequence, int from, int to) {
+    for (int index = from; index < to; index++) {
+      store.delete(pieceKey(apex, sequence, index));
+    }
+  }
+
+  private static byte[] pieceKey(Name apex, long sequence, int index) {
+    return key(PIECES, apex).u64(sequence).u32(index).toBytes();
+  }
+
+  private static ByteWriter key(int table, Name apex) {
+    return Keyspace.LEDGER.key(table).raw(apex.wire());
+  }
+
+  private static byte[] key(int table, Name apex, long sequence) {
+    return key(table, apex).u64(sequence).toBytes();
+  }
+}

@@ -1,0 +1,53 @@
+package interisland.zone.lookup;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Zone;
+import java.util.List;
+
+/**
+ * The result of a lookup.
+ *
+ * @param records the answer, aliases first; none for a miss
+ * @param authority the SOA of a negative answer, or the NS set of a referral
+ * @param zones each zone that the answer was read from, in the order of the chain
+ * @param chain the name asked for, then each name that an alias led to
+ */
+public record Answer(
+    Status status, List<Rr> records, List<Rr> authority, List<Source> zones, List<Name> chain) {
+  /** How a chain ended. */
+  public enum Status {
+    /** With records, or with an alias that is not followed further. */
+    OK,
+    NODATA,
+    NXDOMAIN,
+    /** At a delegation to other servers. */
+    REFERRAL,
+    /** At a DNAME whose result would be longer than a name may be. */
+    TOO_LONG,
+    /** At a name from a recursive resolver, which was not asked for this type or gave no reply. */
+    UNKNOWN_TYPE,
+    /** At a name that must be fetched from its origin. */
+    MISS,
+    /** At once: the name is in no island's zones. */
+    REFUSED
+  }
+
+  /** A zone that was read. */
+  public record Source(Zone zone, int serial, boolean stale, long ageMs) {}
+
+  /** The name at which the chain ended: for a miss, the one that is not held. */
+  public Name last() {
+    return chain.getLast();
+  }
+
+  /** Whether the chain ended in a zone that an island other than this one could confirm. */
+  public boolean endsAbroad(String island) {
+    String origin = zones.getLast().zone().info().origin();
+    return !origin.equals(island) && !origin.equals(LocalZones.ORIGIN);
+  }
+
+  public boolean stale() {
+    return zones.stream().anyMatch(Source::stale);
+  }
+}

@@ -1,0 +1,124 @@
+package interisland.zone.lookup;
+
+import interisland.dns.Name;
+import interisland.zone.Node;
+import interisland.zone.Records;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** One name of a chain, and the records that it adds to the reply. */
+final class ChainStep {
+  private static final int NOTHING = -1;
+
+  final byte[] name = new byte[Name.MAX_BYTES];
+  final Node node = new Node();
+  int length;
+  long hash;
+
+  /** The zone that was read for the name, if one was. */
+  @Nullable Zone zone;
+
+  /** Where the selected records start within the node's bytes. */
+  int from;
+
+  /**
+   * Their type, or ANY for all. Their end is found only as they are given, as a set may be huge.
+   */
+  private int selected = NOTHING;
+
+  /** Whether the selection is a DNAME that implies a CNAME from this name to the next. */
+  boolean redirects;
+
+  /** Whether the selection is a DNAME that an earlier link has already given. */
+  boolean repeats;
+
+  /** Starts on the name that has been written to {@link #name}. */
+  void start(int nameLength, long nameHash) {
+    length = nameLength;
+    hash = nameHash;
+    from = 0;
+    selected = NOTHING;
+    redirects = false;
+    repeats = false;
+  }
+
+  /** Selects the set of a type, or for ANY the first set, and says whether there is one. */
+  boolean select(int type) {
+    byte[] bytes = node.bytes();
+    int end = node.recordsTo();
+    int at = node.recordsFrom();
+    int wanted = type == Type.ANY && at < end ? Records.type(bytes, at) : type;
+    while (at < end && Records.type(bytes, at) < wanted) {
+      at = Records.next(bytes, at);
+    }
+    from = at;
+    selected = at < end && Records.type(bytes, at) == wanted ? wanted : NOTHING;
+    return selected != NOTHING;
+  }
+
+  /** Whether the verdict speaks only for other types. It leaves nothing selected. */
+  boolean isSilentOn(int type) {
+    boolean silent =
+        select(Verdict.KNOWN_TYPES)
+            && !Verdict.lists(
+                node.bytes(), from + Records.HEADER_BYTES, Records.next(node.bytes(), from), type);
+    selected = NOTHING;
+    return silent;
+  }
+
+  boolean selectAll() {
+    from = node.recordsFrom();
+    selected = Type.ANY;
+    return from < node.recordsTo();
+  }
+
+  void emit(RecordSink sink, int maxTtl) {
+    byte[] bytes = node.bytes();
+    for (int at = from; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
+      sink.accept(
+          name,
+          node.ownerOffset(),
+          length,
+          Records.type(bytes, at),
+          Math.min(Records.ttl(bytes, at), maxTtl),
+          bytes,
+          at + Records.HEADER_BYTES,
+          Records.next(bytes, at));
+    }
+  }
+
+  private boolean isSelected(int at) {
+    return selected != NOTHING
+        && at < node.recordsTo()
+        && (selected == Type.ANY || Records.type(node.bytes(), at) == selected);
+  }
+
+  /** Makes the next link's name from this one's first bytes and the selected record's target. */
+  boolean lead(ChainStep next, int keptBytes) {
+    int targetLength = Records.dataLength(node.bytes(), from);
+    int total = keptBytes + targetLength;
+    if (total > Name.MAX_BYTES) {
+      return false;
+    }
+    System.arraycopy(name, 0, next.name, 0, keptBytes);
+    System.arraycopy(node.bytes(), from + Records.HEADER_BYTES, next.name, keptBytes, targetLength);
+    next.start(total, Name.hash(next.name, 0, total));
+    return true;
+  }
+
+  boolean hasNameOf(ChainStep other) {
+    return hash == other.hash && Arrays.equals(name, 0, length, other.name, 0, other.length);
+  }
+
+  boolean hasOwnerOf(ChainStep other) {
+    return Arrays.equals(
+        name, node.ownerOffset(), length, other.name, other.node.ownerOffset(), other.length);
+  }
+
+  Name toName() {
+    return Name.fromWire(name);
+  }
+}

@@ -1,0 +1,38 @@
+package interisland.zone.lookup;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host cannot follow a referral, so a name below a delegation is asked of a recursive resolver,
+ * if the island that delegated it has one for the root. Any thread may call.
+ */
+public final class Delegations {
+  /** The server in the SOA of a zone that a recursive resolver fills. */
+  public static final Name RESOLVER_SERVER = Name.of("interisland.invalid.");
+
+  private Delegations() {}
+
+  /** The zone that resolves a name in place of this one, if this one delegates it. */
+  public static @Nullable Zone resolving(Zones zones, Zone zone, Name name) {
+    Zone root = resolverOf(zones, zone, name);
+    Verdict verdict = root == null ? null : zone.verdict(name);
+    return verdict != null && verdict.kind() == Verdict.Kind.DELEGATED ? root : null;
+  }
+
+  /** A root zone that has had no reply yet may be a resolver's. */
+  static @Nullable Zone resolverOf(Zones zones, Zone zone, Name name) {
+    Zone root = zone.apex().isRoot() ? null : zones.get(Name.ROOT);
+    if (root == null
+        || !root.info().origin().equals(zone.info().origin())
+        || LocalZones.covers(Name.ROOT, name)) {
+      return null;
+    }
+    Rr soa = root.soa();
+    return soa == null || Name.fromWire(soa.data(), 0).equals(RESOLVER_SERVER) ? root : null;
+  }
+}

@@ -1,0 +1,121 @@
+package interisland.zone.lookup;
+
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Claim;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneTables;
+import interisland.zone.Zones;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * The names that mean something only on one site (RFC 6303, 6761, 6762, 7686, 7793, 8375, 9462,
+ * 9476 and 9665). Each island answers them itself, unless some island has them by name. Any thread
+ * may call.
+ */
+public final class LocalZones {
+  /** The origin of these zones, which is no island's name. */
+  static final String ORIGIN = "";
+
+  /** A suffix or a zone with one of these names does not take the local names below it. */
+  public static final List<Name> CATCH_ALLS =
+      Stream.of(".", "arpa.", "in-addr.arpa.", "ip6.arpa.").map(Name::of).toList();
+
+  private static final int LONGEST_CATCH_ALL = Name.of("in-addr.arpa.").length();
+  private static final int TTL_S = 300;
+  private static final Name LOCALHOST = Name.of("localhost.");
+  private static final String LOOPBACK_6 = "1" + ".0".repeat(31);
+
+  /** Built when first needed, as most islands have no catch-all. */
+  private static final class Built {
+    static final Zones ZONES = build();
+  }
+
+  private LocalZones() {}
+
+  /** Whether the name is local, where a zone or suffix with this name is the nearest above it. */
+  public static boolean covers(Name above, Name name) {
+    return isCatchAll(above) && Built.ZONES.enclosing(name) != null;
+  }
+
+  /** The local zone that answers for a name in place of the zone, if any, that encloses it. */
+  static @Nullable Zone inPlaceOf(@Nullable Zone zone, Zones zones, byte[] name, int length) {
+    Claim claim = zone == null ? zones.claim(name, 0, length) : null;
+    boolean caught =
+        zone == null
+            ? claim != null && isCatchAll(claim.suffix())
+            : !zone.whole() && isCatchAll(zone.apex());
+    return caught ? Built.ZONES.enclosing(name, 0, length) : null;
+  }
+
+  private static boolean isCatchAll(Name name) {
+    return name.length() <= LONGEST_CATCH_ALL && CATCH_ALLS.contains(name);
+  }
+
+  private static Stream<String> apexes() {
+    Stream<String> forward =
+        Stream.of(
+            "localhost localdomain local wpad onion alt internal invalid test home.arpa resolver.arpa service.arpa"
+                .split(" ", -1));
+    Stream<String> four =
+        Stream.of(
+                Stream.of("0", "10", "127", "254.169", "168.192", "255.255.255.255"),
+                Stream.of("2.0.192", "100.51.198", "113.0.203"),
+                IntStream.rangeClosed(16, 31).mapToObj(second -> second + ".172"),
+                IntStream.rangeClosed(64, 127).mapToObj(second -> second + ".100"))
+            .flatMap(some -> some.map(labels -> labels + ".in-addr.arpa"));
+    Stream<String> six =
+        Stream.of(
+                "0" + ".0".repeat(31),
+                LOOPBACK_6,
+                "d.f",
+                "8.e.f",
+                "9.e.f",
+                "a.e.f",
+                "b.e.f",
+                "8.b.d.0.1.0.0.2")
+            .map(labels -> labels + ".ip6.arpa");
+    return Stream.of(forward, four, six).flatMap(some -> some);
+  }
+
+  static Rr soa(Name apex, int ttl) {
+    ByteWriter data = new ByteWriter().raw(LOCALHOST.wire()).raw(Name.of("nobody.invalid.").wire());
+    data.u32(1).u32(3600).u32(1200).u32(604_800).u32(ttl);
+    return new Rr(apex, Type.SOA, ttl, data.toBytes());
+  }
+
+  private static Zones build() {
+    byte[] four = InetAddress.ofLiteral("127.0.0.1").getAddress();
+    byte[] six = InetAddress.ofLiteral("::1").getAddress();
+    Name below = Name.of("*.localhost.");
+    List<Rr> loopback =
+        List.of(
+            new Rr(LOCALHOST, Type.A, TTL_S, four),
+            new Rr(LOCALHOST, Type.AAAA, TTL_S, six),
+            new Rr(below, Type.A, TTL_S, four),
+            new Rr(below, Type.AAAA, TTL_S, six),
+            new Rr(Name.of("1.0.0.127.in-addr.arpa."), Type.PTR, TTL_S, LOCALHOST.wire()),
+            new Rr(Name.of(LOOPBACK_6 + ".ip6.arpa."), Type.PTR, TTL_S, LOCALHOST.wire()));
+    ZoneTables tables = new ZoneTables();
+    for (Name apex : apexes().map(Name::of).toList()) {
+      ZoneBuilder builder = new ZoneBuilder(apex);
+      builder.add(soa(apex, TTL_S));
+      builder.add(new Rr(apex, Type.NS, TTL_S, LOCALHOST.wire()));
+      loopback.stream().filter(record -> record.owner().isWithin(apex)).forEach(builder::add);
+      tables.install(
+          builder.finish(),
+          new ZoneInfo(ORIGIN, Long.MAX_VALUE, Zones.ALWAYS, false),
+          new Head(0, 0, new byte[0], new byte[0]));
+    }
+    return tables.snapshot();
+  }
+}

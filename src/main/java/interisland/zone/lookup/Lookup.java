@@ -1,0 +1,65 @@
+package interisland.zone.lookup;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+
+/** Looks a name up for a caller that wants records and not a DNS message. Any thread may call. */
+public final class Lookup {
+  private Lookup() {}
+
+  /** Follows aliases through every zone. ANY gives every set. */
+  public static Answer answer(Zones zones, Name name, int type, long now) {
+    return answer(zones, name, type, now, _ -> {}, _ -> {});
+  }
+
+  /**
+   * The same, for a client.
+   *
+   * @param used takes the hash of each name that is found in a partial replica
+   * @param sized takes each record's size before it is copied, and may refuse by throwing
+   */
+  public static Answer answer(
+      Zones zones, Name name, int type, long now, LongConsumer used, IntConsumer sized) {
+    return answer(new Walk(used, false), zones, name, type, now, sized);
+  }
+
+  /** The answer that every member of an island in this format finds, as a command needs. */
+  public static Answer inFormat(int format, Zones zones, Name name, int type, long now) {
+    return answer(new Walk(_ -> {}, format == 1), zones, name, type, now, _ -> {});
+  }
+
+  private static Answer answer(
+      Walk walk, Zones zones, Name name, int type, long now, IntConsumer sized) {
+    walk.ask(name.wire(), name.length(), name.hash());
+    Answer.Status status = walk.run(zones, type, true, true, now);
+    List<Rr> records = new ArrayList<>();
+    List<Rr> authority = new ArrayList<>();
+    if (status != Answer.Status.MISS) {
+      walk.answers(into(records, sized));
+      walk.authority(into(authority, sized));
+    }
+    List<Answer.Source> sources = new ArrayList<>();
+    for (Zone zone : walk.zonesRead()) {
+      int serial = Serials.of(Walk.soa(zone));
+      sources.add(
+          new Answer.Source(zone, serial, zones.isStale(zone, now), zones.ageMs(zone, now)));
+    }
+    return new Answer(status, records, authority, sources, walk.chain());
+  }
+
+  private static RecordSink into(List<Rr> records, IntConsumer sized) {
+    return (owner, ownerFrom, ownerTo, type, ttl, data, from, to) -> {
+      sized.accept(ownerTo - ownerFrom + to - from);
+      records.add(
+          new Rr(Name.fromWire(owner, ownerFrom), type, ttl, Arrays.copyOfRange(data, from, to)));
+    };
+  }
+}

@@ -1,0 +1,125 @@
+package interisland.zone.lookup;
+
+import static interisland.base.health.Refusal.invalid;
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Admission;
+import interisland.zone.Head;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneRules;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.xbill.DNS.Type;
+
+/**
+ * Names that this island answers in its own way, whatever any zone says. They are held below {@link
+ * #APEX} in a partial zone of no origin, so they have a serial and never leave the island.
+ */
+public final class Overrides {
+  public static final Name APEX = Name.of("override.invalid.");
+  public static final int MAX_NAMES = 10_000;
+  public static final int MAX_RECORDS = 100;
+  private static final int TTL_S = 60;
+  private static final Set<Integer> STRUCTURAL = Set.of(Type.SOA, Type.NS, Type.DS, Type.DNAME);
+
+  private Overrides() {}
+
+  /** Refuses records that could not stand in for a name's. */
+  public static void check(Name name, List<Rr> records) {
+    if (name.isRoot() || name.isWildcard() || !fits(name.length())) {
+      throw invalid(name + " cannot be overridden: give one name, of at most 238 bytes");
+    }
+    if (records.size() > MAX_RECORDS) {
+      throw invalid("an override has at most " + MAX_RECORDS + " records");
+    }
+    for (Rr record : records) {
+      if (!record.owner().equals(name) || STRUCTURAL.contains(record.type())) {
+        throw invalid("an override has records of its own name, and no SOA, NS, DS or DNAME");
+      }
+      Admission.check(Name.ROOT, record);
+    }
+    var _ = ZoneRules.check(Name.ROOT, name, records.stream().distinct().sorted().toList());
+  }
+
+  /**
+   * Replaces a name's records, or with none ends its override. Returns whether that is a change.
+   */
+  public static boolean set(ZoneEditor editor, Name name, List<Rr> records, long now) {
+    Name key = Name.fromWire(key(name.wire(), name.length(), new byte[Name.MAX_BYTES]), 0);
+    List<Rr> kept = records.stream().map(record -> at(key, record)).distinct().sorted().toList();
+    Zone zone = editor.snapshot().get(APEX);
+    Verdict before = zone == null ? null : zone.verdict(key);
+    if (before == null ? kept.isEmpty() : before.records().equals(kept)) {
+      return false;
+    }
+    if (zone == null) {
+      ZoneInfo info = new ZoneInfo(LocalZones.ORIGIN, Long.MAX_VALUE, Zones.ALWAYS, false);
+      editor.installPartial(APEX, info, new Head(0, 0, new byte[0], new byte[0]));
+    } else if (before == null && zone.size() >= MAX_NAMES) {
+      throw invalid("an island has at most " + MAX_NAMES + " overrides");
+    }
+    editor.hold(
+        APEX, key, kept.isEmpty() ? null : new Verdict(Verdict.Kind.EXISTS, kept, List.of()));
+    advance(editor, now);
+    return true;
+  }
+
+  /** Raises the serial, to the time in seconds if that is higher, so a restore never lowers it. */
+  public static void advance(ZoneEditor editor, long now) {
+    Zone zone = editor.snapshot().get(APEX);
+    if (zone != null) {
+      long sequence = Math.max(zone.head().sequence() + 1, now / 1000);
+      Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), (int) sequence);
+      editor.advance(APEX, soa, new Head(0, sequence, new byte[0], new byte[0]));
+    }
+  }
+
+  /** Every overriding record, sorted. */
+  public static List<Rr> all(Zones zones) {
+    Zone zone = zones.get(APEX);
+    List<Rr> records = new ArrayList<>();
+    for (Name key : zone == null ? List.<Name>of() : zone.names()) {
+      ByteWriter wire = new ByteWriter().raw(key.wire(), 0, key.length() - APEX.length()).u8(0);
+      Name name = Name.fromWire(wire.toBytes());
+      requireNonNull(requireNonNull(zone).verdict(key))
+          .records()
+          .forEach(each -> records.add(at(name, each)));
+    }
+    return records.stream().sorted().toList();
+  }
+
+  /**
+   * Whether the zone of overrides has the link's name. If so, its records are in the link's node.
+   */
+  static boolean find(Zone zone, ChainStep link, byte[] scratch) {
+    if (zone.size() == 0 || link.length == 1 || !fits(link.length)) {
+      return false;
+    }
+    int length = link.length - 1 + APEX.length();
+    byte[] key = key(link.name, link.length, scratch);
+    return zone.find(key, length, Name.hash(key, 0, length), link.node) != null;
+  }
+
+  private static boolean fits(int length) {
+    return length - 1 + APEX.length() <= Name.MAX_BYTES;
+  }
+
+  private static byte[] key(byte[] name, int length, byte[] into) {
+    System.arraycopy(name, 0, into, 0, length - 1);
+    System.arraycopy(APEX.wire(), 0, into, length - 1, APEX.length());
+    return into;
+  }
+
+  private static Rr at(Name owner, Rr record) {
+    return new Rr(owner, record.type(), record.ttl(), record.data());
+  }
+}

@@ -1,0 +1,29 @@
+package interisland.zone.lookup;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+
+/** Takes records whose parts lie in arrays that will be used again. */
+interface RecordSink {
+  /** The owner is a lower-case wire name. */
+  void accept(
+      byte[] owner, int ownerFrom, int ownerTo, int type, int ttl, byte[] data, int from, int to);
+
+  /** Whether it would drop any more. */
+  default boolean isFull() {
+    return false;
+  }
+
+  default void accept(Rr record, int ttl) {
+    Name owner = record.owner();
+    accept(
+        owner.wire(),
+        0,
+        owner.length(),
+        record.type(),
+        ttl,
+        record.data(),
+        0,
+        record.data().length);
+  }
+}

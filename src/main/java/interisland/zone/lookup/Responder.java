@@ -1,0 +1,229 @@
+package interisland.zone.lookup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer.Status;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.ExtendedErrorCodeOption;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
+/**
+ * Turns queries into replies. One thread uses it. A reply is in {@link #bytes} until the next one
+ * is made, and an ordinary one allocates nothing.
+ */
+public final class Responder {
+  /** What came of a query. All but a miss have a reply. */
+  public enum Outcome {
+    ANSWERED,
+    /** Answered from a zone that is past its staleness bound. */
+    STALE,
+    /** A name of the chain is not held: reply with {@link #pending} or {@link #fail}. */
+    MISS,
+    /** The name is in no island's zones. */
+    REFUSED,
+    /** The query is malformed or asks for what is not supported. */
+    ERROR
+  }
+
+  /** Keeps a reply with the longest name and a text within 512 bytes. */
+  static final int MAX_TEXT_BYTES = 220;
+
+  private static final byte[] OUTSIDE = text("the name is in no island's zones");
+  private static final byte[] DELEGATED = text("delegated to servers that no island can ask");
+  private static final byte[] TOO_LARGE = text("the answer is larger than a DNS message");
+
+  private final Walk walk;
+  private final ResponseWriter out;
+  private long staleSeconds = -1;
+  private byte[] staleText = {};
+
+  /** Keeps the compiler from dropping the reads of {@link #warm}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
+
+  public Responder() {
+    this(_ -> {});
+  }
+
+  /** Reports the hash of each name that is found in a partial replica. */
+  public Responder(LongConsumer used) {
+    walk = new Walk(used, false);
+    out = new ResponseWriter(walk.questionName());
+  }
+
+  /** Fetches the memory that a batch of parsed queries will read, with the waits overlapping. */
+  public void warm(Zones zones, Query[] batch, int count) {
+    if (count < 2) {
+      return;
+    }
+    // Loads overlap only if few instructions lie between them, so find the zones first.
+    @Nullable Zone[] owners = new Zone[count];
+    for (int i = 0; i < count; i++) {
+      owners[i] = zones.enclosing(batch[i].name, 0, batch[i].nameLength);
+    }
+    for (int pass = 0; pass < 2; pass++) {
+      int sum = 0;
+      for (int i = 0; i < count; i++) {
+        Zone zone = owners[i];
+        sum += zone == null ? 0 : zone.touch(batch[i].hash, pass == 1);
+      }
+      touched += sum;
+    }
+  }
+
+  public Outcome respond(Zones zones, Query query, long now) {
+    if (query.fault != Rcode.NOERROR) {
+      empty(query, 0, query.fault, 0, null);
+      return Outcome.ERROR;
+    }
+    walk.ask(query.name, query.nameLength, query.hash);
+    try {
+      Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);
+      if (status == Status.MISS) {
+        return Outcome.MISS;
+      }
+      if (status == Status.REFUSED) {
+        empty(query, 0, Rcode.REFUSED, ExtendedErrorCodeOption.NOT_AUTHORITATIVE, OUTSIDE);
+        return Outcome.REFUSED;
+      }
+      if (status == Status.UNKNOWN_TYPE) {
+        fail(
+            query,
+            Rcode.SERVFAIL,
+            ExtendedErrorCodeOption.NOT_SUPPORTED,
+            "this type was not fetched for this outside name");
+        return Outcome.ERROR;
+      }
+      return reply(query, status);
+    } finally {
+      walk.release();
+    }
+  }
+
+  /** The name that is not held, after a miss. */
+  public Name missing() {
+    return walk.last().toName();
+  }
+
+  /** Makes the reply to a miss. */
+  public void pending(Query query, String ticket, Expectation expected) {
+    fail(
+        query,
+        Rcode.SERVFAIL,
+        ExtendedErrorCodeOption.NO_REACHABLE_AUTHORITY,
+        "pending ticket=" + ticket + " expected=" + expected.text());
+  }
+
+  /**
+   * Makes a reply without records, with the reason as an Extended DNS Error. Without EDNS, a
+   * SERVFAIL gives it in a TXT record.
+   */
+  public void fail(Query query, int rcode, int extendedError, String reason) {
+    int flags = rcode == Rcode.SERVFAIL ? available(query) : 0;
+    empty(query, flags, rcode, extendedError, text(reason));
+  }
+
+  public byte[] bytes() {
+    return out.bytes();
+  }
+
+  public int length() {
+    return out.length();
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(out.bytes(), out.length());
+  }
+
+  private Outcome reply(Query query, Status status) {
+    int flags = available(query) | (walk.isAuthoritative() ? ResponseWriter.AA : 0);
+    int rcode =
+        switch (status) {
+          case NXDOMAIN -> Rcode.NXDOMAIN;
+          case TOO_LONG -> Rcode.YXDOMAIN;
+          // A stub would take a referral for a denial.
+          case REFERRAL -> (query.flags & Query.RD) == 0 ? Rcode.NOERROR : Rcode.SERVFAIL;
+          default -> Rcode.NOERROR;
+        };
+    if (!write(query, flags, rcode, true)
+        && !(status == Status.REFERRAL && write(query, flags, rcode, false))) {
+      if (query.tcp) {
+        empty(query, available(query), Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, TOO_LARGE);
+        return Outcome.ERROR;
+      }
+      empty(query, flags | ResponseWriter.TC, rcode, 0, null);
+    }
+    return walk.isStale() ? Outcome.STALE : Outcome.ANSWERED;
+  }
+
+  private boolean write(Query query, int flags, int rcode, boolean optionalGlue) {
+    out.start(query, flags, rcode);
+    walk.answers(out);
+    out.endSection();
+    walk.authority(out);
+    out.endSection();
+    walk.glue(out, optionalGlue);
+    walk.versions(out);
+    // Of all replies to a DS query, only one without EDNS has systemd-resolved stop validating.
+    if (query.edns && !(query.dnssecOk && query.type == Type.DS && walk.isNegative())) {
+      out.opt(query, rcode);
+      if (query.wantsVersion) {
+        out.zoneVersion(Walk.soa(walk.zonesRead().getFirst()));
+      }
+      if (walk.isStale()) {
+        out.extendedError(
+            rcode == Rcode.NXDOMAIN
+                ? ExtendedErrorCodeOption.STALE_NXDOMAIN_ANSWER
+                : ExtendedErrorCodeOption.STALE_ANSWER,
+            staleText());
+      }
+      if (rcode == Rcode.SERVFAIL) {
+        out.extendedError(ExtendedErrorCodeOption.NOT_SUPPORTED, DELEGATED);
+      }
+    } else if (walk.isStale()) {
+      out.note(staleText());
+    }
+    return out.finish(query);
+  }
+
+  private void empty(Query query, int flags, int rcode, int extendedError, byte @Nullable [] text) {
+    out.start(query, flags, rcode);
+    out.endSection();
+    out.endSection();
+    if (query.edns) {
+      out.opt(query, rcode);
+      if (text != null) {
+        out.extendedError(extendedError, text);
+      }
+    } else if (text != null && rcode == Rcode.SERVFAIL && query.nameLength > 0) {
+      out.note(text);
+    }
+    out.finish(query);
+  }
+
+  /** A blackout makes every answer stale, so the text is made only when the age changes. */
+  private byte[] staleText() {
+    long seconds = walk.staleAgeMs() / 1000;
+    if (seconds != staleSeconds) {
+      staleSeconds = seconds;
+      staleText = text("stale age=" + seconds + "s");
+    }
+    return staleText;
+  }
+
+  /** The gateway completes chains and fetches names, which is what a host means by recursion. */
+  private static int available(Query query) {
+    return (query.flags & Query.RD) == 0 ? 0 : ResponseWriter.RA;
+  }
+
+  private static byte[] text(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Arrays.copyOf(bytes, Math.min(bytes.length, MAX_TEXT_BYTES));
+  }
+}

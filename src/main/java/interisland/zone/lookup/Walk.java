@@ -1,0 +1,337 @@
+package interisland.zone.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Wire;
+import interisland.zone.Claim;
+import interisland.zone.Records;
+import interisland.zone.Verdict.Kind;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * The lookup itself, for every interface: follows a chain through one snapshot of the zones, and
+ * then gives the sections of the reply. One thread uses it, again and again.
+ */
+final class Walk {
+  /** A longer chain ends with its last alias, from which a resolver may go on. */
+  static final int MAX_ALIASES = 32;
+
+  static final int STALE_TTL = 30;
+
+  private final LongConsumer used;
+  private final boolean inFormat1;
+  private final ChainStep first = new ChainStep();
+  private final List<Zone> zonesRead = new ArrayList<>();
+  private final byte[] scratch = new byte[Name.MAX_BYTES];
+  private ChainStep[] links = {first};
+  private int count;
+  private Status status = Status.REFUSED;
+
+  /** The zone whose SOA ends the answer section, if one does. */
+  private @Nullable Zone answeredSoa;
+
+  private long staleAgeMs;
+
+  /** Commands of format 1 must find what older members do, who know no local zones. */
+  Walk(LongConsumer used, boolean inFormat1) {
+    this.inFormat1 = inFormat1;
+    this.used = used;
+  }
+
+  /** The array from which the question's name is given to a sink. */
+  byte[] questionName() {
+    return first.name;
+  }
+
+  void ask(byte[] name, int length, long hash) {
+    System.arraycopy(name, 0, first.name, 0, length);
+    first.start(length, hash);
+  }
+
+  /**
+   * Looks up the name last asked. Call {@link #release} when done with the result.
+   *
+   * @param acrossZones whether an alias is followed out of the first zone
+   * @param everySet whether ANY gives all of a name's sets, not one
+   */
+  Status run(Zones zones, int type, boolean acrossZones, boolean everySet, long now) {
+    count = 1;
+    staleAgeMs = -1;
+    Zone overrides = zones.get(Overrides.APEX);
+    Status ended = null;
+    while (ended == null) {
+      ChainStep link = last();
+      boolean overridden = overrides != null && Overrides.find(overrides, link, scratch);
+      Zone zone = overridden ? overrides : zoneFor(zones, link, type);
+      if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
+        ended = Status.OK;
+      } else if (overridden) {
+        note(requireNonNull(zone), link);
+        ended = select(link, type, everySet);
+      } else if (zone != null && zone.equals(overrides)) {
+        ended = count == 1 ? Status.REFUSED : Status.OK;
+      } else if (zone != null) {
+        ended = read(zone, link, type, everySet);
+        if (ended == Status.REFERRAL && acrossZones && !inFormat1) {
+          ended = resolveBelowCut(zones, zone, link, type, everySet);
+        }
+      } else if (isUnlisted(zones, link)) {
+        ended = Status.MISS;
+      } else {
+        ended = count == 1 ? Status.REFUSED : Status.OK;
+      }
+    }
+    for (int i = 0; i < zonesRead.size(); i++) {
+      if (zones.isStale(zonesRead.get(i), now)) {
+        staleAgeMs = Math.max(staleAgeMs, zones.ageMs(zonesRead.get(i), now));
+      }
+    }
+    status = ended;
+    return ended;
+  }
+
+  /** Lets go of the zones, so that an idle thread keeps no old version in memory. */
+  void release() {
+    for (int i = 0; i < count; i++) {
+      links[i].zone = null;
+    }
+    zonesRead.clear();
+    answeredSoa = null;
+  }
+
+  boolean isStale() {
+    return staleAgeMs >= 0;
+  }
+
+  /** The age of the oldest stale zone that was read. */
+  long staleAgeMs() {
+    return staleAgeMs;
+  }
+
+  /** False if the name asked for is itself delegated away. */
+  boolean isAuthoritative() {
+    return status != Status.REFERRAL || count > 1;
+  }
+
+  List<Zone> zonesRead() {
+    return zonesRead;
+  }
+
+  ChainStep last() {
+    return links[count - 1];
+  }
+
+  List<Name> chain() {
+    return Arrays.stream(links, 0, count).map(ChainStep::toName).toList();
+  }
+
+  void answers(RecordSink sink) {
+    for (int i = 0; i < (status == Status.REFERRAL ? count - 1 : count); i++) {
+      ChainStep link = links[i];
+      if (!link.repeats) {
+        link.emit(sink, maxTtl());
+      }
+      if (link.redirects) {
+        ChainStep next = links[i + 1];
+        int ttl = Math.min(Records.ttl(link.node.bytes(), link.from), maxTtl());
+        sink.accept(link.name, 0, link.length, Type.CNAME, ttl, next.name, 0, next.length);
+      }
+    }
+    if (answeredSoa != null) {
+      emit(soa(answeredSoa), sink);
+    }
+  }
+
+  void authority(RecordSink sink) {
+    if (status == Status.REFERRAL) {
+      last().emit(sink, maxTtl());
+    } else if (isNegative()) {
+      Rr soa = soa(requireNonNull(last().zone));
+      int minimum = Wire.u32(soa.data(), soa.data().length - Integer.BYTES);
+      int ttl = Math.min(soa.ttl(), maxTtl());
+      sink.accept(soa, Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl);
+    }
+  }
+
+  /** Gives the SOA of each zone read that no other section holds. */
+  void versions(RecordSink sink) {
+    Zone stated = isNegative() ? last().zone : answeredSoa;
+    for (int i = 0; i < zonesRead.size(); i++) {
+      if (!zonesRead.get(i).equals(stated)) {
+        emit(soa(zonesRead.get(i)), sink);
+      }
+    }
+  }
+
+  /**
+   * Gives the addresses of a referral's servers.
+   *
+   * @param optional whether to include those outside the delegated name (RFC 9471)
+   */
+  void glue(RecordSink sink, boolean optional) {
+    if (status == Status.REFERRAL) {
+      ChainStep link = last();
+      Name cut = Name.fromWire(link.name, link.node.ownerOffset());
+      for (Rr address : requireNonNull(requireNonNull(link.zone).verdict(link.toName())).glue()) {
+        if (optional || address.owner().isWithin(cut)) {
+          emit(address, sink);
+        }
+      }
+    }
+  }
+
+  static Rr soa(Zone zone) {
+    return requireNonNull(zone.soa());
+  }
+
+  private void emit(Rr record, RecordSink sink) {
+    sink.accept(record, Math.min(record.ttl(), maxTtl()));
+  }
+
+  boolean isNegative() {
+    return status == Status.NODATA || status == Status.NXDOMAIN;
+  }
+
+  private int maxTtl() {
+    return isStale() ? STALE_TTL : Integer.MAX_VALUE;
+  }
+
+  /**
+   * A DS set belongs to the parent's side of a cut, so the child answers only if there is no cut.
+   */
+  private @Nullable Zone zoneFor(Zones zones, ChainStep link, int type) {
+    Zone zone = zones.enclosing(link.name, 0, link.length);
+    Zone local = inFormat1 ? null : LocalZones.inPlaceOf(zone, zones, link.name, link.length);
+    if (local != null) {
+      return local;
+    }
+    if (type == Type.DS && zone != null && zone.apex().length() == link.length && link.length > 1) {
+      Zone parent = zones.enclosing(link.name, link.name[0] + 1, link.length);
+      if (parent != null) {
+        Kind kind = find(parent, link);
+        return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0)
+            ? parent
+            : zone;
+      }
+    }
+    return zone;
+  }
+
+  /** Whether another island may have a zone for the name that we have not heard of. */
+  private static boolean isUnlisted(Zones zones, ChainStep link) {
+    Claim claim = zones.claim(link.name, 0, link.length);
+    return claim != null && !claim.listed() && zones.confirmedAt(claim.island()) != Zones.ALWAYS;
+  }
+
+  /** Null if the zone cannot answer for the name yet. */
+  private @Nullable Kind find(Zone zone, ChainStep link) {
+    if (zone.info().withheld() || zone.soa() == null) {
+      return null;
+    }
+    Kind kind = zone.find(link.name, link.length, link.hash, link.node);
+    if (kind != null && !zone.whole()) {
+      used.accept(link.hash);
+    }
+    return kind;
+  }
+
+  /** Reads one name. Returns null if the chain goes on. */
+  private @Nullable Status read(Zone zone, ChainStep link, int type, boolean everySet) {
+    Kind kind = find(zone, link);
+    if (kind == null) {
+      return Status.MISS;
+    }
+    note(zone, link);
+    return switch (kind) {
+      case EXISTS -> readRecords(zone, link, type, everySet);
+      case ABSENT -> Status.NXDOMAIN;
+      case DELEGATED -> readCut(link, type);
+      case REDIRECTED -> redirect(link, type);
+    };
+  }
+
+  private void note(Zone zone, ChainStep link) {
+    link.zone = zone;
+    if (!zonesRead.contains(zone)) {
+      zonesRead.add(zone);
+    }
+  }
+
+  /** A resolver that does not know the delegating zone denies every name, so that is no answer. */
+  private @Nullable Status resolveBelowCut(
+      Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
+    Zone resolver = Delegations.resolverOf(zones, zone, link.toName());
+    if (resolver == null) {
+      return Status.REFERRAL;
+    }
+    Kind kind = find(resolver, link);
+    return read(kind == null || kind == Kind.EXISTS ? resolver : zone, link, type, everySet);
+  }
+
+  private @Nullable Status readRecords(Zone zone, ChainStep link, int type, boolean everySet) {
+    boolean atApex = link.length == zone.apex().length();
+    if (!zone.whole() && !(atApex && type == Type.SOA) && link.isSilentOn(type)) {
+      return Status.UNKNOWN_TYPE;
+    }
+    if ((type == Type.SOA || type == Type.ANY) && atApex) {
+      answeredSoa = zone;
+      if (type == Type.ANY && everySet) {
+        link.selectAll();
+      }
+      return Status.OK;
+    }
+    return select(link, type, everySet);
+  }
+
+  private @Nullable Status select(ChainStep link, int type, boolean everySet) {
+    if ((type == Type.ANY && everySet) ? link.selectAll() : link.select(type)) {
+      return Status.OK;
+    }
+    return link.select(Type.CNAME) ? follow(link, 0) : Status.NODATA;
+  }
+
+  private static Status readCut(ChainStep link, int type) {
+    if (type == Type.DS && link.node.ownerOffset() == 0) {
+      return link.select(Type.DS) ? Status.OK : Status.NODATA;
+    }
+    link.select(Type.NS);
+    return Status.REFERRAL;
+  }
+
+  private @Nullable Status redirect(ChainStep link, int type) {
+    link.select(Type.DNAME);
+    for (int i = 0; i < count - 1; i++) {
+      link.repeats |= links[i].redirects && link.hasOwnerOf(links[i]);
+    }
+    Status ended = follow(link, link.node.ownerOffset());
+    link.redirects = ended != Status.TOO_LONG;
+    return link.redirects && (type == Type.CNAME || type == Type.ANY) ? Status.OK : ended;
+  }
+
+  private @Nullable Status follow(ChainStep link, int keptBytes) {
+    if (count == links.length) {
+      links = Arrays.copyOf(links, count + 1);
+      links[count] = new ChainStep();
+    }
+    ChainStep next = links[count];
+    if (!link.lead(next, keptBytes)) {
+      return Status.TOO_LONG;
+    }
+    boolean loops = false;
+    for (int i = 0; i < count; i++) {
+      loops |= next.hasNameOf(links[i]);
+    }
+    count++;
+    return loops || count > MAX_ALIASES ? Status.OK : null;
+  }
+}

@@ -1,0 +1,2 @@
+/** The one lookup function, and its results as DNS messages and as records. */
+package interisland.zone.lookup;

@@ -1,2 +1,0 @@
-/** Reads records from RFC 1035 text: zone files, folders of them, and single records. */
-package interisland.zonefile;

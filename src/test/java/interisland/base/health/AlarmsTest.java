@@ -1,0 +1,23 @@
+package interisland.base.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class AlarmsTest {
+  @Test
+  void anEventClearsTenMinutesAfterItsLastReportAndAConditionStays() {
+    Alarms alarms = new Alarms();
+    alarms.raise("disk-full", "a", "no room");
+    for (int second = 0; second < 1199; second++) {
+      if (second == 0 || second == 599) {
+        alarms.report("peer-protocol", "a", "unreadable");
+      }
+      assertThat(alarms.active()).hasSize(2);
+      alarms.secondPassed();
+    }
+    assertThat(alarms.active())
+        .singleElement()
+        .satisfies(alarm -> assertThat(alarm.cause()).startsWith("no room. Free space"));
+  }
+}

@@ -1,0 +1,251 @@
+package interisland.base.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data folder in memory, for one thread. It can lose power, be copied, damaged and filled; an
+ * empty disk is a new one.
+ */
+public final class MemoryDisk implements Disk {
+  /** Names the store that a folder stands for, so that moving or deleting the folder works. */
+  private static final String MARKER = "CURRENT";
+
+  private final Path root =
+      Folders.create(
+          Jimfs.newFileSystem(Configuration.unix().toBuilder().setBlockSize(256).build())
+              .getPath("/data"));
+  private final Map<String, MemoryStore> stores = new TreeMap<>();
+  private final Set<Object> syncedFiles = new HashSet<>();
+  private int copies;
+  private long freeBytes = 1L << 40;
+
+  /**
+   * Loses some unsynced writes of each store, and the contents of a checkpoint's unsynced files.
+   */
+  public void crash(RandomGenerator random) {
+    stores.values().forEach(store -> store.crash(random));
+    for (Path file : files("checkpoints")) {
+      if (!syncedFiles.contains(key(file))) {
+        write(file, new byte[0]);
+      }
+    }
+  }
+
+  /** The folder as {@code cp -a} would copy it now: its files have other identities. */
+  public MemoryDisk copy() {
+    MemoryDisk copy = snapshot();
+    copy.copies++;
+    return copy;
+  }
+
+  /**
+   * The folder as a snapshot of the block device would keep it: its files keep their identities.
+   */
+  public MemoryDisk snapshot() {
+    MemoryDisk copy = new MemoryDisk();
+    copy.copies = copies;
+    Folders.copy(root, copy.root);
+    copy.files("").forEach(copy::sync);
+    stores.forEach(
+        (name, store) -> {
+          MemoryStore twin = new MemoryStore();
+          store.scan(
+              new byte[0],
+              new byte[] {-1, -1},
+              (key, value) -> {
+                twin.put(key, value);
+                return true;
+              });
+          twin.sync();
+          copy.stores.put(name, twin);
+        });
+    return copy;
+  }
+
+  /** Deletes one file of the log or of a checkpoint, or changes a byte in it. */
+  public void damage(RandomGenerator random) {
+    List<Path> files = Stream.concat(files("log").stream(), files("checkpoints").stream()).toList();
+    if (files.isEmpty()) {
+      return;
+    }
+    Path file = files.get(random.nextInt(files.size()));
+    byte[] bytes = read(file);
+    if (bytes.length == 0 || random.nextInt(4) == 0) {
+      Folders.delete(file);
+    } else {
+      bytes[random.nextInt(bytes.length)] ^= 0x40;
+      write(file, bytes);
+    }
+  }
+
+  /** At zero, every write to a store and every sync fails. */
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
+  }
+
+  @Override
+  public Path root() {
+    return root;
+  }
+
+  @Override
+  public Store open(Path folder) {
+    needRoom();
+    Path marker = Folders.create(folder).resolve(MARKER);
+    if (!Files.exists(marker)) {
+      String name = "store " + stores.size();
+      stores.put(name, new MemoryStore());
+      write(marker, name.getBytes(UTF_8));
+    }
+    MemoryStore store = stores.get(new String(read(marker), UTF_8));
+    if (store == null) {
+      throw new UncheckedIOException(new IOException(folder + " is corrupt"));
+    }
+    return new Handle(store);
+  }
+
+  @Override
+  public Store openCopy(@Nullable Path saved, Path working) {
+    needRoom();
+    return new Handle(saved == null ? new MemoryStore() : MemoryStore.load(saved));
+  }
+
+  @Override
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  @Override
+  public void sync(Path path) {
+    needRoom();
+    syncedFiles.add(key(path));
+  }
+
+  @Override
+  public void overwrite(Path file, long position, byte[] bytes) {
+    needRoom();
+    Disk.super.overwrite(file, position, bytes);
+  }
+
+  @Override
+  public String identity(Path file) {
+    return "copy " + copies;
+  }
+
+  private void needRoom() {
+    if (freeBytes == 0) {
+      throw new UncheckedIOException(new IOException("No space left on device"));
+    }
+  }
+
+  private List<Path> files(String folder) {
+    try (Stream<Path> all =
+        Files.exists(root.resolve(folder)) ? Files.walk(root.resolve(folder)) : Stream.empty()) {
+      return all.filter(Files::isRegularFile).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Object key(Path file) {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] read(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void write(Path file, byte[] bytes) {
+    try {
+      Files.write(file, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Handle implements Store {
+    private final MemoryStore store;
+    private boolean closed;
+
+    Handle(MemoryStore store) {
+      this.store = store;
+    }
+
+    @Override
+    public byte[] get(byte[] key) {
+      return readable().get(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+      readable().scan(from, to, visitor);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      writable().put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      writable().delete(key);
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      writable().deleteRange(from, to);
+    }
+
+    @Override
+    public void sync() {
+      writable().sync();
+    }
+
+    @Override
+    public void saveTo(Path folder) {
+      writable().saveTo(folder);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private MemoryStore readable() {
+      if (closed) {
+        throw new UncheckedIOException(new IOException("the store is closed"));
+      }
+      return store;
+    }
+
+    private MemoryStore writable() {
+      needRoom();
+      return readable();
+    }
+  }
+}

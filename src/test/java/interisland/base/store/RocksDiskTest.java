@@ -1,0 +1,152 @@
+package interisland.base.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.codec.ByteWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDiskTest {
+  private static final byte[] END = {-1, -1, -1};
+
+  @TempDir Path folder;
+  private RocksDisk disk;
+
+  @BeforeEach
+  void open() {
+    disk = new RocksDisk(folder);
+  }
+
+  @AfterEach
+  void close() {
+    disk.close();
+  }
+
+  @Test
+  void behavesAsTheStoreInMemoryDoesAndKeepsWhatWasSynced() {
+    MemoryStore model = new MemoryStore();
+    try (Store store = disk.open(folder.resolve("store"))) {
+      change(1, 5000, 20, store, model);
+      store.sync();
+    }
+    try (Store store = disk.open(folder.resolve("store"))) {
+      assertThat(contents(store)).isEqualTo(contents(model));
+      for (int key = 0; key < 1 << 12; key++) {
+        byte[] bytes = new ByteWriter().u16(key).toBytes();
+        assertThat(store.get(bytes)).isEqualTo(model.get(bytes));
+      }
+    }
+  }
+
+  @Test
+  void everyReadSeesTheLastWriteWhetherItIsPendingRecentOrOld() {
+    RandomGenerator random = new SplittableRandom(1);
+    MemoryStore model = new MemoryStore();
+    try (Store store = disk.openCopy(null, folder.resolve("working"))) {
+      for (int step = 0; step < 30_000; step++) {
+        byte[] key = awkwardKey(random);
+        int choice = random.nextInt(1000);
+        byte[] value = new byte[choice == 0 ? 300_000 : choice < 20 ? 3000 : random.nextInt(4)];
+        random.nextBytes(value);
+        for (Store each : List.of(store, model)) {
+          if (choice < 600) {
+            each.put(key, value);
+          } else if (choice < 960) {
+            each.delete(key);
+          } else if (choice < 962) {
+            each.deleteRange(key, END);
+          } else if (step % 10_000 < 5000) {
+            each.scan(key, END, (_, _) -> false);
+          }
+        }
+        assertThat(store.get(key)).isEqualTo(model.get(key));
+        byte[] other = awkwardKey(random);
+        assertThat(store.probe(other)).isEqualTo(model.get(other));
+      }
+      assertThat(contents(store)).isEqualTo(contents(model));
+    }
+  }
+
+  /** Of two tables. Many differ only in their length, or only after their 16th byte. */
+  private static byte[] awkwardKey(RandomGenerator random) {
+    byte[] key = new byte[random.nextInt(2, 21)];
+    key[1] = (byte) random.nextInt(2);
+    if (key.length > 2) {
+      key[random.nextInt(2, key.length)] = (byte) (random.nextInt(3) * 127);
+    }
+    return key;
+  }
+
+  @Test
+  void aSaveHoldsTheMomentItBeganWhateverIsWrittenWhileItRuns() {
+    MemoryStore model = new MemoryStore();
+    Path saved = null;
+    for (int round = 0; round < 3; round++) {
+      try (Store store = disk.openCopy(saved, folder.resolve("working"))) {
+        assertThat(contents(store)).isEqualTo(contents(model));
+        change(round, 3000, 8000, store, model);
+        saved = folder.resolve("saved-" + round);
+        Runnable save = store.beginSave(saved);
+        change(-round, 3000, 8000, store, new MemoryStore());
+        save.run();
+      }
+    }
+    assertThat(Folders.list(saved))
+        .map(Path::toString)
+        .anyMatch(file -> file.endsWith(".sst"))
+        .anyMatch(file -> file.endsWith(".blob"));
+  }
+
+  @Test
+  void aClosedStoreRefusesReaders() {
+    Store store = disk.openCopy(null, folder.resolve("working"));
+    store.close();
+    assertThatThrownBy(() -> store.get(END)).isInstanceOf(UncheckedIOException.class);
+    assertThat(folder.resolve("native")).doesNotExist();
+  }
+
+  @Test
+  void aFolderServesOneNodeAtATime() {
+    assertThatThrownBy(() -> new RocksDisk(folder)).hasMessageContaining("in use");
+  }
+
+  private static void change(long seed, int count, int valueBytes, Store store, Store model) {
+    RandomGenerator random = new SplittableRandom(seed);
+    for (int i = 0; i < count; i++) {
+      byte[] key = new ByteWriter().u16(random.nextInt(1 << 16) & 0xfe1f).toBytes();
+      byte[] value = new byte[random.nextInt(valueBytes)];
+      random.nextBytes(value);
+      int kind = random.nextInt(100);
+
+      for (Store each : List.of(store, model)) {
+        if (kind == 0) {
+          each.deletePrefix(Arrays.copyOf(key, 1));
+        } else if (kind < 10) {
+          each.delete(key);
+        } else {
+          each.put(key, value);
+        }
+      }
+    }
+  }
+
+  private static List<String> contents(Store store) {
+    List<String> all = new ArrayList<>();
+    store.scan(
+        new byte[0],
+        END,
+        (key, value) -> all.add(HexFormat.of().formatHex(key) + " " + Arrays.hashCode(value)));
+    return all;
+  }
+}

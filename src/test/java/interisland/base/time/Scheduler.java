@@ -1,0 +1,90 @@
+package interisland.base.time;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
+/** Runs every loop of a test on the calling thread, in virtual time. */
+public final class Scheduler {
+  private record Task(long at, long order, Host owner, Runnable work) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
+  private long nanos;
+  private long order;
+
+  /** The loop of one simulated process, which can be paused or killed. */
+  public final class Host implements Loop {
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean paused;
+    private boolean dead;
+
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      scheduleNanos(0, task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      scheduleNanos(delayMs * 1_000_000, task);
+    }
+
+    public void scheduleNanos(long delay, Runnable task) {
+      if (!dead) {
+        tasks.add(new Task(nanos + delay, order++, this, task));
+      }
+    }
+
+    public void pause() {
+      paused = true;
+    }
+
+    public void resume() {
+      paused = false;
+      held.forEach(this::execute);
+      held.clear();
+    }
+
+    public void kill() {
+      dead = true;
+    }
+  }
+
+  public Host newHost() {
+    return new Host();
+  }
+
+  public long millis() {
+    return nanos / 1_000_000;
+  }
+
+  public void runFor(long millis) {
+    runUntil(() -> false, millis);
+  }
+
+  /** Runs until the condition holds, or for at most this long. Returns whether it holds. */
+  public boolean runUntil(BooleanSupplier done, long limitMs) {
+    long end = nanos + limitMs * 1_000_000;
+    while (!done.getAsBoolean()) {
+      if (tasks.isEmpty() || tasks.peek().at() > end) {
+        nanos = end;
+        return false;
+      }
+      Task task = tasks.poll();
+      nanos = task.at();
+      if (task.owner().paused) {
+        task.owner().held.add(task.work());
+      } else if (!task.owner().dead) {
+        task.work().run();
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,201 @@
+package interisland.cluster.fence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the death of a node costs while another, b, is behind. */
+class FailoverTest {
+  private static final int LOOKUPS_PER_MS = 7;
+
+  private final FenceIsland island = new FenceIsland(1, "a", "b", "c");
+
+  private record Service(int longestSilenceMs, int answered, long slowestMs) {}
+
+  /** Asks b at a third of an island's peak rate. */
+  private Service load(int millis) {
+    List<Long> delays = new ArrayList<>();
+    int silence = 0;
+    int longest = 0;
+    for (int ms = 0; ms < millis; ms++) {
+      int before = delays.size();
+      long asked = island.world.nanos();
+      for (int i = 0; i < LOOKUPS_PER_MS; i++) {
+        var _ = island.node("b").lookUp().thenRun(() -> delays.add(island.world.nanos() - asked));
+      }
+      island.scheduler.runFor(1);
+      silence = delays.size() > before ? 0 : silence + 1;
+      longest = Math.max(longest, silence);
+    }
+    long slowest = delays.stream().mapToLong(nanos -> nanos / 1_000_000).max().orElse(0);
+    return new Service(longest, delays.size(), slowest);
+  }
+
+  private void leaveBehind() {
+    island.node("b").applyMicros = 100_000_000;
+    island.scheduler.runFor(5);
+    CompletableFuture<?> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(300);
+    assertThat(shown).isCompleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 300", "c, 300", "a, 600", "c, 600", "a, 2000", "c, 2000"})
+  void aSurvivorThatCannotKeepUpIsNotSwamped(String dying, int microsPerQuery) {
+    leaveBehind();
+    assertThat(load(100).answered()).isGreaterThan(90 * LOOKUPS_PER_MS);
+    island.node(dying).host.kill();
+    island.nodes.values().forEach(node -> node.passedQueryMicros = microsPerQuery);
+
+    Service service = load(3000);
+
+    assertThat(service.longestSilenceMs()).as("%s", service).isLessThanOrEqualTo(50);
+    assertThat(service.answered()).as("%s", service).isGreaterThan(2_500_000 / microsPerQuery);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, c", "c, a"})
+  void queriesStopGoingToADeadPeerThatWasFurthestAhead(String dying, String survivor) {
+    leaveBehind();
+    island.node(survivor).applyMicros = 100_000_000;
+    island.scheduler.runFor(5);
+    island.commit();
+    load(100);
+    island.node(dying).host.kill();
+    load(20);
+
+    assertThat(load(100).slowestMs()).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void everyQueryPassedToADeadPeerIsTriedAtAnother(String dying) {
+    leaveBehind();
+    load(100);
+    island.node(dying).host.kill();
+
+    Service service = load(300);
+
+    assertThat(service.answered()).isEqualTo(300 * LOOKUPS_PER_MS);
+    assertThat(service.slowestMs()).isLessThan(20);
+  }
+
+  @Test
+  void roundsOnALongNetworkAskOnePeerOnceARoundTrip() {
+    island.leastDelayMicros = 1500;
+    load(200);
+    long before = island.datagrams;
+
+    Service service = load(900);
+
+    assertThat(island.datagrams - before).isLessThan(2 * 900 / 3 + 100);
+    assertThat(service.slowestMs()).isLessThanOrEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1500", "c, 1500", "a, 6000", "c, 6000"})
+  void aDeathOnALongNetworkCostsLittle(String dying, int oneWayMicros) {
+    island.leastDelayMicros = oneWayMicros;
+    load(500);
+    island.node(dying).host.kill();
+
+    Service service = load(1000);
+
+    assertThat(service.slowestMs()).isLessThan(30);
+    assertThat(service.answered()).isGreaterThan(970 * LOOKUPS_PER_MS);
+  }
+
+  @Test
+  void passedQueriesShareDatagrams() {
+    leaveBehind();
+    long before = island.datagrams;
+
+    int answered = load(100).answered();
+
+    assertThat(answered).isEqualTo(100 * LOOKUPS_PER_MS);
+    assertThat(island.datagrams - before).isLessThan(answered);
+  }
+
+  @Test
+  void morePassedQueriesThanADatagramHoldsAreAllAnswered() {
+    leaveBehind();
+    List<CompletableFuture<Long>> answers =
+        Stream.generate(island.node("b")::lookUp).limit(500).toList();
+
+    island.scheduler.runFor(2);
+
+    long shown = island.node("a").fence.latest().position();
+    assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(shown));
+  }
+
+  /** Commits every 10 ms for so long, and a waits for each to show. */
+  private void update(int millis) {
+    for (int ms = 0; ms < millis; ms += 10) {
+      var _ = island.node("a").fence.readAtLeast(island.commit());
+      island.scheduler.runFor(10);
+    }
+  }
+
+  @Test
+  void aRestartedNodeThatOnlyTrailsSteadyUpdatesPassesLookupsOn() {
+    FenceIsland.Node restarted = island.start("b");
+    restarted.fetchesCheckpoints = false;
+    island.cutLinks.addAll(List.of("ab", "cb"));
+    island.scheduler.runFor(5);
+    restarted.applyMicros = 10_000;
+    restarted.host.pause();
+    update(600);
+    restarted.host.resume();
+    island.cutLinks.clear();
+    update(300);
+    assertThat(restarted.fence.mayAnswer()).isFalse();
+
+    update(1000);
+
+    long shown = island.node("a").fence.latest().position();
+    assertThat(restarted.fence.latest().position()).isLessThan(shown - 50);
+    CompletableFuture<Long> answer = restarted.lookUp();
+    island.scheduler.runFor(5);
+    assertThat(answer.join()).isGreaterThan(restarted.fence.latest().position());
+  }
+
+  @Test
+  void aRestartedNodeCountsInRoundsButRefusesUntilItHasCaughtUp() {
+    FenceIsland.Node restarted = island.start("b");
+    restarted.applyMicros = 2_000_000;
+    long position = island.commit();
+    island.cutLinks.addAll(List.of("ab", "cb"));
+    CompletableFuture<?> shown = island.node("a").fence.readAtLeast(position);
+    island.node("b").host.pause();
+    island.scheduler.runFor(300);
+    assertThat(shown).isCompleted();
+    for (int i = 0; i < 3; i++) {
+      position = island.commit();
+    }
+    shown = island.node("a").fence.readAtLeast(position);
+    island.scheduler.runFor(300);
+    assertThat(shown).isCompleted();
+    island.cutLinks.clear();
+    island.node("b").host.resume();
+    island.scheduler.runFor(300);
+    island.node("c").host.kill();
+
+    CompletableFuture<Long> elsewhere = island.node("a").lookUp();
+    assertThat(restarted.lookUp().state()).isEqualTo(Future.State.FAILED);
+    assertThat(restarted.fence.mayAnswer()).isFalse();
+    island.scheduler.runFor(5);
+    assertThat(elsewhere).isCompletedWithValue(position);
+
+    island.scheduler.runFor(13_000);
+    assertThat(restarted.fence.mayAnswer()).isTrue();
+    assertThat(load(10).answered()).isEqualTo(10 * LOOKUPS_PER_MS);
+  }
+}

@@ -1,0 +1,278 @@
+package interisland.cluster.fence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.cluster.state.View;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FenceTest {
+  private final FenceIsland island = new FenceIsland(1, "a", "b", "c");
+
+  private <T> CompletableFuture<T> within(long millis, CompletableFuture<T> future) {
+    assertThat(island.scheduler.runUntil(future::isDone, millis))
+        .as("ends in %d ms", millis)
+        .isTrue();
+    return future;
+  }
+
+  @Test
+  void aLookupAsksOnePeer() {
+    long before = island.datagrams;
+    within(1, island.node("a").lookUp()).join();
+    assertThat(island.datagrams - before).isEqualTo(2);
+  }
+
+  @Test
+  void aLoneNodeSendsNothing() {
+    FenceIsland lone = new FenceIsland(1, "a");
+    CompletableFuture<View> read = lone.node("a").fence.readAtLeast(lone.commit());
+    lone.scheduler.runFor(1000);
+    assertThat(read).isCompleted();
+    assertThat(lone.datagrams).isZero();
+  }
+
+  @Test
+  void anIdleNodeAsksEachPeerFiveTimesASecond() {
+    long before = island.datagrams;
+    island.scheduler.runFor(10_000);
+    assertThat(island.datagrams - before).isLessThanOrEqualTo(10 * 5 * 2 * 6);
+  }
+
+  @Test
+  void aPausedNodeCostsTheOthersAFewMillisecondsOnce() {
+    island.node("b").host.pause();
+    within(3, island.node("a").lookUp()).join();
+    for (int i = 0; i < 1000; i++) {
+      island.commit();
+      within(1, island.node("a").lookUp()).join();
+      within(1, island.node("c").lookUp()).join();
+      island.scheduler.runFor(1);
+    }
+    long last = island.commit();
+    within(2, island.node("c").fence.readAtLeast(last)).join();
+  }
+
+  @Test
+  void aChangeShowsSoonThoughAPeerHasJustDied() {
+    island.node("b").host.kill();
+    within(270, island.node("a").fence.readAtLeast(island.commit())).join();
+  }
+
+  @Test
+  void withoutAMajorityReadsAreRefusedAtOnceUntilOneReturns() {
+    island.node("b").host.kill();
+    island.node("c").host.kill();
+    Fence fence = island.node("a").fence;
+    assertThat(within(250, fence.read())).isCompletedExceptionally();
+    assertThat(fence.mayAnswer()).isFalse();
+    assertThat(fence.read()).isCompletedExceptionally();
+    island.start("c");
+    island.scheduler.runFor(5);
+    within(3, fence.read()).join();
+  }
+
+  @Test
+  void aLongPauseOfItsOwnRefusesNothing() {
+    CompletableFuture<View> read = island.node("a").fence.read();
+    island.node("a").host.pause();
+    island.scheduler.runFor(5000);
+    island.node("a").host.resume();
+    within(1, read).join();
+  }
+
+  @Test
+  void aSlowPeerIsWaitedForAndThenPassesItsQueriesOn() {
+    island.node("b").applyMicros = 10_000_000;
+    island.scheduler.runFor(5);
+    long position = island.commit();
+    island.scheduler.runFor(2900);
+    assertThat(within(1, island.node("a").lookUp()).join()).isZero();
+    island.scheduler.runFor(200);
+    assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
+    assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
+    assertThat(island.node("b").fence.latest().position()).isZero();
+  }
+
+  @Test
+  void anUpdateWaitsOnlyAMomentForAStalledPeer() {
+    island.node("b").applyMicros = 10_000_000;
+    island.scheduler.runFor(5);
+    CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(15);
+    assertThat(shown).isNotDone();
+    within(25, shown).join();
+  }
+
+  /** Commits every 10 ms for so long, while b needs about 20 ms for each. */
+  private long outrunB(int millis) {
+    island.node("b").applyMicros = 20_000;
+    island.node("b").fetchesCheckpoints = false;
+    long position = 0;
+    for (int ms = 0; ms < millis; ms += 10) {
+      position = island.commit();
+      island.scheduler.runFor(10);
+    }
+    return position;
+  }
+
+  @Test
+  void aPeerThatKeepsBuildingIsWaitedForUntilItLagsByThreeSeconds() {
+    outrunB(2000);
+    long shown = within(1, island.node("a").lookUp()).join();
+    assertThat(shown).isPositive().isLessThanOrEqualTo(island.node("b").fence.latest().position());
+
+    long last = outrunB(6000);
+    assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(last);
+  }
+
+  @Test
+  void anUpdateDoesNotWaitThatLongForIt() {
+    long position = outrunB(2000);
+
+    assertThat(within(40, island.node("a").fence.readAtLeast(position)).join().position())
+        .isEqualTo(position);
+    assertThat(island.node("b").fence.latest().position()).isLessThan(position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void aNodeLeftBehindOutlivesThePeerThatItPassesTo(String dying) {
+    island.node("b").applyMicros = 10_000_000;
+    island.scheduler.runFor(5);
+    long position = island.commit();
+    var _ = island.node("a").fence.readAtLeast(position);
+    island.scheduler.runFor(300);
+    assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
+    assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
+
+    island.node(dying).host.kill();
+    CompletableFuture<Long> passed = island.node("b").lookUp();
+    island.scheduler.runFor(5);
+    island.node("b").fence.publish(island.log.getLast()); // too late for that lookup
+
+    assertThat(within(15, passed).join()).isEqualTo(position);
+  }
+
+  @Test
+  void aNodeThatHasNotJoinedCountsInNoRound() {
+    island.node("c").host.kill();
+    for (int i = 0; i < 1000; i++) {
+      island.commit();
+    }
+    FenceIsland.Node restarted = island.start("b");
+    restarted.host.pause();
+    assertThat(restarted.joined).isFalse();
+    assertThat(restarted.fence.read()).isCompletedExceptionally();
+    restarted.applyMicros = 10_000_000;
+    restarted.host.resume();
+    assertThat(within(250, island.node("a").fence.read())).isCompletedExceptionally();
+  }
+
+  @Test
+  void aRestartedNodeStillVouchesForWhatWasShown() {
+    island.node("a").applyMicros = 100_000_000;
+    island.cutLinks.addAll(List.of("ba", "ca"));
+    island.scheduler.runFor(5);
+    long position = island.commit();
+    within(300, island.node("c").fence.readAtLeast(position)).join();
+    island.node("c").host.kill();
+    island.start("b");
+    island.cutLinks.clear();
+    island.scheduler.runFor(200);
+    assertThat(within(10, island.node("a").lookUp()).join()).isEqualTo(position);
+  }
+
+  @Test
+  void aFloorLearnedFromOldVotersIsCheckedWithTheNewOnes() {
+    List.of("d", "e").forEach(island::start);
+    island.node("a").applyMicros = 100_000_000;
+    island.scheduler.runFor(5);
+    for (List<String> voters :
+        List.of(List.of("a", "b", "c", "d"), List.of("a", "b", "c", "d", "e"))) {
+      within(300, island.node("b").fence.readAtLeast(island.commit(voters))).join();
+    }
+    island.cutLinks.addAll(List.of("ca", "cb", "da", "db", "ea", "eb"));
+    long position = island.commit();
+    within(300, island.node("d").fence.readAtLeast(position)).join();
+
+    Fence stale = island.node("a").fence;
+    CompletableFuture<View> read = stale.read();
+    island.scheduler.runFor(5);
+    island.cutLinks.clear();
+    island.log.subList(1, 3).forEach(stale::publish);
+    island.scheduler.runFor(50);
+    assertThat(read).isNotDone();
+    stale.publish(island.log.getLast());
+    assertThat(within(5, read).join().position()).isEqualTo(position);
+  }
+
+  @Test
+  void replayedAndForeignRepliesProveNothing() {
+    within(1, island.node("a").lookUp()).join();
+    List<Runnable> replays = List.copyOf(island.recording);
+    island.node("b").host.kill();
+    island.node("c").host.kill();
+    for (FenceIsland.Node node : List.of(island.node("a"), island.start("a"))) {
+      CompletableFuture<View> read = node.fence.read();
+      for (int i = 0; i < 100; i++) {
+        replays.forEach(Runnable::run);
+        island.scheduler.runFor(1);
+      }
+      assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
+    }
+  }
+
+  @Test
+  void onlyAnIntactProbeOfThisFoundingIsAnswered() {
+    List<byte[]> sent = new ArrayList<>();
+    for (String founding : List.of("tharsis 1", "tharsis 2")) {
+      Fence fence = new Fence("b", island.world, (to, bytes) -> sent.add(bytes), new Random(1));
+      fence.publish(island.log.getFirst());
+      fence.join("secret".getBytes(StandardCharsets.UTF_8), founding);
+    }
+    island.scheduler.runFor(1);
+    Fence receiver = island.node("a").fence;
+    assertThat(receiver.receive(sent.getFirst())).isNotNull();
+    assertThat(receiver.receive(sent.getLast())).isNull();
+    for (int at = 0; at < sent.getFirst().length; at++) {
+      byte[] damaged = sent.getFirst().clone();
+      damaged[at] ^= 1;
+      assertThat(receiver.receive(damaged)).isNull();
+      assertThat(receiver.receive(Arrays.copyOf(sent.getFirst(), at))).isNull();
+    }
+  }
+
+  @Test
+  void newVotersShowNothingWhileTheOldOnesCouldStillAnswer() {
+    for (String from : List.of("a", "b")) {
+      for (String to : List.of("c", "d", "e")) {
+        island.cutLinks.addAll(List.of(from + to, to + from));
+      }
+    }
+    List.of("d", "e").forEach(island::start);
+    List.of("a", "b").forEach(name -> island.node(name).applyMicros = 100_000_000);
+    island.scheduler.runFor(5);
+    island.commit(List.of("a", "b", "c", "d"));
+    island.commit(List.of("a", "b", "c", "d", "e"));
+    island.scheduler.runFor(2000);
+    assertThat(within(1, island.node("a").lookUp()).join()).isZero();
+    assertThat(within(250, island.node("d").fence.read())).isCompletedExceptionally();
+  }
+
+  @Test
+  void theLastOfTwoVotersCarriesOnWithoutTheRemovedOne() {
+    long two = island.commit(List.of("a", "b"));
+    within(5, island.node("a").fence.readAtLeast(two)).join();
+    List.of("b", "c").forEach(name -> island.node(name).host.kill());
+    within(5, island.node("a").fence.readAtLeast(island.commit(List.of("a")))).join();
+  }
+}

@@ -1,0 +1,117 @@
+package interisland.cluster.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.time.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A simulated LAN between peers, with loss, delay, late copies and one-way partitions. */
+public final class MemoryNetwork {
+  private record Route(String from, String to) {}
+
+  /** The addresses whose connections a real network would have made anew. */
+  public final Set<String> doubted = new HashSet<>();
+
+  private final Scheduler.Host wire;
+  private final RandomGenerator random;
+  private final Map<String, Consumer<byte[]>> receivers = new HashMap<>();
+  private final Map<String, Consumer<byte[]>> lastWords = new HashMap<>();
+  private final Map<Route, byte[]> lastSent = new HashMap<>();
+  private final Map<Route, Long> lastArrival = new HashMap<>();
+  private final Set<Route> cuts = new HashSet<>();
+  private long minDelayNanos = 100_000;
+  private long maxDelayNanos = 500_000;
+  private double loss;
+  private double late;
+  private long lateMs;
+
+  public MemoryNetwork(Scheduler scheduler, RandomGenerator random) {
+    this.wire = scheduler.newHost();
+    this.random = random;
+  }
+
+  /** One process's socket. A later one that listens at the same address takes it over. */
+  public PeerNetwork attach(String address) {
+    return new PeerNetwork() {
+      @Override
+      public void listen(Consumer<byte[]> receiver) {
+        receivers.put(address, receiver);
+      }
+
+      @Override
+      public void onHangUp(Consumer<byte[]> listener) {
+        lastWords.put(address, listener);
+      }
+
+      @Override
+      public void doubt(String peer) {
+        doubted.add(peer);
+      }
+
+      @Override
+      public void send(String to, byte[] message) {
+        carry(new Route(address, to), message);
+      }
+    };
+  }
+
+  /** Messages on one route keep their order. */
+  public void setDelayMicros(long min, long max) {
+    minDelayNanos = min * 1000;
+    maxDelayNanos = max * 1000;
+  }
+
+  public void setLoss(double fraction) {
+    loss = fraction;
+  }
+
+  /** This fraction of messages, lost or not, also arrive out of order, up to this late. */
+  public void setLateCopies(double fraction, long maxMs) {
+    late = fraction;
+    lateMs = maxMs;
+  }
+
+  /** Drops what is sent in this direction. */
+  public void cut(String from, String to) {
+    cuts.add(new Route(from, to));
+  }
+
+  /** Ends a connection, after what is on its way, whether or not its sender has died. */
+  public void hangUp(String from, String to) {
+    byte[] last = lastSent.remove(new Route(from, to));
+    if (last != null && !isCut(from, to)) {
+      wire.scheduleNanos(maxDelayNanos, () -> lastWords.getOrDefault(to, _ -> {}).accept(last));
+    }
+  }
+
+  public void heal() {
+    cuts.clear();
+  }
+
+  public boolean isCut(String from, String to) {
+    return cuts.contains(new Route(from, to));
+  }
+
+  private void carry(Route route, byte[] message) {
+    assertThat(message.length).isLessThanOrEqualTo(PeerNetwork.MAX_MESSAGE_BYTES);
+    if (cuts.contains(route)) {
+      return;
+    }
+    lastSent.put(route, message);
+    Runnable delivery = () -> receivers.getOrDefault(route.to(), _ -> {}).accept(message);
+    if (random.nextDouble() >= loss) {
+      long arrival =
+          lastArrival.merge(
+              route, wire.nanos() + random.nextLong(minDelayNanos, maxDelayNanos + 1), Math::max);
+      wire.scheduleNanos(arrival - wire.nanos(), delivery);
+    }
+    if (random.nextDouble() < late) {
+      wire.schedule(random.nextLong(lateMs + 1), delivery);
+    }
+  }
+}

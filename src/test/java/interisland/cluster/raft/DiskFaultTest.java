@@ -1,0 +1,195 @@
+package interisland.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.base.store.MemoryDisk;
+import interisland.cluster.raft.ClusterStatus.Condition;
+import interisland.cluster.raft.SimulatedIsland.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskFaultTest {
+  private final SimulatedIsland island = new SimulatedIsland(1, 3);
+  private Node a;
+  private Node b;
+  private Node c;
+
+  @BeforeEach
+  void start() {
+    island.assertConverges();
+    a = island.leader();
+    b = island.followers().getFirst();
+    c = island.followers().getLast();
+    island.run(2000);
+  }
+
+  /** A and B acknowledge a write while C lags; A dies; B comes back without the write. */
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "empty", "damaged", "snapshot", "founded again"})
+  void aNodeThatForgotAWriteCannotOutvoteIt(String fault) {
+    MemoryDisk returning =
+        switch (fault) {
+          case "copy" -> b.disk.copy();
+          case "snapshot" -> b.disk.snapshot();
+          case "damaged" -> b.disk;
+          default -> new MemoryDisk();
+        };
+    island.network.cut(a.member.address(), c.member.address());
+    island.write(a, 1);
+    if (fault.equals("snapshot")) {
+      // The only evidence against a snapshot is what a peer has heard since.
+      island.run(2000);
+    }
+    a.kill();
+    b.kill();
+    if (fault.equals("damaged")) {
+      returning.damage(island.random);
+    } else if (fault.equals("founded again")) {
+      Founding.found(returning, island.members(), ChainMachine.first("input"));
+    }
+    long applied = island.highestApplied();
+    b.restartOn(returning);
+    island.network.heal();
+    for (int restart = 0; restart < 3; restart++) {
+      assertThat(ClusterNodeTest.refusalOf(island, c.propose(10)).reason())
+          .isEqualTo(Refusal.Reason.UNAVAILABLE);
+      assertThat(b.condition()).isEqualTo(Condition.RECOVERING);
+      assertThat(b.log.joined()).isNotDone();
+      assertThat(b.alarmKinds()).contains("untrusted-folder");
+      b.restartOn(b.disk);
+    }
+    assertThat(island.highestApplied()).isEqualTo(applied);
+
+    a.start();
+    island.assertConverges();
+    assertThat(b.alarmKinds()).isEmpty();
+    assertThat(Files.exists(b.disk.root().resolve("set-aside"))).isEqualTo(!fault.equals("empty"));
+  }
+
+  @Test
+  void theLeaderNoticesASnapshotThatLacksWhatItAcknowledged() {
+    MemoryDisk before = b.disk.snapshot();
+    island.write(b, 3);
+    b.restartOn(before);
+    island.await("distrust", () -> b.alarmKinds().contains("untrusted-folder"), 1000);
+    island.assertConverges();
+  }
+
+  @Test
+  void twoIntactNodesOfThreeRecoverFromAPowerCut() {
+    for (int lost = 0; lost < 3; lost++) {
+      island.nodes.forEach(node -> island.write(node, 50));
+      for (Node node : island.nodes) {
+        var _ = node.propose(10);
+      }
+      island.run(1);
+      island.nodes.forEach(Node::kill);
+      Node missing = island.nodes.get(lost);
+      island.nodes.stream().filter(node -> !node.equals(missing)).forEach(Node::start);
+      island.assertConverges();
+      missing.start();
+      island.assertConverges();
+    }
+  }
+
+  @Test
+  void emptyFoldersNeverFormACluster() {
+    island.nodes.forEach(node -> node.restartOn(new MemoryDisk()));
+    island.run(60_000);
+    assertThat(island.nodes)
+        .allMatch(node -> node.condition() == Condition.RECOVERING && node.machine.restores == 0);
+  }
+
+  @Test
+  void nodesOfDifferentFoundingsRefuseEachOther() {
+    MemoryDisk other = new MemoryDisk();
+    Founding.found(other, island.members(), ChainMachine.first("other input"));
+    b.restartOn(other);
+    island.write(a, 10);
+    island.run(2000);
+    assertThat(b.serves()).isFalse();
+    assertThat(island.nodes).allMatch(node -> node.alarmKinds().contains("foreign-cluster"));
+    b.restartOn(new MemoryDisk());
+    island.assertConverges();
+    assertThat(a.alarmKinds()).isEmpty();
+  }
+
+  @Test
+  void movedFoldersRunOnTheOperatorsWord() {
+    island.nodes.forEach(node -> node.restartOn(node.disk.copy()));
+    island.run(5000);
+    assertThat(island.nodes).noneMatch(Node::serves);
+    for (Node node : List.of(a, b)) {
+      node.kill();
+      Founding.trust(node.disk);
+      node.start();
+    }
+    island.assertConverges();
+  }
+
+  @Test
+  void aLoneSurvivorFoundsANewClusterFromItsWholeLog() {
+    island.write(b, 7);
+    island.nodes.forEach(Node::kill);
+    Path salvaged =
+        Founding.salvage(
+            b.disk,
+            store -> new ChainMachine(store, new ChainMachine.Witness() {}),
+            () -> {},
+            _ -> {});
+    MemoryDisk fresh = new MemoryDisk();
+    Founding.refound(
+        fresh,
+        salvaged,
+        List.of(b.member),
+        (_, folder) -> {
+          Folders.copy(salvaged.resolve("chain"), folder.resolve("chain"));
+          return new byte[0];
+        });
+    assertThatThrownBy(() -> Founding.found(fresh, List.of(b.member), ChainMachine.first("")))
+        .hasMessageContaining("already holds");
+    island.forgetHistory();
+    b.restartOn(fresh);
+    a.start();
+    island.run(1000);
+    assertThat(island.voters()).containsExactly(b);
+    assertThat(a.alarmKinds()).contains("foreign-cluster");
+    a.kill();
+    island.assertConverges();
+  }
+
+  @Test
+  void aNearlyFullLeaderWarnsEveryNode() {
+    a.disk.setFreeBytes(200 << 20);
+    island.run(1500);
+    assertThat(island.nodes).allMatch(node -> node.log.diskNearlyFull());
+    island.assertConverges();
+    a.disk.setFreeBytes(1L << 40);
+    island.run(1500);
+    assertThat(island.nodes).noneMatch(node -> node.log.diskNearlyFull());
+  }
+
+  @Test
+  void aNodeWithAFullDiskLeavesTheLogKeepsItsStateAndReturns() {
+    long held = island.acknowledged.getLast();
+    a.disk.setFreeBytes(0);
+    island.write(b, 10);
+    island.run(1000);
+    assertThat(a.condition()).isEqualTo(Condition.STOPPED);
+    assertThat(a.alarmKinds()).contains("disk-failed", "disk-nearly-full");
+    assertThat(ClusterNodeTest.refusalOf(island, a.propose(10)).reason())
+        .isEqualTo(Refusal.Reason.DISK_FULL);
+    assertThat(a.machine.holds(held)).isTrue();
+    a.disk.setFreeBytes(1L << 40);
+    island.assertConverges();
+    assertThat(a.alarmKinds()).isEmpty();
+  }
+}

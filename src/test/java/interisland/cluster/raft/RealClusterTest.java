@@ -1,0 +1,184 @@
+package interisland.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import interisland.base.health.Alarms;
+import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
+import interisland.base.time.SystemClock;
+import interisland.base.time.ThreadLoop;
+import interisland.cluster.peer.PeerCredentials;
+import interisland.cluster.peer.TlsNetwork;
+import interisland.tools.lab.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three nodes on threads, loopback TLS and RocksDB. */
+class RealClusterTest {
+  private final class Node implements AutoCloseable {
+    final ThreadLoop raft = new ThreadLoop("raft");
+    final ThreadLoop state = new ThreadLoop("state");
+    final ExecutorService background = Executors.newSingleThreadExecutor();
+    final Alarms alarms = new Alarms();
+    final RocksDisk disk;
+    final TlsNetwork network;
+    final ClusterNode log;
+    final ChainMachine machine;
+
+    Node(int index) throws IOException {
+      Member self = members.get(index);
+      disk = new RocksDisk(folder.resolve(self.name()));
+      network =
+          new TlsNetwork(
+              new InetSocketAddress(
+                  InetAddress.getLoopbackAddress(), URI.create("//" + self.address()).getPort()),
+              credentials,
+              alarms);
+      log =
+          new ClusterNode(
+              self,
+              members,
+              new Environment(
+                  raft,
+                  state,
+                  background,
+                  disk,
+                  network,
+                  new SecureRandom(),
+                  new SystemClock(),
+                  alarms),
+              new CheckpointPolicy(1 << 20, 1000, 0));
+      machine = new ChainMachine(log.store(), new ChainMachine.Witness() {});
+      log.start(machine);
+    }
+
+    @Override
+    public void close() {
+      network.close();
+      log.close().join();
+      background.close();
+      raft.close();
+      state.close();
+      disk.close();
+    }
+  }
+
+  private final PeerCredentials credentials = PeerCredentials.generate("test");
+  private final List<Member> members = new ArrayList<>();
+  private final Node[] nodes = new Node[3];
+  @TempDir Path folder;
+  private long commands;
+
+  @BeforeEach
+  void found() throws Exception {
+    for (int i = 0; i < nodes.length; i++) {
+      members.add(new Member("node-" + i, "127.0.0.1:" + FreePorts.next()));
+    }
+    for (int i = 0; i < nodes.length; i++) {
+      try (RocksDisk disk = new RocksDisk(folder.resolve("node-" + i))) {
+        Founding.found(disk, members, ChainMachine.first("input"));
+      }
+      nodes[i] = new Node(i);
+    }
+    assertAllAgree();
+  }
+
+  @AfterEach
+  void stop() {
+    Arrays.stream(nodes).forEach(Node::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"intact", "copy", "empty", "damaged"})
+  void aNodeReturnsWithEveryCommandWhateverItsFolderHolds(String fault) throws Exception {
+    Path data = folder.resolve("node-0");
+    write(nodes[0]);
+    nodes[0].close();
+    switch (fault) {
+      case "copy" -> {
+        Folders.move(data, folder.resolve("original"));
+        Folders.copy(folder.resolve("original"), data);
+      }
+      case "empty" -> Folders.delete(data);
+      case "damaged" -> {
+        Path journal =
+            Folders.list(data.resolve("log")).stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .toList()
+                .getLast();
+        byte[] bytes = Files.readAllBytes(journal);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(journal, bytes);
+      }
+      default -> {}
+    }
+    write(nodes[1]);
+    nodes[0] = new Node(0);
+    assertAllAgree();
+    assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
+    assertThat(Files.exists(data.resolve("set-aside")))
+        .isEqualTo(fault.equals("copy") || fault.equals("damaged"));
+  }
+
+  @Test
+  @Timeout(120)
+  void aFileThatMayNotBeReadIsNotTakenForDamage() throws Exception {
+    Path file = folder.resolve("node-0/log/CURRENT");
+    assumeFalse(Files.isReadable(forbid(Files.createFile(folder.resolve("probe")))), "not as root");
+    nodes[0].close();
+    forbid(file);
+    nodes[0] = new Node(0);
+    while (nodes[0].alarms.active().isEmpty()) {
+      Thread.sleep(20);
+    }
+    assertThat(nodes[0].alarms.active().toString()).contains("disk-failed", "permission denied");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    assertAllAgree();
+    assertThat(folder.resolve("node-0/set-aside")).doesNotExist();
+  }
+
+  private static Path forbid(Path file) throws IOException {
+    return Files.setPosixFilePermissions(file, Set.of());
+  }
+
+  private void write(Node node) throws Exception {
+    List<CompletableFuture<Object>> results =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                i -> node.log.propose(ChainMachine.command(++commands, i == 1000 ? 2 << 20 : 100)))
+            .toList();
+    assertThat(results.getLast().get(60, TimeUnit.SECONDS)).isEqualTo(commands);
+  }
+
+  private void assertAllAgree() throws Exception {
+    for (Node node : nodes) {
+      node.log.joined().get(60, TimeUnit.SECONDS);
+      node.log.barrier().get(60, TimeUnit.SECONDS);
+    }
+    assertThat(nodes).extracting(node -> node.machine.hash).containsOnly(nodes[1].machine.hash);
+  }
+}

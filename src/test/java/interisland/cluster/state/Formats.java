@@ -1,0 +1,14 @@
+package interisland.cluster.state;
+
+/** Sets a state's format, for tests that stand in for the log. */
+public final class Formats {
+  private Formats() {}
+
+  public static void lower(IslandState state) {
+    state.lowerFormat();
+  }
+
+  public static void raise(IslandState state) {
+    state.raiseFormat();
+  }
+}

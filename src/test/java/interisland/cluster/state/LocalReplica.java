@@ -1,0 +1,150 @@
+package interisland.cluster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.store.MemoryStore;
+import interisland.base.store.Store;
+import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.base.time.Scheduler;
+import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.zone.ZoneEditor;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A one-node island for tests of subjects: its log commits each command a moment after it is
+ * proposed, as the scheduler runs. Give subjects {@link #state} as their replica, and add them to
+ * it.
+ */
+public final class LocalReplica implements ReplicatedLog, Views {
+  public static final long EPOCH = 1;
+  private static final List<Member> VOTERS = List.of(new Member("only", "127.0.0.1:1"));
+
+  public final IslandState state;
+  public boolean diskNearlyFull;
+  private final Scheduler scheduler;
+
+  /** While set, as without a majority, commands get no answer. */
+  public boolean stalled;
+
+  /** How far the island's other nodes have applied. */
+  public long appliedByMajority = Long.MAX_VALUE;
+
+  private long position;
+
+  public LocalReplica(String island, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
+    this(island, new MemoryStore(), zones, scheduler, clock);
+  }
+
+  public LocalReplica(
+      String island, Store store, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
+    this.scheduler = scheduler;
+    Loop loop = scheduler.newHost();
+    state =
+        new IslandState(
+            island,
+            store,
+            zones,
+            this,
+            new IslandState.Surroundings(loop, loop, clock, new Alarms()),
+            view -> {});
+    state.found(EPOCH, clock.now());
+    state.start();
+  }
+
+  /** Runs the scheduler until the future ends, and returns its value or throws its failure. */
+  public <R> R await(CompletableFuture<R> future) {
+    assertThat(scheduler.runUntil(future::isDone, 60_000)).as("the future ends").isTrue();
+    if (future.isCompletedExceptionally() && future.exceptionNow() instanceof Refusal refusal) {
+      throw refusal;
+    }
+    return future.join();
+  }
+
+  /** Makes a change as one log entry, at once. */
+  public void entry(Runnable change) {
+    state.begin(++position, state.clock().now());
+    change.run();
+    state.applied(position, VOTERS);
+  }
+
+  /** Behaves as an island that an earlier version founded, until {@link #upgrade}. */
+  public void useFormat1() {
+    state.lowerFormat();
+  }
+
+  /** Raises the format as one log entry, at once. */
+  public void upgrade() {
+    entry(state::raiseFormat);
+  }
+
+  /** Saves a checkpoint and takes it on again, as a restart does. */
+  public void restart(Path emptyFolder) {
+    state.checkpoint(emptyFolder).run();
+    state.restore(emptyFolder, position, VOTERS);
+  }
+
+  @Override
+  public CompletableFuture<Object> propose(byte[] command) {
+    CompletableFuture<Object> result = new CompletableFuture<>();
+    if (stalled) {
+      return result;
+    }
+    long time = state.clock().now();
+    state
+        .loop()
+        .schedule(
+            1,
+            () -> {
+              try {
+                Object value = state.apply(++position, time, command);
+                state.applied(position, VOTERS);
+                result.complete(value);
+              } catch (Refusal refusal) {
+                state.applied(position, VOTERS);
+                result.completeExceptionally(refusal);
+              }
+            });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Long> barrier() {
+    return CompletableFuture.supplyAsync(() -> position, state.loop());
+  }
+
+  @Override
+  public Role role() {
+    return Role.LEADER;
+  }
+
+  @Override
+  public boolean majorityKeepsUp() {
+    return appliedByMajority >= position - 24;
+  }
+
+  @Override
+  public boolean diskNearlyFull() {
+    return diskNearlyFull;
+  }
+
+  @Override
+  public CompletableFuture<View> readAtLeast(long wanted) {
+    return CompletableFuture.completedFuture(state.view());
+  }
+
+  @Override
+  public View latest() {
+    return state.view();
+  }
+
+  @Override
+  public boolean mayAnswer() {
+    return true;
+  }
+}

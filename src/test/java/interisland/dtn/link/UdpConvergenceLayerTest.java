@@ -1,0 +1,101 @@
+package interisland.dtn.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.base.time.ThreadLoop;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class UdpConvergenceLayerTest {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  @Test
+  void sendsToOneAddressAndFollowsTheOneThatAnswers() throws Exception {
+    Alarms alarms = new Alarms();
+    try (var first = new DatagramSocket(ANY_PORT);
+        var second = new DatagramSocket(ANY_PORT);
+        var loop = new ThreadLoop("link");
+        var wire =
+            UdpConvergenceLayer.open(
+                ANY_PORT, Map.of("mars", List.of(address(first), address(second))), alarms)) {
+      wire.send("mars", new byte[] {1});
+      DatagramPacket packet = receive(first);
+      assertThat(packet.getData()[0]).isOne();
+
+      wire.start(
+          loop,
+          _ -> {
+            loop.execute(
+                () -> {
+                  wire.send("mars", new byte[] {2});
+                  wire.silent("mars");
+                  wire.send("mars", new byte[] {3});
+                });
+            return Optional.of("mars");
+          });
+      second.send(packet);
+      assertThat(receive(second).getData()[0]).isEqualTo((byte) 2);
+      assertThat(receive(first).getData()[0]).isEqualTo((byte) 3);
+    }
+  }
+
+  @Test
+  void answersAnAuthenticAddressThatIsNotListedAndTriesItAfterASilence() throws Exception {
+    try (var listed = new DatagramSocket(ANY_PORT);
+        var moved = new DatagramSocket(ANY_PORT);
+        var loop = new ThreadLoop("link");
+        var wire =
+            UdpConvergenceLayer.open(
+                ANY_PORT, Map.of("mars", List.of(address(listed))), new Alarms())) {
+      wire.send("mars", new byte[] {1});
+      DatagramPacket packet = receive(listed);
+      wire.start(
+          loop,
+          _ -> {
+            loop.execute(
+                () -> {
+                  wire.send("mars", new byte[] {2});
+                  wire.answer("mars", new byte[] {3});
+                  wire.silent("mars");
+                  wire.send("mars", new byte[] {4});
+                });
+            return Optional.of("mars");
+          });
+      moved.send(packet);
+      assertThat(receive(listed).getData()[0]).isEqualTo((byte) 2);
+      assertThat(receive(listed).getData()[0]).isEqualTo((byte) 3);
+      assertThat(receive(moved).getData()[0]).isEqualTo((byte) 3);
+      assertThat(receive(moved).getData()[0]).isEqualTo((byte) 4);
+      assertThat(receive(listed).getData()[0]).isEqualTo((byte) 4);
+    }
+  }
+
+  @Test
+  void aNeighbourWithoutAnAddressRaisesAnAlarm() throws IOException {
+    Alarms alarms = new Alarms();
+    try (var wire = UdpConvergenceLayer.open(ANY_PORT, Map.of(), alarms)) {
+      wire.send("mars", new byte[1]);
+    }
+    assertThat(alarms.active()).singleElement().matches(alarm -> alarm.subject().equals("mars"));
+  }
+
+  private static InetSocketAddress address(DatagramSocket socket) {
+    return new InetSocketAddress(socket.getLocalAddress(), socket.getLocalPort());
+  }
+
+  private static DatagramPacket receive(DatagramSocket socket) throws IOException {
+    DatagramPacket packet = new DatagramPacket(new byte[1], 1);
+    socket.setSoTimeout(10_000);
+    socket.receive(packet);
+    return packet;
+  }
+}

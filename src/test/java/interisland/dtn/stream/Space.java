@@ -1,0 +1,236 @@
+package interisland.dtn.stream;
+
+import interisland.base.time.MissionClock;
+import interisland.base.time.Scheduler;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.ConvergenceLayer;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.plan.Routes;
+import interisland.federation.trust.CheapCurves;
+import interisland.federation.trust.Keyring;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.config.Scenario.NoisyContact;
+import interisland.tools.emulator.LinkModel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A seeded federation of islands, relays and agents, joined by the emulator's model of a link. */
+final class Space {
+  static final long START = 1_800_000_000_000L;
+  static final long SECOND = 1000;
+  static final long MINUTE = 60 * SECOND;
+  static final long HOUR = 60 * MINUTE;
+  static final long DAY = 24 * HOUR;
+
+  private static final byte SOURCE_FRAME = 0x10;
+
+  /** One direction, and what was offered to it. */
+  static final class Direction {
+    final List<NoisyContact> contacts = new ArrayList<>();
+    @Nullable LinkModel model;
+    long bytes;
+
+    /** Not among the bytes. */
+    long spareBytes;
+
+    long packets;
+    long largest;
+    long refused;
+
+    boolean down;
+    BooleanSupplier drop = () -> false;
+  }
+
+  final Scheduler scheduler = new Scheduler();
+  final SplittableRandom random;
+  final MissionClock clock;
+  final List<Party> parties = new ArrayList<>();
+  final List<Contact> contacts = new ArrayList<>();
+  final List<byte[]> recorded = new ArrayList<>();
+  boolean recording;
+  double spareShare = 1;
+  boolean losesSpare;
+  Federation federation = new Federation(List.of(), List.of());
+  Routes routes = new Routes(List.of());
+  private final Scheduler.Host ether = scheduler.newHost();
+  private final Map<String, Direction> directions = new TreeMap<>();
+  private final Map<String, Consumer<byte[]>> receivers = new TreeMap<>();
+  private final Map<String, Runnable> planListeners = new TreeMap<>();
+  private long skipped;
+
+  Space(long seed, double speed) {
+    random = new SplittableRandom(seed);
+    clock =
+        new MissionClock() {
+          @Override
+          public long now() {
+            return START + skipped + (long) ((double) ether.nanos() * speed / 1e6);
+          }
+
+          @Override
+          public double speed() {
+            return speed;
+          }
+        };
+  }
+
+  Space party(String name, Party.Kind kind) {
+    List<String> keys =
+        kind == Party.Kind.AGENT ? List.of() : List.of(CheapCurves.key(name).publicKey().text());
+    parties.add(new Party(name, parties.size() + 1, kind, List.of(), keys));
+    if (kind == Party.Kind.AGENT) {
+      listen(name, datagram -> forward(name, datagram), () -> {});
+    }
+    return this;
+  }
+
+  Space islands(String... names) {
+    Stream.of(names).forEach(name -> party(name, Party.Kind.ISLAND));
+    return this;
+  }
+
+  Space relays(String... names) {
+    Stream.of(names).forEach(name -> party(name, Party.Kind.RELAY));
+    return this;
+  }
+
+  /** When a contact is open, from the start of the run. */
+  record Hours(long start, long end, long every) {
+    static final Hours ALWAYS = new Hours(0, 1000 * DAY, 0);
+  }
+
+  Space oneWay(String from, String to, Hours hours, long bitsPerSecond, long delay, Noise noise) {
+    Contact contact =
+        new Contact(
+            from,
+            to,
+            START + hours.start,
+            START + hours.end,
+            hours.every,
+            bitsPerSecond,
+            delay,
+            delay);
+    contacts.add(contact);
+    direction(from, to).contacts.add(new NoisyContact(contact, noise));
+    direction(from, to).model = null;
+    return this;
+  }
+
+  Space link(String one, String other, Hours hours, long bitsPerSecond, long delay, Noise noise) {
+    return oneWay(one, other, hours, bitsPerSecond, delay, noise)
+        .oneWay(other, one, hours, bitsPerSecond, delay, noise);
+  }
+
+  /** Tells every party of the parties and contacts so far. */
+  Space publish() {
+    federation = new Federation(List.copyOf(parties), List.copyOf(contacts));
+    routes = new Routes(contacts);
+    planListeners.values().forEach(Runnable::run);
+    return this;
+  }
+
+  Keyring keyring(String self) {
+    return CheapCurves.keyring(
+        self, parties.stream().filter(party -> !party.keys().isEmpty()).map(Party::name).toList());
+  }
+
+  Direction direction(String from, String to) {
+    return directions.computeIfAbsent(from + ">" + to, _ -> new Direction());
+  }
+
+  void setDown(String one, String other, boolean down) {
+    direction(one, other).down = down;
+    direction(other, one).down = down;
+  }
+
+  void listen(String party, Consumer<byte[]> receiver, Runnable planChanged) {
+    receivers.put(party, receiver);
+    planListeners.put(party, planChanged);
+  }
+
+  void deliver(String party, byte[] datagram) {
+    receivers.getOrDefault(party, _ -> {}).accept(datagram);
+  }
+
+  ConvergenceLayer wire(String from) {
+    ConvergenceLayer wire = uncapped(from);
+    return new ConvergenceLayer() {
+      @Override
+      public void send(String party, byte[] datagram) {
+        if (!losesSpare || !ConvergenceLayer.isSpare(datagram)) {
+          wire.send(party, datagram);
+        }
+      }
+
+      @Override
+      public double spareShare() {
+        return spareShare;
+      }
+    };
+  }
+
+  private ConvergenceLayer uncapped(String from) {
+    return (to, datagram) -> {
+      Direction direction = direction(from, to);
+      if (direction.model == null) {
+        direction.model = new LinkModel(direction.contacts, List.of(), List.of(), random.split());
+      }
+      if (ConvergenceLayer.isSpare(datagram)) {
+        direction.spareBytes += datagram.length;
+      } else {
+        direction.bytes += datagram.length;
+      }
+      direction.packets += Bundle.decode(datagram).payload()[0] == SOURCE_FRAME ? 1 : 0;
+      direction.largest = Math.max(direction.largest, datagram.length);
+      direction.model.setDown(direction.down || direction.drop.getAsBoolean());
+      if (recording) {
+        recorded.add(datagram);
+      }
+      long now = clock.now() * 1000;
+      LinkModel.Fate fate =
+          direction.model.offer(
+              now,
+              datagram.length,
+              (long) (20_000 * clock.speed()),
+              at ->
+                  ether.scheduleNanos(
+                      (long) ((double) (at - now) * 1000 / clock.speed()),
+                      () -> deliver(to, datagram)));
+      if (fate == LinkModel.Fate.OVERFLOW || fate == LinkModel.Fate.NO_CONTACT) {
+        direction.refused++;
+      }
+    };
+  }
+
+  /** Mission time since the start. */
+  long elapsed() {
+    return clock.now() - START;
+  }
+
+  void skip(long missionMs) {
+    skipped += missionMs;
+  }
+
+  void run(long missionMs) {
+    scheduler.runFor((long) ((double) missionMs / clock.speed()));
+  }
+
+  boolean runUntil(BooleanSupplier done, long missionMs) {
+    return scheduler.runUntil(done, (long) ((double) missionMs / clock.speed()));
+  }
+
+  private void forward(String agent, byte[] datagram) {
+    Bundle bundle = Bundle.decode(datagram);
+    String to = parties.get((int) bundle.destination().node() - 1).name();
+    wire(agent).send(to, bundle.encode());
+  }
+}

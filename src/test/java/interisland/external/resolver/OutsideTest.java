@@ -1,0 +1,291 @@
+package interisland.external.resolver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.external.xfr.DnsClient;
+import interisland.external.xfr.ScriptedDialer;
+import interisland.external.xfr.Server;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.replication.partial.Turn;
+import interisland.ticket.Island;
+import interisland.zone.Verdict;
+import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/** Earth is the way out for names under {@code earth.}, and Mars asks it. */
+class OutsideTest {
+  private static final Name APEX = Name.of("earth.");
+  private static final long BOUND_MS = 1_000_000;
+  private static final long DAY_MS = 86_400_000;
+
+  private final Island.World world = new Island.World();
+  private final Island earth = new Island(world, "earth");
+  private final Island mars = new Island(world, "mars");
+  private final ScriptedDialer dialer = new ScriptedDialer();
+  private final Federation federation =
+      new Federation(
+          List.of(new Party("earth", 1, Party.Kind.ISLAND, List.of(APEX), List.of())), List.of());
+  private final Outside outside =
+      earth.replica.state.add(
+          new Outside(
+              earth.replica.state, earth.ledger, earth.partials, () -> federation, _ -> {}));
+  private final List<Rr> internet = new ArrayList<>();
+
+  /** Names, and names with a type, that get SERVFAIL. */
+  private final Set<String> broken = new HashSet<>();
+
+  OutsideTest() {
+    dialer.script = request -> List.of(resolve(request));
+    new Fetchers(earth.replica.state, outside, new DnsClient(dialer, Clock.systemUTC())).start();
+    open(100);
+    publish(
+        "www.earth. 5 IN A 10.0.0.1",
+        "www.earth. 5 IN MX 1 mail.test.",
+        "other.earth. 5 IN A 10.0.0.2",
+        "slow.earth. 3600 IN A 10.0.0.3");
+  }
+
+  private void open(int maxNames) {
+    var way =
+        new WayOut(
+            APEX,
+            new Server("192.0.2.53", 53, null),
+            BOUND_MS,
+            60,
+            maxNames,
+            List.of(Type.AAAA, Type.MX));
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
+  }
+
+  private void publish(String... records) {
+    internet.clear();
+    Stream.of(records).map(RecordText::parse).forEach(internet::add);
+  }
+
+  private Message resolve(Message request) {
+    Name name = Name.of(request.getQuestion().getName());
+    int type = request.getQuestion().getType();
+    if (broken.contains(name.toString()) || broken.contains(name + Type.string(type))) {
+      return ScriptedDialer.reply(request, Rcode.SERVFAIL, List.of());
+    }
+    List<Rr> own = internet.stream().filter(record -> record.owner().equals(name)).toList();
+    // As for an alias whose target does not exist.
+    boolean denied = own.isEmpty() || own.getFirst().type() == Type.CNAME;
+    return ScriptedDialer.reply(
+        request,
+        denied ? Rcode.NXDOMAIN : Rcode.NOERROR,
+        own.stream().filter(record -> denied || record.type() == type).toList());
+  }
+
+  private void fetch(Island island, String... names) {
+    List<String> tickets = Stream.of(names).map(island::ask).toList();
+    world.scheduler.runFor(15_000);
+    assertThat(tickets).allMatch(island::isAnswered);
+  }
+
+  private Status status(String name, int type) {
+    return Lookup.answer(mars.zones.snapshot(), Name.of(name), type, world.clock.now()).status();
+  }
+
+  private List<String> alarms() {
+    return earth.replica.state.alarms().active().stream().map(Alarms.Alarm::kind).toList();
+  }
+
+  @Test
+  void onlyATypeThatWasAskedForIsEverDenied() {
+    broken.add("www.earth.MX");
+    fetch(mars, "www.earth.");
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.OK);
+    assertThat(status("www.earth.", Type.AAAA)).isEqualTo(Status.NODATA);
+    assertThat(List.of(Type.MX, Type.TXT, Type.ANY, Verdict.KNOWN_TYPES))
+        .allMatch(type -> status("www.earth.", type) == Status.UNKNOWN_TYPE);
+
+    broken.clear();
+    world.scheduler.runFor(65_000);
+    assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.OK);
+    broken.add("www.earth.MX");
+    world.scheduler.runFor(200_000);
+    assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aNameIsRefreshedByItsTtlWithAFloorAndOnlyAChangeIsASerial(@TempDir Path folder) {
+    fetch(mars, "www.earth.", "slow.earth.");
+    Rr soa = mars.zone("earth").soa();
+    dialer.requests.clear();
+    world.scheduler.runFor(600_000);
+    assertThat(dialer.count(Type.A)).isEqualTo(10);
+    assertThat(mars.zone("earth").soa()).isEqualTo(soa);
+
+    earth.replica.restart(folder);
+    publish("www.earth. 5 IN A 10.9.9.9");
+    world.scheduler.runFor(65_000);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+    assertThat(status("slow.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void aResolverThatRejectsEdnsAndDeniesNamesForMissingTypesIsUnderstood() {
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getOPT() != null) {
+            reply = ScriptedDialer.reply(request, Rcode.FORMERR, List.of());
+          } else if (reply.getSection(Section.ANSWER).isEmpty()) {
+            reply.getHeader().setRcode(Rcode.NXDOMAIN);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "other.earth.", "none.earth.");
+    assertThat(status("other.earth.", Type.A)).isEqualTo(Status.OK);
+    assertThat(status("other.earth.", Type.AAAA)).isEqualTo(Status.NODATA);
+    assertThat(status("none.earth.", Type.AAAA)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void anAliasExistsThoughItsTargetDoesNot() {
+    publish("alias.earth. 5 IN CNAME gone.earth.");
+    fetch(mars, "alias.earth.");
+    assertThat(status("alias.earth.", Type.CNAME)).isEqualTo(Status.OK);
+    assertThat(status("alias.earth.", Type.TXT)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void aFailureOrAReferralIsRetriedAndNeverStored() {
+    broken.add("www.earth.");
+    String ticket = mars.ask("www.earth.");
+    world.scheduler.runFor(100_000);
+    dialer.script =
+        request -> {
+          Message referral = ScriptedDialer.reply(request, Rcode.NOERROR, List.of());
+          referral.getHeader().setFlag(Flags.RA);
+          referral.addRecord(
+              RecordText.parse(". 60 IN NS a.root.test.").toDnsjava(), Section.AUTHORITY);
+          return List.of(referral);
+        };
+    world.scheduler.runFor(BOUND_MS);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+    assertThat(alarms()).containsExactly("resolver-failing");
+
+    broken.clear();
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(65_000);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.records("www.earth.")).hasSize(1);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void whileTheResolverIsDownNamesAreServedAndGoStale() {
+    fetch(mars, "www.earth.", "other.earth.");
+    dialer.script = _ -> List.of();
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.records("www.earth.")).hasSize(1);
+    assertThat(mars.lookUp("www.earth.").stale()).isTrue();
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(200_000);
+    assertThat(mars.lookUp("www.earth.").stale()).isFalse();
+  }
+
+  @Test
+  void oneBrokenNameIsDroppedBeforeItMakesTheOthersStale() {
+    fetch(mars, "www.earth.", "other.earth.");
+    broken.addAll(List.of("www.earth.", "never.earth."));
+    String ticket = mars.ask("never.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.MISS);
+    assertThat(mars.lookUp("other.earth.").stale()).isFalse();
+    assertThat(mars.slip(ticket).homeless()).isTrue();
+
+    broken.clear();
+    world.scheduler.runFor(3_600_000);
+    fetch(mars, "www.earth.");
+    assertThat(mars.records("www.earth.")).hasSize(1);
+  }
+
+  @Test
+  void pastTheLimitTicketsAreAnsweredRefused() {
+    open(1);
+    earth.replica.await(
+        earth.replica.state.propose(new OutsideCommand.Preload(List.of(Name.of("www.earth.")))));
+    fetch(mars, "www.earth.");
+    for (Island island : List.of(earth, mars)) {
+      String ticket = island.ask("other.earth.");
+      world.settle();
+      assertThat(island.slip(ticket).homeless()).isTrue();
+    }
+    assertThat(alarms()).containsExactly("resolver-full");
+    open(2);
+    fetch(mars, "other.earth.");
+    assertThat(mars.records("other.earth.")).hasSize(1);
+  }
+
+  @Test
+  void oneHostsJunkGivesWayToOtherHostsNames(@TempDir Path folder) {
+    want("www.earth.", 0);
+    IntStream.range(0, 1000).forEach(i -> want("junk" + i + ".earth.", i));
+    world.scheduler.runFor(15_000);
+    earth.replica.restart(folder);
+    want("other.earth.", 3);
+    want("slow.earth.", 3);
+    IntStream.range(1000, 2000).forEach(i -> want("junk" + i + ".earth.", i));
+    world.scheduler.runFor(15_000);
+
+    assertThat(List.of("www.earth.", "other.earth.", "slow.earth."))
+        .allMatch(name -> mars.records(name).size() == 1);
+    assertThat(outside.standings().getFirst().names()).isEqualTo(100);
+    assertThat(mars.zone("earth").names())
+        .containsExactlyInAnyOrderElementsOf(earth.zone("earth").names());
+    assertThat(mars.partials.names()).as("no name is still awaited").isEqualTo(100);
+  }
+
+  private void want(String name, int earlierTickets) {
+    Turn turn = Turn.of(0, earlierTickets);
+    mars.replica.entry(() -> mars.partials.want(Name.of(name), Type.A, false, turn));
+  }
+
+  @Test
+  void theTicketOfANameThatNeverResolvesEndsThoughNoOtherIsAskedFor() {
+    broken.add("never.earth.");
+    String ticket = mars.ask("never.earth.");
+    world.settle();
+    world.skippedMs += 3 * DAY_MS;
+    world.settle();
+    assertThat(mars.slip(ticket).homeless()).isTrue();
+  }
+
+  @Test
+  void aNameIsDroppedOnlyOnceNoIslandUsesIt() {
+    fetch(mars, "www.earth.", "other.earth.");
+    fetch(earth, "slow.earth.", "unused.earth.");
+    for (int day = 0; day < 100; day++) {
+      mars.partials.usage().accept(Name.of("www.earth.").hash());
+      earth.partials.usage().accept(Name.of("slow.earth.").hash());
+      world.skippedMs += DAY_MS;
+      world.settle();
+    }
+    assertThat(earth.zone("earth").names())
+        .containsExactlyInAnyOrder(Name.of("www.earth."), Name.of("slow.earth."));
+    assertThat(outside.standings().getFirst().names()).isEqualTo(2);
+  }
+}

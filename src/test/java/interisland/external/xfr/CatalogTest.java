@@ -1,0 +1,101 @@
+package interisland.external.xfr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogTest {
+  private static final String VERSION = "version.cat. 0 IN TXT 2";
+  private static final String ONE = "a.zones.cat. 0 IN PTR one.earth.";
+  private static final String TWO = "b.zones.cat. 0 IN PTR two.earth.";
+
+  private final Rig rig = new Rig();
+
+  @BeforeEach
+  void follow() {
+    List.of("earth.", "one.earth.", "two.earth.").forEach(zone -> rig.serve(zone, 5));
+    rig.follow("earth.", false);
+    rig.serve("cat.", 1, VERSION, ONE, "group.a.zones.cat. 0 IN TXT any");
+    rig.follow("cat.", true);
+    assertThat(zones()).containsExactly("earth.", "one.earth.");
+  }
+
+  private List<String> zones() {
+    return rig.held().all().stream().map(zone -> zone.apex().toString()).sorted().toList();
+  }
+
+  private void publish(int serial, String... records) {
+    rig.serve("cat.", serial, records);
+    rig.notifyOf("cat.");
+  }
+
+  @Test
+  void itRemovesOnlyWhatItAdded() {
+    publish(2, VERSION, TWO, "c.zones.cat. 0 IN PTR earth.", "d.zones.cat. 0 IN PTR mars.");
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+    assertThat(rig.alarms()).containsExactly("catalog-member-ignored");
+    publish(3, VERSION);
+    assertThat(zones()).containsExactly("earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "version.cat. 0 IN TXT 1",
+        "b.zones.cat. 0 IN PTR other.earth.",
+        "c.zones.cat. 0 IN PTR two.earth."
+      })
+  void aBrokenCatalogChangesNothing(String fault) {
+    publish(2, VERSION, TWO, fault);
+    assertThat(zones()).containsExactly("earth.", "one.earth.");
+    assertThat(rig.alarms()).containsExactly("transfer-failed");
+  }
+
+  @Test
+  void aNewEntryIsComparedWholeAndAnOlderSerialIsTakenOnlyOnAnOrder() {
+    rig.serve("one.earth.", 1);
+    publish(2, VERSION, "new.zones.cat. 0 IN PTR one.earth.");
+    assertThat(one().soa()).isEqualTo(Rig.soa(one().apex(), 5));
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    rig.rewind("*.earth.");
+    Zone zone = one();
+    assertThat(rig.alarms()).isEmpty();
+    assertThat(zone.soa()).isEqualTo(Rig.soa(zone.apex(), 1));
+    assertThat(zone.head().sequence()).isOne();
+  }
+
+  @Test
+  void aMemberThatReturnsOlderStaysAwayUntilItsSerialIsRaised() {
+    publish(2, VERSION);
+    rig.serve("one.earth.", 4);
+    publish(3, VERSION, ONE);
+    assertThat(zones()).containsExactly("earth.");
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    rig.serve("one.earth.", 6);
+    rig.notifyOf("one.earth.");
+    assertThat(one().soa()).isEqualTo(Rig.soa(one().apex(), 6));
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aCatalogThatWentBackIsTakenOnAnOrder() {
+    publish(0, VERSION, TWO);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    rig.rewind("cat.");
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
+  private Zone one() {
+    return Objects.requireNonNull(rig.held().get(Name.of("one.earth.")));
+  }
+}

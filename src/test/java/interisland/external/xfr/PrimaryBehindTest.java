@@ -1,0 +1,91 @@
+package interisland.external.xfr;
+
+import static interisland.external.xfr.Rig.EARTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A primary cannot take a serial back, even by way of a removal or a restore (P2). */
+class PrimaryBehindTest {
+  private final Rig rig = new Rig();
+
+  @BeforeEach
+  void follow() {
+    rig.serve("earth.", 10);
+    rig.follow("earth.", false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, false", "2147483658, false", "10, true", "11, true"})
+  void aDroppedZoneComesBackOnlyAtItsLastSerialOrLater(
+      long serial, boolean taken, @TempDir Path folder) {
+    rig.order(new UpstreamCommand.Unfollow(EARTH, true));
+    rig.replica.restart(folder);
+    rig.serve("earth.", serial);
+    rig.follow("earth.", false);
+    assertThat(rig.held().get(EARTH) != null).isEqualTo(taken);
+    assertThat(rig.alarms()).isEqualTo(taken ? List.of() : List.of("primary-behind"));
+  }
+
+  @Test
+  void aDroppedZoneDoesNotComeBackWithOtherRecordsAtItsLastSerial() {
+    rig.order(new UpstreamCommand.Unfollow(EARTH, true));
+    rig.serve("earth.", 10, "www.earth. 60 IN A 10.0.0.1");
+    rig.follow("earth.", false);
+    assertThat(rig.held().get(EARTH)).isNull();
+    rig.rewind("earth.");
+    assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+  }
+
+  @Test
+  void anOrderToRewindCountsOnceAndOnlyForAZoneThatIsHeldBack() {
+    rig.rewind("earth.");
+    publish(5);
+    assertThat(rig.serial()).isEqualTo(10);
+    rig.rewind("earth.");
+    assertThat(rig.serial()).isEqualTo(5);
+    publish(4);
+    assertThat(rig.serial()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, true", "10, false", "12, false"})
+  void aRestoredZoneIsWithheldUntilItsPrimaryConfirmsIt(long serial, boolean withheld) {
+    withholdAsARestoreDoes();
+    rig.zones.clear();
+    rig.follow("earth.", false);
+    assertThat(rig.earth().info().withheld()).isTrue();
+    publish(serial);
+    assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
+  }
+
+  @Test
+  void aRestoredZoneLosesItsPrimaryOnlyOnceItIsRewound() {
+    withholdAsARestoreDoes();
+    rig.zones.clear();
+    assertThatThrownBy(() -> rig.order(new UpstreamCommand.Unfollow(EARTH, false)))
+        .hasMessageContaining("interisland rewind earth.");
+    assertThat(rig.upstream.follows(EARTH)).isTrue();
+    rig.rewind("earth.");
+    rig.order(new UpstreamCommand.Unfollow(EARTH, false));
+    assertThat(rig.earth().info().withheld()).isFalse();
+  }
+
+  private void withholdAsARestoreDoes() {
+    rig.replica.entry(
+        () -> rig.replica.state.zones().setInfo(EARTH, rig.earth().info().withWithheld(true)));
+  }
+
+  private void publish(long serial) {
+    rig.serve("earth.", serial);
+    rig.notifyOf("earth.");
+  }
+}

@@ -1,0 +1,138 @@
+package interisland.external.xfr;
+
+import interisland.base.health.Alarms;
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.zone.Zone;
+import interisland.zone.ZoneTables;
+import interisland.zone.Zones;
+import interisland.zone.file.RecordText;
+import interisland.zone.journal.StoredLedger;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
+/** A one-node island, and a primary whose replies a test writes. */
+final class Rig {
+  static final Name EARTH = Name.of("earth.");
+  static final Server PRIMARY = new Server("192.0.2.1", 53, null);
+  static final long BOUND_MS = 4_000_000;
+  static final long REFRESH_MS = 600_000;
+
+  final Scheduler scheduler = new Scheduler();
+  final LocalReplica replica =
+      new LocalReplica(
+          "earth", new ZoneTables(), scheduler, () -> 1_800_000_000_000L + scheduler.millis());
+  final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
+  final List<Name> infoChanges = new ArrayList<>();
+  final Upstream upstream =
+      replica.state.add(
+          new Upstream(replica.state, ledger, () -> federation("earth."), infoChanges::add));
+  final Refresher refresher = new Refresher(replica.state, upstream);
+  final ScriptedDialer dialer = new ScriptedDialer();
+
+  /** Each zone at the primary, its SOA first. */
+  final Map<Name, List<Rr>> zones = new HashMap<>();
+
+  /** The one message that it gives for a type, in place of the whole zone. */
+  final Map<Integer, List<Rr>> transfers = new HashMap<>();
+
+  Rig() {
+    dialer.script = this::answer;
+    refresher.start(new DnsClient(dialer, Clock.systemUTC()));
+  }
+
+  static Federation federation(String suffix) {
+    return new Federation(
+        List.of(new Party("earth", 1, Party.Kind.ISLAND, List.of(Name.of(suffix)), List.of())),
+        List.of());
+  }
+
+  static Rr soa(Name apex, long serial) {
+    return RecordText.parse(apex + " 60 IN SOA ns.test. ops.test. " + serial + " 600 60 3600 60");
+  }
+
+  /** A number stands for the SOA of earth with that serial. */
+  static List<Rr> records(Object... items) {
+    return Stream.of(items)
+        .map(
+            item ->
+                item instanceof Number serial
+                    ? soa(EARTH, serial.longValue())
+                    : RecordText.parse(item.toString()))
+        .toList();
+  }
+
+  void serve(String zone, long serial, String... records) {
+    Name apex = Name.of(zone);
+    List<Rr> all =
+        new ArrayList<>(List.of(soa(apex, serial), RecordText.parse(zone + " 60 IN NS ns.test.")));
+    Stream.of(records).map(RecordText::parse).forEach(all::add);
+    zones.put(apex, all);
+  }
+
+  List<Message> answer(Message request) {
+    List<Rr> zone = zones.get(Name.of(request.getQuestion().getName()));
+    if (zone == null) {
+      return List.of(ScriptedDialer.reply(request, Rcode.REFUSED, List.of()));
+    }
+    int type = request.getQuestion().getType();
+    List<Rr> whole = Stream.concat(zone.stream(), Stream.of(zone.getFirst())).toList();
+    return List.of(
+        ScriptedDialer.reply(
+            request,
+            Rcode.NOERROR,
+            type == Type.SOA ? zone.subList(0, 1) : transfers.getOrDefault(type, whole)));
+  }
+
+  void follow(String zone, boolean catalog) {
+    order(new UpstreamCommand.Follow(new Source(Name.of(zone), PRIMARY, BOUND_MS, catalog, null)));
+  }
+
+  void order(UpstreamCommand command) {
+    replica.await(replica.state.propose(command));
+    scheduler.runFor(3000);
+  }
+
+  void rewind(String pattern) {
+    order(new UpstreamCommand.Rewind(List.of(ZonePattern.of(pattern))));
+  }
+
+  void notifyOf(String zone) {
+    refresher.take(Name.of(zone), PRIMARY.socket().getAddress());
+    scheduler.runFor(3000);
+  }
+
+  Zones held() {
+    return replica.state.zones().snapshot();
+  }
+
+  Zone earth() {
+    return Objects.requireNonNull(held().get(EARTH));
+  }
+
+  long serial() {
+    return Integer.toUnsignedLong(Serials.of(Objects.requireNonNull(earth().soa())));
+  }
+
+  long ageMs() {
+    return held().ageMs(earth(), replica.state.clock().now());
+  }
+
+  List<String> alarms() {
+    return replica.state.alarms().active().stream().map(Alarms.Alarm::kind).toList();
+  }
+}

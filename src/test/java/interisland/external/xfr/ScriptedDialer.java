@@ -1,0 +1,63 @@
+package interisland.external.xfr;
+
+import interisland.dns.Rr;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Section;
+
+/** Stands for every ordinary server. A script that gives no messages is a silent server. */
+public final class ScriptedDialer implements Dialer {
+  public final List<Message> requests = new ArrayList<>();
+  public Function<Message, List<Message>> script = _ -> List.of();
+
+  /** An authoritative reply with these records as its answer. */
+  public static Message reply(Message request, int rcode, List<Rr> answer) {
+    Message reply = new Message(request.getHeader().getID());
+    reply.getHeader().setFlag(Flags.QR);
+    reply.getHeader().setFlag(Flags.AA);
+    reply.getHeader().setRcode(rcode);
+    reply.addRecord(request.getQuestion(), Section.QUESTION);
+    answer.forEach(record -> reply.addRecord(record.toDnsjava(), Section.ANSWER));
+    return reply;
+  }
+
+  public long count(int type) {
+    return requests.stream().filter(request -> request.getQuestion().getType() == type).count();
+  }
+
+  @Override
+  public int newId() {
+    return requests.size() & 0xffff;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> overUdp(
+      InetSocketAddress server, byte[] request, boolean asServer) {
+    List<byte[]> replies = new ArrayList<>();
+    return overTcp(server, request, replies::add).thenApply(_ -> replies.getFirst());
+  }
+
+  @Override
+  public CompletableFuture<?> overTcp(
+      InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+    try {
+      requests.add(new Message(request));
+      for (Message reply : script.apply(requests.getLast())) {
+        if (reader.test(reply.toWire())) {
+          return CompletableFuture.completedFuture(true);
+        }
+      }
+      throw new SocketTimeoutException("no reply");
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}

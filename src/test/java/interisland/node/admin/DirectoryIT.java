@@ -1,0 +1,241 @@
+package interisland.node.admin;
+
+import static interisland.tools.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.node.config.Addresses;
+import interisland.node.config.NodeConfig;
+import interisland.tools.client.ApiClient;
+import interisland.tools.lab.FreePorts;
+import interisland.tools.lab.RunningLab;
+import interisland.tools.lab.Shell;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Plans, parties and keys that change on a running lab, and reach the others unaided. */
+class DirectoryIT {
+  private static final String PARTIES =
+      """
+      speed = 10
+      relays = ["orbiter"]
+      [islands.earth]
+      nodes = 1
+      suffixes = ["earth."]
+      zones = ["ZONES/earth.zone", "ZONES/library.earth.zone"]
+      [islands.tharsis]
+      nodes = 3
+      suffixes = ["tharsis."]
+      zones = ["ZONES/tharsis.zone"]
+      replicate = ["earth."]
+      """;
+  private static final long YEAR_S = 365 * 86_400;
+  private static final String SCENARIO =
+      PARTIES
+          + RunningLab.contact("earth", "orbiter", 0, YEAR_S, 1)
+          + RunningLab.contact("orbiter", "tharsis", 0, YEAR_S, 0.1);
+
+  @Test
+  void anIslandWhosePlanHasRunOutLearnsANewOne() throws IOException {
+    try (RunningLab lab = RunningLab.up("plans", SCENARIO)) {
+      Path plan = ion(lab, 3600, "1 3", "3 2");
+      assertThat(at(lab, "earth", "plan", "replace", plan).err())
+          .contains("plan.ionrc:1: a relative time needs an explicit start");
+      assertThat(replace(lab, "tharsis", plan).err()).contains("tharsis is no authority", "earth");
+      assertThat(replace(lab, "earth", ion(lab, 3600, "1 3")).err())
+          .contains("to tharsis and back");
+      replace(lab, "earth", ion(lab, 3600, "1 3", "3 2")).ok();
+      eventually(
+          () -> assertThat(at(lab, "tharsis", "plan").ok()).contains("1 h 0 min", "800,000 bit/s"));
+
+      lab.command("lab", "skip", "--to", 7200).ok();
+      assertThat(at(lab, "tharsis", "plan").ok()).contains("No contact", "never");
+      at(lab, "earth", "update", "--zone", "earth.", "--add", "late.earth. 60 A 10.0.0.7").ok();
+      assertThat(
+              at(lab, "earth", "plan", "--json")
+                  .json()
+                  .path("destinations")
+                  .path(0)
+                  .path("backlog_bytes")
+                  .asLong())
+          .isPositive();
+      replace(lab, "earth", ion(lab, 86_400, "1 3", "3 2")).ok();
+      eventually(() -> assertThat(lab.dig("tharsis-2", "late.earth.")).contains("10.0.0.7"));
+    }
+  }
+
+  @Test
+  void aNewIslandJoinsAndIsTakenBackWithNewKeys() throws Exception {
+    try (RunningLab lab = RunningLab.up("newcomer", SCENARIO)) {
+      Path shared = lab.lab().folder();
+      Path orbiterFile = shared.resolve("orbiter/node.toml");
+      int[] ports = IntStream.generate(FreePorts::next).limit(4).toArray();
+      Files.writeString(
+          orbiterFile,
+          Files.readString(orbiterFile)
+              .replace("[neighbours]", "[neighbours]\nluna = [\"127.0.0.1:" + ports[3] + "\"]"));
+      for (String life : List.of("first", "rebuilt")) {
+        Path site = shared.resolve(life);
+        Shell.interisland(
+                "init",
+                "luna",
+                "--dir",
+                site,
+                "--number",
+                9,
+                "--host",
+                "127.0.0.1",
+                "--replicate",
+                "earth.",
+                "--dns-port",
+                ports[0],
+                "--http-port",
+                ports[1],
+                "--peer-port",
+                ports[2],
+                "--link-port",
+                ports[3],
+                "--neighbour",
+                "orbiter=" + Addresses.format(NodeConfig.read(orbiterFile).link()))
+            .ok();
+        Path entry = site.resolve("party.toml");
+        if (life.equals("first")) {
+          assertThat(at(lab, "tharsis", "party", "add", entry).err()).contains("no authority");
+          at(lab, "earth", "party", "add", entry).ok();
+          replace(lab, "earth", ion(lab, 86_400, "1 3", "3 2", "3 9")).ok();
+        } else {
+          assertThat(at(lab, "earth", "party", "add", entry).err()).contains("--replace-keys");
+          at(lab, "earth", "party", "add", entry, "--replace-keys").ok();
+        }
+        Files.writeString(
+            site.resolve("federation.toml"), at(lab, "earth", "party", "export").ok());
+        Path config = site.resolve("luna-1.toml");
+        Files.writeString(
+            config,
+            "lab_clock = \""
+                + shared.resolve("lab.shared/clock")
+                + "\"\n"
+                + Files.readString(config));
+        Files.writeString(
+            site.resolve("zones/luna.zone"),
+            "crater TXT " + life + "\n",
+            StandardOpenOption.APPEND);
+        Shell.interisland("form", config).ok();
+        Process luna =
+            new ProcessBuilder(Shell.LAUNCHER.toString(), "node", config.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(site.resolve("node.log").toFile())
+                .start();
+        try {
+          if (life.equals("rebuilt")) {
+            eventually(() -> at(lab, "tharsis", "adopt", "luna").ok());
+          }
+          eventually(() -> assertThat(lab.dig("tharsis-1", "crater.luna.", "TXT")).contains(life));
+          eventually(
+              () ->
+                  assertThat(
+                          Shell.interisland(
+                                  "lookup", "earth.", "SOA", "--server", "127.0.0.1:" + ports[1])
+                              .ok())
+                      .contains("zone earth."));
+        } finally {
+          luna.destroyForcibly().waitFor();
+        }
+      }
+      at(lab, "earth", "party", "remove", "luna").ok();
+      eventually(() -> assertThat(lab.dig("tharsis-1", "crater.luna.", "TXT")).contains("REFUSED"));
+    }
+  }
+
+  @Test
+  void keysRotateAcrossALinkThatIsDownForWeeks() throws IOException {
+    try (RunningLab lab = RunningLab.up("rotation", SCENARIO)) {
+      // Leaves a copy at Earth that its first key sealed.
+      at(lab, "tharsis", "subscribe", "library.earth.").ok();
+      eventually(
+          () ->
+              assertThat(at(lab, "earth", "trace", "library.earth.", 1).ok())
+                  .containsPattern("confirmed: .*tharsis"));
+      at(lab, "tharsis", "unsubscribe", "library.earth.").ok();
+
+      lab.command("lab", "link", "down", "orbiter", "tharsis").ok();
+      at(lab, "earth", "update", "--zone", "earth.", "--add", "before.earth. 60 A 10.0.0.1").ok();
+      at(lab, "earth", "keys", "rotate").ok();
+      at(lab, "tharsis", "keys", "rotate").ok();
+      Shell.interisland(
+              "keys",
+              "rotate",
+              "--relay-secrets",
+              lab.lab().folder().resolve("lab.shared/orbiter.secrets.toml"))
+          .ok();
+      eventually(
+          () ->
+              assertThat(at(lab, "earth", "keys", "show").ok())
+                  .contains("Still to confirm it: tharsis."));
+      assertThat(at(lab, "earth", "keys", "retire").err()).contains("not yet confirmed by tharsis");
+      lab.command("lab", "skip", "--to", 60 * 86_400).ok();
+      assertThat(rotations(lab)).containsOnly("announced");
+
+      lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
+      lab.command("lab", "skip", "--to", 61 * 86_400).ok();
+      eventually(() -> assertThat(rotations(lab)).containsOnly("switched"));
+      eventually(() -> assertThat(lab.dig("tharsis-1", "before.earth.")).contains("10.0.0.1"));
+      lab.command("lab", "skip", "--to", 107 * 86_400).ok();
+      eventually(() -> assertThat(rotations(lab)).containsOnly("none"));
+      eventually(
+          () ->
+              assertThat(at(lab, "tharsis", "party", "list", "--json").json())
+                  .allMatch(party -> party.path("keys").size() == 1));
+
+      lab.command("lab", "kill", "orbiter").ok();
+      lab.command("lab", "start", "orbiter").ok();
+      at(lab, "earth", "update", "--zone", "earth.", "--add", "after.earth. 60 A 10.0.0.2").ok();
+      at(lab, "tharsis", "subscribe", "library.earth.").ok();
+      eventually(() -> assertThat(lab.dig("tharsis-3", "after.earth.")).contains("10.0.0.2"));
+      eventually(
+          () ->
+              assertThat(at(lab, "earth", "trace", "library.earth.", 1).ok())
+                  .containsPattern("confirmed: .*tharsis"));
+    }
+  }
+
+  private static List<String> rotations(RunningLab lab) throws IOException {
+    List<JsonNode> all = new ArrayList<>();
+    for (String island : List.of("earth", "tharsis")) {
+      all.add(at(lab, island, "keys", "show", "--json").json());
+    }
+    all.add(
+        new ApiClient(List.of(URI.create(lab.endpoints().relays().getFirst().http())))
+            .get("/v1/status")
+            .body()
+            .path("directory"));
+    return all.stream().map(status -> status.path("rotation").asString()).toList();
+  }
+
+  /** A plan from the lab's start, both ways between each pair of node numbers. */
+  private static Path ion(RunningLab lab, long endS, String... pairs) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (String pair : pairs) {
+      for (CharSequence way : List.of(pair, new StringBuilder(pair).reverse())) {
+        text.append("a contact +0 +%d %s 100000\na range +0 +%1$d %2$s 1\n".formatted(endS, way));
+      }
+    }
+    return Files.writeString(lab.lab().folder().resolve("plan.ionrc"), text);
+  }
+
+  private static Shell.Result replace(RunningLab lab, String island, Path plan) throws IOException {
+    return at(lab, island, "plan", "replace", plan, "--start", lab.endpoints().startsAt());
+  }
+
+  private static Shell.Result at(RunningLab lab, String island, Object... words) {
+    return lab.command(Stream.concat(Stream.of(words), Stream.of("--island", island)).toArray());
+  }
+}

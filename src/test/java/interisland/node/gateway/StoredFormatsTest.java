@@ -1,0 +1,170 @@
+package interisland.node.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
+import interisland.base.store.Store;
+import interisland.cluster.raft.Member;
+import interisland.dns.Name;
+import interisland.federation.trust.Curves;
+import interisland.node.recovery.BackupFile;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens bytes that earlier builds stored. A failure means that a disk format has changed: keep
+ * reading the old one, and add a sample of the new with {@code bin/regenerate-formats}.
+ */
+class StoredFormatsTest {
+  private static final Name THARSIS = Name.of("tharsis.");
+  private static final Name EARTH = Name.of("earth.");
+  private static final List<Member> VOTERS = List.of(new Member("tharsis-1", "127.0.0.1:1"));
+
+  private Path folder = Path.of("");
+
+  @BeforeEach
+  void useFolder(@TempDir Path empty) {
+    folder = empty;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "formats.zip, 95a112ab867e4fdad4e707db26c8295c74eb922627f17dffc12f8e0d605fa35c",
+    "formats-0.1.0.zip, 9438dddb04cdbec10f54f63a3eca23caf865e583f6bca53a35029c7f54c476d2",
+  })
+  void aReleasedSampleNeverChanges(String name, String sha256) {
+    assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);
+  }
+
+  @ParameterizedTest
+  @MethodSource("interisland.node.gateway.Samples#all")
+  void theCheckpointAndTheLogGiveZonesHistoryTicketsAndMessages(Path sample) throws IOException {
+    Samples.unpack(sample, folder);
+    try (RocksDisk disk = new RocksDisk(folder.resolve("data"))) {
+      Path first = Folders.list(disk.root().resolve("checkpoints")).getLast();
+      open(disk, first, island -> check(island, List.of("checkpoint")));
+      Path replayed = Restoration.salvage("tharsis", disk, Curves.REAL).checkpoint();
+      open(disk, replayed, island -> check(island, List.of("checkpoint", "log")));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("interisland.node.gateway.Samples#all")
+  void theBackupRestoresAlikeOnEveryNodeWithSerialsThatWrap(Path sample) throws IOException {
+    Samples.unpack(sample, folder);
+    Path checkpoint = folder.resolve("unpacked");
+    BackupFile.Label label = BackupFile.unpack(folder.resolve("backup"), checkpoint);
+    long epoch = label.takenAt() + 1000;
+    Set<Head> heads = new HashSet<>();
+    for (String node : List.of("one", "two")) {
+      try (RocksDisk disk = new RocksDisk(folder.resolve(node))) {
+        Path once =
+            new Restoration("tharsis", epoch, VOTERS, 1, Map.of(THARSIS, -5))
+                .found(disk, checkpoint, Curves.REAL)
+                .checkpoint();
+        assertThatThrownBy(
+                () ->
+                    new Restoration("tharsis", epoch, VOTERS, 1, Map.of())
+                        .found(disk, once, Curves.REAL))
+            .hasMessageContaining("must be later");
+        Restoration.Outcome twice =
+            new Restoration("tharsis", epoch + 1, VOTERS, 10, Map.of())
+                .found(disk, once, Curves.REAL);
+        assertThat(twice.zones()).containsExactly(new Restoration.Renewed(THARSIS, -5, 5));
+        open(
+            disk,
+            twice.checkpoint(),
+            island -> {
+              assertThat(zone(island, THARSIS).at(Name.of("checkpoint.tharsis."))).hasSize(1);
+              assertThat(zone(island, EARTH).info().withheld()).isTrue();
+              assertThat(island.tickets().open()).isOne();
+              heads.add(zone(island, THARSIS).head());
+            });
+      }
+    }
+    assertThat(heads).singleElement().extracting(Head::epoch).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void aBackupThatIsCutOrAlteredIsRefusedOrUnharmed() throws IOException {
+    Samples.unpack(Samples.FIRST, folder);
+    byte[] whole = Files.readAllBytes(folder.resolve("backup"));
+    BackupFile.Label label = BackupFile.unpack(folder.resolve("backup"), folder.resolve("sound"));
+    Path bad = folder.resolve("bad");
+    int refused = 0;
+    for (int at = 0; at < whole.length; at += 17) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 0x10;
+      for (byte[] bytes : List.of(flipped, Arrays.copyOf(whole, at))) {
+        try {
+          assertThat(BackupFile.unpack(Files.write(bad, bytes), folder.resolve("out")))
+              .isEqualTo(label);
+          for (String file : label.files().keySet()) {
+            assertThat(folder.resolve("out/" + file))
+                .hasSameBinaryContentAs(folder.resolve("sound/" + file));
+          }
+        } catch (Refusal refusal) {
+          assertThat(refusal).hasMessageContaining(bad.toString());
+          refused++;
+        }
+      }
+    }
+    assertThat(refused).isGreaterThan(whole.length / 17);
+  }
+
+  private static void check(Island island, List<String> added) {
+    assertThat(island.ledger().history(THARSIS, 0, 1 << 20))
+        .map(step -> step.delta().adds().getFirst().toString())
+        .isEqualTo(added.stream().map(label -> label + ".tharsis. 60 IN A 10.9.9.9").toList());
+    assertThat(island.ledger().headAt(THARSIS, 0).sequence()).isZero();
+    for (Name apex : List.of(THARSIS, EARTH)) {
+      assertThat(Ledger.Copy.of(zone(island, apex)).digest())
+          .isEqualTo(zone(island, apex).head().digest());
+    }
+    assertThat(zone(island, EARTH).at(Name.of("pushed.earth."))).hasSize(1);
+    assertThat(zone(island, Name.of("library.earth.")).verdict(Name.of("films.library.earth.")))
+        .asString()
+        .contains("10.0.1.12");
+    assertThat(island.tickets().open()).isEqualTo(added.size());
+    assertThat(island.tickets().issued()).isEqualTo(added.size() + 1);
+    assertThat(island.partials().requestsSent()).isEqualTo(added.size() + 1);
+    assertThat(island.feeds().status().subscribers())
+        .singleElement()
+        .matches(earth -> earth.backlogBytes() > 0);
+    assertThat(island.post().status().join().destinations())
+        .singleElement()
+        .matches(earth -> earth.unacknowledgedPieces() >= added.size());
+  }
+
+  private static Zone zone(Island island, Name apex) {
+    return requireNonNull(island.state().zones().snapshot().get(apex));
+  }
+
+  private void open(RocksDisk disk, Path checkpoint, Consumer<Island> check) {
+    try (Store store = disk.openCopy(checkpoint.resolve("store"), folder.resolve("working"))) {
+      Island island = Offline.island("tharsis", store, Curves.REAL, 0);
+      island.state().restore(checkpoint, 0, VOTERS);
+      check.accept(island);
+    }
+  }
+}

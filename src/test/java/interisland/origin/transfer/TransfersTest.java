@@ -1,0 +1,204 @@
+package interisland.origin.transfer;
+
+import static interisland.origin.transfer.ExchangeRig.EARTH;
+import static interisland.origin.transfer.ExchangeRig.KEY;
+import static interisland.origin.transfer.ExchangeRig.ixfr;
+import static interisland.origin.transfer.ExchangeRig.query;
+import static interisland.origin.transfer.ExchangeRig.record;
+import static interisland.origin.transfer.ExchangeRig.soa;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.origin.update.UpdateSubject;
+import interisland.origin.update.Updater;
+import interisland.zone.Zone;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+import org.xbill.DNS.Update;
+
+class TransfersTest {
+  private static final Rr NS = record("earth.", Type.NS, "ns.earth.");
+  private static final Rr A = record("a.earth.", Type.A, "10.0.0.1");
+  private static final Rr B = record("b.earth.", Type.A, "10.0.0.2");
+  private final ExchangeRig rig = new ExchangeRig();
+
+  private static List<Rr> texts(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> record(prefix + i / 2 + ".earth.", Type.TXT, i + "x".repeat(246)))
+        .toList();
+  }
+
+  /** A client at whose first message something happens. */
+  private static ExchangeRig.Client interruptedBy(Runnable event) {
+    return new ExchangeRig.Client() {
+      @Override
+      public CompletableFuture<?> send(byte[] message) {
+        if (received.isEmpty()) {
+          event.run();
+        }
+        return super.send(message);
+      }
+    };
+  }
+
+  @Test
+  void aLongTransferIsCutBySizeAndEveryMessageVerifies() throws IOException {
+    List<Rr> texts = texts("t", 2000);
+    rig.create(1, texts);
+    ExchangeRig.Client client = new ExchangeRig.Client();
+    List<Rr> records = rig.transfer(query("earth.", Type.AXFR), client);
+    assertThat(records).hasSize(2003).startsWith(soa(1)).endsWith(soa(1));
+    assertThat(new HashSet<>(records).containsAll(texts)).isTrue();
+    assertThat(client.received).hasSizeGreaterThan(25).allMatch(message -> message.length < 17_000);
+  }
+
+  @Test
+  void aRecordLargerThanTheUsualMessageTravelsAlone() throws IOException {
+    Rr large = new Rr(Name.of("big.earth."), 731, 60, new byte[60_000]);
+    rig.create(1, List.of(A, B, large));
+    assertThat(rig.transfer(query("earth.", Type.AXFR)))
+        .containsExactlyInAnyOrder(soa(1), NS, A, B, large, soa(1));
+  }
+
+  @Test
+  void aChangeDuringATransferIsNotMixedIn() throws IOException {
+    List<Rr> texts = texts("t", 2000);
+    rig.create(16, texts);
+    List<Rr> records =
+        rig.transfer(
+            query("earth.", Type.AXFR), interruptedBy(() -> rig.change(18, texts, List.of(A))));
+    assertThat(records).hasSize(2003).startsWith(soa(16)).endsWith(soa(16)).doesNotContain(A);
+  }
+
+  @Test
+  void ixfrGivesEveryStepAcrossTheWrapOfSerials() throws IOException {
+    rig.create(-1, List.of());
+    rig.change(0, List.of(), List.of(A));
+    rig.change(1, List.of(A), List.of(B));
+    assertThat(rig.transfer(ixfr(-1)))
+        .containsExactly(soa(1), soa(-1), soa(0), A, soa(0), A, soa(1), B, soa(1));
+    assertThat(rig.transfer(ixfr(0))).containsExactly(soa(1), soa(0), A, soa(1), B, soa(1));
+  }
+
+  @Test
+  void ixfrGivesATransactionOfManyPiecesAsOne() throws IOException {
+    List<Rr> old = texts("old", 2000);
+    List<Rr> fresh = texts("new", 2000);
+    rig.create(1, old);
+    rig.change(2, List.of(), List.of(A));
+    rig.change(3, old, fresh);
+    rig.change(4, List.of(A), List.of());
+    List<Rr> records = rig.transfer(ixfr(1));
+    assertThat(records)
+        .hasSize(4010)
+        .startsWith(soa(4), soa(1), soa(2), A, soa(2))
+        .endsWith(soa(3), A, soa(4), soa(4));
+    assertThat(new HashSet<>(records.subList(5, 2005))).isEqualTo(new HashSet<>(old));
+    assertThat(records.get(2005)).isEqualTo(soa(3));
+    assertThat(new HashSet<>(records.subList(2006, 4006))).isEqualTo(new HashSet<>(fresh));
+  }
+
+  @Test
+  void ixfrStopsAtTheVersionThatItOpenedWith() throws IOException {
+    rig.create(0, List.of());
+    for (int serial = 1; serial <= 20; serial++) {
+      rig.change(serial, List.of(), texts("s" + serial + "-", 100));
+    }
+    List<Rr> records =
+        rig.transfer(ixfr(0), interruptedBy(() -> rig.change(21, List.of(), List.of(A))));
+    assertThat(records).hasSize(2 + 20 * 102).endsWith(soa(20)).doesNotContain(A, soa(21));
+  }
+
+  @Test
+  void aClientThatIsCurrentOrAheadOrOnUdpGetsALoneSoa() throws IOException {
+    rig.create(4, List.of());
+    rig.change(5, List.of(), List.of(A));
+    assertThat(rig.transfer(ixfr(5))).containsExactly(soa(5));
+    assertThat(rig.transfer(ixfr(6))).containsExactly(soa(5));
+    ExchangeRig.Client udp = new ExchangeRig.Client();
+    udp.tcp = false;
+    assertThat(rig.transfer(ixfr(4), udp)).containsExactly(soa(5));
+  }
+
+  @Test
+  void aHoleInHistoryGivesTheWholeZoneWithItsSoaOnlyAtTheEnds() throws IOException {
+    rig.create(1, List.of());
+    rig.change(2, List.of(), List.of(A));
+    rig.create(3, List.of(B));
+    for (int serial : List.of(0, 1, 2)) {
+      assertThat(rig.transfer(ixfr(serial)))
+          .startsWith(soa(3))
+          .endsWith(soa(3))
+          .containsExactlyInAnyOrder(soa(3), NS, B, soa(3));
+    }
+  }
+
+  @Test
+  void historyThatGoesDuringATransferEndsItWithAnError() throws IOException {
+    rig.create(0, List.of());
+    rig.change(1, List.of(), texts("t", 200));
+    List<Message> replies = rig.ask(ixfr(0), KEY, interruptedBy(() -> rig.create(7, List.of())));
+    assertThat(replies.getLast().getRcode()).isEqualTo(Rcode.SERVFAIL);
+  }
+
+  @Test
+  void anUpdateNeverGivesSecondariesACnameBesideData() throws IOException {
+    rig.create(1, List.of(A));
+    var updates =
+        rig.replica.state.add(new UpdateSubject(rig.replica.state, rig.ledger, _ -> false));
+    rig.updater = new Updater(updates, rig.replica)::update;
+    Update update = new Update(EARTH.toDnsjava());
+    update.add(record("a.earth.", Type.CNAME, "b.earth.").toDnsjava());
+    update.add(B.toDnsjava());
+    assertThat(rig.rcode(update, KEY)).isEqualTo(Rcode.NOERROR);
+    assertThat(rig.transfer(ixfr(1))).containsExactly(soa(2), soa(1), soa(2), B, soa(2));
+  }
+
+  @Test
+  void onlyAZoneHeldWholeIsTransferred() throws IOException {
+    rig.create(1, List.of(A));
+    Zone earth = rig.replica.latest().zones().get(EARTH);
+    rig.replica.entry(
+        () ->
+            rig.replica.state.zones().installPartial(Name.of("luna."), earth.info(), earth.head()));
+    for (String name : List.of("luna.", "a.earth.", "venus.")) {
+      assertThat(rig.rcode(query(name, Type.AXFR), KEY)).isEqualTo(Rcode.NOTAUTH);
+    }
+    assertThat(rig.rcode(query("earth.", Type.IXFR), KEY)).isEqualTo(Rcode.FORMERR);
+    rig.replica.entry(
+        () -> rig.replica.state.zones().setInfo(EARTH, earth.info().withWithheld(true)));
+    assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.REFUSED);
+  }
+
+  @Test
+  void stalledClientsAreLimitedAndTheirPlacesComeBack() throws IOException {
+    rig.create(1, List.of());
+    CompletableFuture<Object> stalled = new CompletableFuture<>();
+    for (int i = 0; i < Transfers.MAX_AT_ONCE; i++) {
+      Message request = query("earth.", Type.AXFR);
+      KEY.apply(request, null);
+      var _ =
+          rig.exchange.handle(
+              request.toWire(),
+              new ExchangeRig.Client() {
+                @Override
+                public CompletableFuture<?> send(byte[] message) {
+                  return stalled;
+                }
+              });
+    }
+    assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.REFUSED);
+    stalled.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "gone"));
+    rig.scheduler.runFor(1);
+    assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.NOERROR);
+  }
+}

@@ -1,0 +1,193 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.stream.Transport;
+import interisland.federation.Party;
+import interisland.replication.feed.Archipelago.Island;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HubTest {
+  private final Archipelago sea = new Archipelago("earth-hub", "hub-ceres", "hub-vesta");
+
+  @Test
+  void eachLinkCarriesAFeedOnceAndConfirmationsMerge() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    Island vesta = sea.found("vesta", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres, vesta);
+    sea.network.sent.clear();
+    earth.edit("earth", 2000, 5, 50);
+    sea.awaitEqual("earth", earth, hub, ceres, vesta);
+    assertThat(sea.bytes("earth", "ceres")).isZero();
+    assertThat(sea.bytes("earth", "hub")).isLessThan(sea.bytes("hub", "ceres") * 11 / 10);
+    sea.network.open = (from, to) -> !from.equals("vesta") && !to.equals("vesta");
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, ceres);
+    sea.run(15_000);
+    FeedStatus.Trace trace = earth.feeds.trace(Name.of("earth"), 2002);
+    assertThat(trace.confirmed()).containsExactly("ceres", "earth", "hub");
+    assertThat(trace.waiting()).containsExactly("vesta");
+  }
+
+  @Test
+  void aStreamOfChangesIsAcknowledgedSeldomAndItsEndSoon() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub", "earth.");
+    sea.awaitEqual("earth", earth, hub);
+    sea.run(40_000);
+    sea.network.sent.clear();
+    for (int second = 0; second < 100; second++) {
+      earth.edit("earth");
+      sea.run(1000);
+    }
+    sea.run(6000);
+    assertThat(sea.network.sent)
+        .filteredOn(message -> message.from().equals("hub"))
+        .hasSizeBetween(4, 6);
+    assertThat(earth.feeds.trace(Name.of("earth"), 101).confirmed()).contains("hub");
+  }
+
+  @Test
+  void aHubPassesOnLargeTransactionsWhileEveryoneRestarts() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    earth.edit("earth", 3, 1, 4);
+    earth.edit("earth", 2, 12_000, 250);
+    earth.edit("earth", 3, 1, 4);
+    for (Island island : List.of(hub, ceres)) {
+      BooleanSupplier partWay = () -> island.ledger.piece(Name.of("earth"), 4, 1) != null;
+      sea.network.open = (_, to) -> !to.equals(island.name) || !partWay.getAsBoolean();
+      assertThat(sea.scheduler.runUntil(partWay, 60_000)).isTrue();
+      assertThat(island.zone("earth").head().sequence()).isEqualTo(3);
+      List.of(earth, hub, ceres).forEach(Island::restart);
+    }
+    sea.network.open = (_, _) -> true;
+    sea.awaitEqual("earth", earth, hub, ceres);
+    assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @Test
+  void aLateSubscriberGetsTheOriginsCopyAndASubsetThroughTheHub() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub", "*.earth.");
+    IntStream.range(0, 20).forEach(i -> earth.add("z" + i + ".earth", 3));
+    sea.run(2000);
+    Island ceres = sea.found("ceres", "z7.earth.", "z12.earth.");
+    for (int round = 0; round < 100; round++) {
+      IntStream.range(0, 20).forEach(i -> earth.edit("z" + i + ".earth"));
+      sea.run(90);
+    }
+    sea.awaitEqual("z7.earth", earth, hub, ceres);
+    sea.awaitEqual("z12.earth", earth, hub, ceres);
+    assertThat(ceres.zone("z8.earth").whole()).isFalse();
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @Test
+  void aNewUpstreamGoesOnFromWhereTheOldOneStopped() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub", "earth.");
+    Island ceres = sea.found("ceres", "earth.");
+    Island vesta = sea.found("vesta", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres, vesta);
+    sea.network.open = (from, to) -> !to.equals("ceres");
+    earth.edit("earth", 30, 1, 1);
+    sea.run(1000);
+    sea.replan(Archipelago.federation("earth-hub", "earth-vesta", "vesta-ceres"));
+    earth.edit("earth", 30, 1, 1);
+    sea.network.open = (from, to) -> true;
+    sea.awaitEqual("earth", earth, hub, ceres, vesta);
+    assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
+    sea.run(15_000);
+    assertThat(earth.feeds.trace(Name.of("earth"), 61).confirmed()).hasSize(4);
+    // The old upstream is let go once a heartbeat shows that the new one is current.
+    sea.run(60_000);
+    assertThat(hub.feeds.status().subscribers()).isEmpty();
+    assertThat(earth.feeds.trace(Name.of("earth"), 61).confirmed()).hasSize(4);
+  }
+
+  @Test
+  void goesToTheOriginForHistoryThatANewUpstreamLacksAndThenReturns() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    Island vesta = sea.found("vesta");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    sea.network.open = (from, to) -> !to.equals("ceres");
+    for (int i = 0; i < 8; i++) {
+      earth.edit("earth", 50, 100, 250);
+    }
+    sea.run(20_000);
+    sea.replan(Archipelago.federation("earth-hub", "earth-vesta", "vesta-ceres"));
+    sea.run(20_000);
+    List<Long> sequences = new ArrayList<>();
+    ceres.watch(zones -> sequences.add(zones.get(Name.of("earth")).head().sequence()));
+    sea.network.open = (from, to) -> true;
+    sea.awaitEqual("earth", earth, vesta, ceres);
+    assertThat(sequences).as("it came in segments, not as a copy").hasSizeGreaterThan(20);
+    assertThat(ceres.feeds.status().origins().getFirst().upstream()).isEqualTo("earth");
+    sea.skippedMs += 3_600_000;
+    sea.run(130_000);
+    assertThat(ceres.feeds.status().origins().getFirst().upstream()).isEqualTo("vesta");
+    assertThat(earth.feeds.status().subscribers())
+        .extracting(FeedStatus.Downstream::island)
+        .doesNotContain("ceres");
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, ceres);
+  }
+
+  @Test
+  void seededIslandsNeedNoMessageBeforeTheFirstPush() {
+    Map<String, List<ZonePattern>> patterns =
+        Map.of("ceres", Archipelago.patterns("earth."), "earth", Archipelago.patterns("*."));
+    List<Feeds.SeedZone> zones = new ArrayList<>();
+    for (Party party : sea.federation.parties()) {
+      for (String apex : List.of("sub." + party.name(), party.name())) {
+        zones.add(
+            new Feeds.SeedZone(
+                party.name(),
+                Name.of(apex),
+                Archipelago.BOUND_MS,
+                () -> Archipelago.zone(apex, 3, 1)));
+      }
+    }
+    for (Party party : sea.federation.parties()) {
+      Island island = sea.new Island(party.name());
+      island.replica.entry(
+          () -> {
+            island.create(party.name(), 3, 1);
+            island.create("sub." + party.name(), 3, 1);
+            island.feeds.seed(patterns, zones);
+          });
+      island.restart();
+    }
+    Island earth = sea.islands.get("earth");
+    Island ceres = sea.islands.get("ceres");
+    assertThat(ceres.shows("earth", earth.zone("earth").head())).isTrue();
+    assertThat(ceres.ageMs("earth")).isZero();
+    assertThat(ceres.zone("sub.earth").whole()).isFalse();
+    assertThat(ceres.zones().claim(Name.of("earth")).listed()).isTrue();
+    earth.edit("earth");
+    ceres.edit("sub.ceres");
+    sea.run(500);
+    assertThat(ceres.shows("earth", earth.zone("earth").head())).isTrue();
+    assertThat(earth.shows("sub.ceres", ceres.zone("sub.ceres").head())).isTrue();
+    sea.run(130_000);
+    assertThat(ceres.ageMs("earth")).isLessThan(61_000);
+    assertThat(sea.network.sent)
+        .filteredOn(message -> message.channel() == Transport.Channel.CONTROL)
+        .allMatch(message -> Control.decode(message.bytes()).body() instanceof Control.Acknowledge);
+  }
+}

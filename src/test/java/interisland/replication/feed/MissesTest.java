@@ -1,0 +1,149 @@
+package interisland.replication.feed;
+
+import static interisland.ticket.Island.desk;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
+import interisland.ticket.Requester;
+import interisland.ticket.TicketIssuer;
+import interisland.ticket.Tickets;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
+import java.net.InetAddress;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+/** Partial replicas and tickets beside the real feeds, which list and reset their zones. */
+class MissesTest {
+  private static final Name HOST = Name.of("host1.earth");
+
+  private final Archipelago sea = new Archipelago("earth-mars");
+  private final Island earth = sea.found("earth");
+  private final Island mars = sea.found("mars");
+  private final Partials earthPartials = partials(earth);
+  private final Partials marsPartials = partials(mars);
+  private final Tickets tickets =
+      mars.replica.state.add(new Tickets(mars.replica.state, mars.ledger, marsPartials));
+
+  private static Partials partials(Island island) {
+    IslandState state = island.replica.state;
+    return state.add(new Partials(state, island.ledger, island.post, island.feeds));
+  }
+
+  private final TicketIssuer desk = desk(tickets, mars.replica, mars.replica.state.loop());
+
+  @BeforeEach
+  void holdOneName() {
+    tickets.found(new byte[32], 10);
+    Requester host = new Requester(InetAddress.getLoopbackAddress(), null);
+    mars.replica.await(desk.issue(host, HOST, Type.A, false));
+    sea.run(5000);
+  }
+
+  /** The serial at which the name is answered, or -1. */
+  private int serial() {
+    Answer answer = Lookup.answer(mars.zones(), HOST, Type.A, sea.now());
+    return answer.status() == Answer.Status.OK ? answer.zones().getFirst().serial() : -1;
+  }
+
+  @Test
+  void theFirstMissBringsTheNameAndTheZoneList() {
+    assertThat(serial()).isOne();
+    assertThat(tickets.open()).isZero();
+    assertThat(marsPartials.requestsSent()).isOne();
+    assertThat(mars.feeds.isListed(Name.of("earth"))).isTrue();
+  }
+
+  private Answer ask(String name) {
+    Requester host = new Requester(InetAddress.getLoopbackAddress(), name + sea.now());
+    mars.replica.await(desk.issue(host, Name.of(name), Type.A, false));
+    sea.run(70_000);
+    return Lookup.answer(mars.zones(), Name.of(name), Type.A, sea.now());
+  }
+
+  @Test
+  void aHiddenZoneIsInNoListFeedOrReplyUntilItIsPublished() {
+    List<ZonePattern> hidden = Archipelago.patterns("medical.earth.");
+    earth.order(new FeedCommand.Hide(hidden));
+    earth.add("medical.earth", 3);
+    earth.restart();
+    earth.edit("medical.earth");
+    assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.NXDOMAIN);
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+    assertThat(tickets.open()).isZero();
+
+    earth.order(new FeedCommand.Publish(hidden));
+    sea.awaitEqual("medical.earth", earth, mars);
+    earth.order(new FeedCommand.Hide(hidden));
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void aNameThatIsHeldLeavesWhenItsZoneIsHidden() {
+    earth.add("medical.earth", 3);
+    assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.OK);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+    assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.NXDOMAIN);
+    assertThat(serial()).isOne();
+  }
+
+  @Test
+  void aHeldNameComesBackAfterItsZoneIsReplaced() {
+    earth.replica.entry(() -> earth.create("earth", 5, 50));
+    sea.run(70_000);
+    assertThat(serial()).isEqualTo(50);
+  }
+
+  @Test
+  void theSerialNeverFallsAsTheZoneTurnsWholeAndPartial() {
+    int shown = 1;
+    for (int round = 0; round < 6; round++) {
+      boolean whole = round % 2 == 0;
+      List<ZonePattern> patterns = Archipelago.patterns("earth");
+      mars.order(
+          whole ? new FeedCommand.Subscribe(patterns) : new FeedCommand.Unsubscribe(patterns));
+      Requester host = new Requester(InetAddress.getLoopbackAddress(), "round " + round);
+      mars.replica.await(desk.issue(host, HOST, Type.A, false));
+      for (int step = 0; step < 300; step++) {
+        earth.edit("earth");
+        sea.run(20);
+        if (serial() != -1) {
+          assertThat(serial()).isGreaterThanOrEqualTo(shown);
+          shown = serial();
+        }
+      }
+      sea.run(5000);
+      assertThat(mars.zone("earth").whole()).isEqualTo(whole);
+      assertThat(serial()).isEqualTo(1 + 300 * (round + 1));
+      assertThat(tickets.open()).isZero();
+    }
+  }
+
+  @Test
+  void aRestoredOriginsRepliesWaitForTheAdoption() {
+    sea.network.open = (from, to) -> false;
+    earth.edit("earth");
+    earth.restore();
+    earth.replica.entry(earthPartials::restored);
+    sea.network.open = (from, to) -> true;
+    sea.run(100_000);
+    assertThat(serial()).isOne();
+
+    mars.order(new FeedCommand.Adopt("earth"));
+    sea.run(100_000);
+    assertThat(serial()).isEqualTo(Serials.of(earth.zone("earth").soa()));
+  }
+}

@@ -1,0 +1,37 @@
+package interisland.replication.partial;
+
+import interisland.dns.Name;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Lets tests in other packages read a message of the REQUEST and REPLY channels. */
+public final class AnsweredNames {
+  private AnsweredNames() {}
+
+  /** Whether a message of the BULK channel is a reply. */
+  public static boolean isLate(byte[] message) {
+    return (message[0] & 0xff) == LateReply.TAG;
+  }
+
+  public static List<Name> askedIn(byte[] message) {
+    return NameRequest.readMessage(message).requests().stream()
+        .filter(request -> request.kind() == NameRequest.Kind.ASK)
+        .map(NameRequest::name)
+        .toList();
+  }
+
+  /** The names whose requests the message answers. */
+  public static Set<Name> in(byte[] message) {
+    Reply reply =
+        isLate(message)
+            ? new Reply(0, 0, false, LateReply.read(message).sections(), List.of())
+            : Reply.read(message);
+    Set<Name> names = new LinkedHashSet<>(reply.homeless());
+    reply.sections().stream()
+        .flatMap(section -> section.items().stream())
+        .filter(ReplySection.Item::asked)
+        .forEach(item -> names.add(item.name()));
+    return names;
+  }
+}

@@ -1,0 +1,96 @@
+package interisland.replication.partial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.ticket.Island;
+import interisland.zone.Zone;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.xbill.DNS.Type;
+
+/** A wildcard that changes faster than the link can carry the names below it. */
+class SweepTest {
+  private static final int NAMES = 3000;
+
+  private final Island.World world = new Island.World();
+  private final Island earth = new Island(world, "earth");
+  private final Island mars = new Island(world, "mars");
+  private final Map<Integer, Zone> versions = new HashMap<>();
+
+  private static String wildcard(int version) {
+    return "*.cdn.earth. 60 IN A 10.0.0." + version;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true"})
+  void theZoneMovesOnAndItsMissesAreAnswered(int format, boolean restarts, @TempDir Path folder)
+      throws IOException {
+    world.network.formats.put("mars", format);
+    earth.create("earth.", wildcard(0), "plain.earth. 60 IN A 10.1.1.1");
+    earth.create("idle.earth.");
+    versions.put(1, earth.zone("earth."));
+    mars.ask("x.idle.earth");
+    earth.create("busy.earth.");
+    mars.ask("x.busy.earth");
+    mars.replica.entry(
+        () ->
+            IntStream.range(0, NAMES)
+                .forEach(i -> mars.partials.want(Name.of(i + ".cdn.earth"), Type.A, false)));
+    world.settle();
+    world.network.bytesPerSecond = 10_000;
+
+    String ticket = null;
+    for (int second = 0; second < 200; second++) {
+      earth.edit("earth.", "-" + wildcard(second), "+" + wildcard(second + 1));
+      versions.put(second + 2, earth.zone("earth."));
+      earth.edit("busy.earth.", "+x.busy.earth. 60 IN A 10.2.0." + second);
+      world.scheduler.runFor(1000);
+      if (restarts && second % 23 == 7) {
+        (second % 2 == 0 ? earth : mars).replica.restart(Files.createTempDirectory(folder, "c"));
+      }
+      ticket = second == 20 ? mars.ask("plain.earth") : ticket;
+      assertThat(second != 70 || mars.isAnswered(ticket)).isTrue();
+      assertThat(checkedSerial()).isGreaterThan(second - 45);
+      long changedAgoMs = (second + 1 - checkedSerial()) * 1000L;
+      assertThat(second < 45 || ageMs("1.cdn.earth") >= changedAgoMs).isTrue();
+      assertThat(mars.records("x.busy.earth")).hasSizeGreaterThan(second - 3);
+      assertThat(ageMs("x.idle.earth")).isLessThan(130_000);
+    }
+    world.network.deltasWait = true;
+    world.network.sent.clear();
+    earth.edit("earth.", "-" + wildcard(200), "+" + wildcard(201));
+    versions.put(202, earth.zone("earth."));
+    world.scheduler.runFor(5000);
+    assertThat(world.network.sent.stream().mapToLong(message -> message.bytes().length).sum())
+        .as("what the wildcard takes of the link while deltas wait")
+        .isBetween(1L, 5 * world.network.bytesPerSecond / 2);
+
+    world.network.deltasWait = false;
+    world.scheduler.runFor(40_000);
+    assertThat(checkedSerial()).isEqualTo(202);
+    assertThat(mars.partials.names()).isEqualTo(NAMES + 3);
+    assertThat(mars.replica.state.alarms().active()).isEmpty();
+  }
+
+  private long ageMs(String name) {
+    return mars.lookUp(name).zones().getFirst().ageMs();
+  }
+
+  private int checkedSerial() {
+    Zone held = mars.zone("earth.");
+    int serial = Serials.of(held.soa());
+    assertThat(held.size()).isGreaterThanOrEqualTo(NAMES);
+    assertThat(held.names())
+        .allMatch(name -> held.verdict(name).equals(versions.get(serial).verdict(name)));
+    return serial;
+  }
+}

@@ -1,0 +1,177 @@
+package interisland.serve.dns;
+
+import interisland.base.store.MemoryStore;
+import interisland.base.time.ThreadLoop;
+import interisland.cluster.fence.Fence;
+import interisland.cluster.fence.FencePort;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.View;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Access;
+import interisland.dns.access.Network;
+import interisland.dns.access.Right;
+import interisland.dns.access.SignedRequests;
+import interisland.dns.access.TsigKey;
+import interisland.origin.transfer.KeyedExchange;
+import interisland.origin.transfer.Transfers;
+import interisland.ticket.Requester;
+import interisland.ticket.TicketIssuer;
+import interisland.tools.lab.Ports;
+import interisland.zone.Claim;
+import interisland.zone.ZoneBuilder;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneTables;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.StoredLedger;
+import interisland.zone.lookup.Expectation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Type;
+
+/**
+ * Nodes on real loopback sockets, with a real fence and no log: the test publishes each view. They
+ * hold {@code earth.} whole, and every name in {@code luna.} is a miss.
+ */
+final class SocketIsland implements AutoCloseable {
+  static final Name EARTH = Name.of("earth.");
+  static final String KEY = "hmac-sha256:ops.:" + "A".repeat(40);
+
+  final List<Node> nodes = new ArrayList<>();
+  final List<Requester> requesters = new CopyOnWriteArrayList<>();
+  volatile CompletableFuture<TicketIssuer.Pending> ticket =
+      CompletableFuture.completedFuture(new TicketIssuer.Pending("t1", Expectation.NO_ROUTE));
+
+  private final Ports ports = new Ports();
+  private final ThreadLoop stateLoop = new ThreadLoop("state");
+  private final ZoneTables zones = new ZoneTables();
+  private final StoredLedger ledger = new StoredLedger(new MemoryStore(), zones);
+  private final List<Member> voters = new ArrayList<>();
+  private int serial = 1;
+
+  final class Node implements AutoCloseable {
+    final ThreadLoop loop = new ThreadLoop("fence");
+    final FencePort port =
+        new FencePort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    final Fence fence;
+    final RequestDispatcher answerer;
+    final DnsServer server;
+
+    Node(String name, String listen, Access access, TcpListener.Limits limits) throws IOException {
+      voters.add(new Member(name, "127.0.0.1:" + port.address().getPort()));
+      fence = new Fence(name, loop, port, new SecureRandom());
+      port.start(fence);
+      Transfers transfers = new Transfers(fence, ledger, stateLoop, stateLoop);
+      SignedRequests exchange =
+          new KeyedExchange(
+              access,
+              _ -> CompletableFuture.completedFuture(0),
+              transfers,
+              loop,
+              Clock.systemUTC());
+      TicketIssuer desk =
+          (requester, _, _, _) -> {
+            requesters.add(requester);
+            return ticket;
+          };
+      answerer = new RequestDispatcher(fence, loop, access, desk, exchange, () -> 0, _ -> {});
+      server =
+          DnsServer.start(
+              new InetSocketAddress(listen, ports.next().getPort()), 2, answerer, port, limits);
+    }
+
+    InetSocketAddress address() {
+      return new InetSocketAddress(InetAddress.getLoopbackAddress(), server.address().getPort());
+    }
+
+    @Override
+    public void close() throws IOException {
+      server.close();
+      port.close();
+      loop.close();
+    }
+  }
+
+  SocketIsland(int size) throws Exception {
+    this(size, "127.0.0.1", Access.PRIVATE_NETWORKS, TcpListener.Limits.DEFAULT);
+  }
+
+  SocketIsland(int size, String listen, List<Network> networks, TcpListener.Limits limits)
+      throws Exception {
+    TsigKey key = TsigKey.parse(KEY, EnumSet.allOf(Right.class), List.of(ZonePattern.ALL));
+    for (int i = 0; i < size; i++) {
+      nodes.add(
+          new Node("node-" + i, listen, new Access(List.of(), List.of(key), networks), limits));
+    }
+    ZoneBuilder earth = new ZoneBuilder(EARTH);
+    earth.add(soa(serial));
+    earth.add(record("earth.", Type.NS, "ns.earth."));
+    earth.add(record("a.earth.", Type.A, "10.0.0.1"));
+    for (int i = 0; i < 200; i++) {
+      earth.add(record("big.earth.", Type.TXT, i + "x".repeat(240)));
+    }
+    ledger.create(earth.finish(), new ZoneInfo("earth", 1000, 0, false), 1);
+    zones.setClaims(
+        List.of(new Claim(EARTH, "earth", true), new Claim(Name.of("luna."), "luna", false)));
+    for (Node node : nodes) {
+      node.fence.publish(new View(serial, voters, zones.snapshot()));
+      node.fence.join(new byte[32], "earth 1");
+    }
+    while (!nodes.stream().allMatch(node -> node.fence.mayAnswer())) {
+      Thread.sleep(1);
+    }
+  }
+
+  /** Makes the next serial, whose view the caller publishes. Its position is that serial. */
+  View next() {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Draft draft = ledger.draft(EARTH);
+              serial++;
+              draft.apply(
+                  new Delta(
+                      soa(serial),
+                      List.of(),
+                      List.of(record("h" + serial + ".earth.", Type.A, "10.0.0.2"))));
+              ledger.commit(draft);
+              return new View(serial, voters, zones.snapshot());
+            },
+            stateLoop)
+        .join();
+  }
+
+  private static Rr soa(int serial) {
+    return record("earth.", Type.SOA, "ns.earth. ops.earth. " + serial + " 1 1 1 1");
+  }
+
+  private static Rr record(String owner, int type, String data) {
+    try {
+      return Rr.of(
+          org.xbill.DNS.Record.fromString(
+              Name.of(owner).toDnsjava(), type, DClass.IN, 60, data, org.xbill.DNS.Name.root));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Node node : nodes) {
+      node.close();
+    }
+    stateLoop.close();
+    ports.close();
+  }
+}

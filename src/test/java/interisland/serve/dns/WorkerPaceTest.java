@@ -1,0 +1,63 @@
+package interisland.serve.dns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkerPaceTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final long ROUND = 200_000;
+  private static final int SLOTS = 256;
+
+  private final WorkerPace pace = new WorkerPace(0);
+  private final Random random = new Random(1);
+  private long now;
+
+  @ParameterizedTest
+  @CsvSource({"3000, 400", "10000, 270", "100000, 650"})
+  void independentClientsShareFewRounds(int rate, int mostRounds) {
+    assertThat(roundsInASecondAt(rate))
+        .isBetween((int) (SECOND / WorkerPace.MAX_GAP_NANOS), mostRounds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 220000", "2, 700000", "20, 600000", "100, 900000"})
+  void aClientThatWaitsForItsRepliesIsHardlyHeldUp(int outstanding, long mostMeanNanos) {
+    roundsInASecondAt(10_000);
+    long began = now;
+    long turnaround = ROUND + (outstanding - 1) * 4000L;
+    for (int i = 0; i < 1000; i++) {
+      long span = Math.max(turnaround, pace.nanosToGather(now, 0));
+      now += span;
+      pace.took(outstanding, false, span - turnaround, now);
+    }
+    assertThat((now - began) / 1000).isLessThan(mostMeanNanos);
+  }
+
+  @Test
+  void aBacklogIsTakenAtOnceEvenWhileARoundIsUnderWay() {
+    roundsInASecondAt(10_000);
+    pace.took(SLOTS, true, 0, now);
+    assertThat(pace.nanosToGather(now, ROUND)).isZero();
+  }
+
+  /** The mean of ten seconds of Poisson arrivals. */
+  private int roundsInASecondAt(int rate) {
+    int rounds = 0;
+    long next = now;
+    for (long end = now + 10 * SECOND; now < end; rounds++) {
+      now = Math.max(next, now + pace.nanosToGather(now, ROUND));
+      int queries = 0;
+      long last = now;
+      for (; next <= now && queries < SLOTS; queries++) {
+        last = next;
+        next += (long) (random.nextExponential() * SECOND / rate);
+      }
+      pace.took(queries, queries == SLOTS, now - last, now);
+    }
+    return rounds / 10;
+  }
+}

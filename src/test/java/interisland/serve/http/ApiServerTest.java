@@ -1,0 +1,240 @@
+package interisland.serve.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.codec.Json;
+import interisland.dns.access.Access;
+import interisland.dns.access.Network;
+import interisland.ticket.Island;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class ApiServerTest {
+  private record Reply(int code, String text) {
+    JsonNode json() {
+      return Json.MAPPER.readTree(text);
+    }
+
+    String field(String pointer) {
+      return json().at(pointer).asString();
+    }
+  }
+
+  private final HttpClient client = HttpClient.newHttpClient();
+  private LiveIsland island;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
+  }
+
+  @AfterEach
+  void stop() {
+    island.close();
+    client.shutdownNow();
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(
+        URI.create("http://127.0.0.1:" + island.server.address().getPort() + path));
+  }
+
+  private CompletableFuture<Reply> send(HttpRequest.Builder request) {
+    return client
+        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        .thenApply(response -> new Reply(response.statusCode(), response.body()));
+  }
+
+  private Reply get(String path) {
+    return send(request(path)).join();
+  }
+
+  private Reply update(String token, String body) {
+    return send(request("/v1/updates")
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.ofString(body)))
+        .join();
+  }
+
+  private static String adds(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(
+            i -> "{\"zone\":\"mars\",\"add\":[\"h%d.mars. 60 IN A 192.0.2.2\"]}\n".formatted(i))
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void aLookupStatesItsZoneAndSerial() {
+    assertThat(get("/v1/lookup?name=WWW.mars&type=a").json())
+        .isEqualTo(
+            Json.MAPPER.readTree(
+                """
+                {"status": "ok", "zone": "mars.", "serial": 4294967294, "stale": false, "age_s": 0,
+                 "records": ["www.mars. 60 IN A 192.0.2.1"],
+                 "zones": [{"zone": "mars.", "serial": 4294967294, "stale": false}]}
+                """));
+    assertThat(get("/v1/lookup?name=www.mars&type=MX").field("/status")).isEqualTo("nodata");
+    assertThat(get("/v1/lookup?name=no.mars&confirm=true").field("/status")).isEqualTo("nxdomain");
+    assertThat(get("/v1/lookup?name=www.example").code).isEqualTo(404);
+  }
+
+  @Test
+  void aMissGetsATicketThatReachesItsInbox() {
+    Reply miss = send(request("/v1/lookup?name=www.earth").header("Requester", "s3cret")).join();
+    String ticket = "/v1/tickets/" + miss.field("/ticket");
+    assertThat(miss.code).isEqualTo(202);
+    assertThat(get(ticket).code).isEqualTo(202);
+    assertThat(get(ticket).field("/expected_at")).isEqualTo("2040-01-02T03:04:05Z");
+    assertThat(get("/v1/status").field("/tickets_open")).isEqualTo("1");
+    var inbox = send(request("/v1/inbox?after=0&wait_s=60").header("Requester", "s3cret"));
+
+    island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));
+
+    assertThat(inbox.join().field("/answers/0/seq")).isEqualTo("1");
+    assertThat(inbox.join().field("/answers/0/ticket")).isEqualTo(miss.field("/ticket"));
+    assertThat(get(ticket).code).isEqualTo(200);
+    assertThat(get(ticket).field("/stale")).isEqualTo("true");
+    assertThat(get(ticket).field("/records/0")).isEqualTo("www.earth. 30 IN A 192.0.2.3");
+    assertThat(get("/v1/inbox").json().get("answers")).isEmpty();
+  }
+
+  @Test
+  void anInboxOfLargeAnswersComesInSmallPages() {
+    for (int i = 0; i < 20; i++) {
+      assertThat(get("/v1/lookup?name=h" + i + ".cdn.earth").code).isEqualTo(202);
+    }
+    String[] pool = new String[4000];
+    for (int i = 0; i < pool.length; i++) {
+      pool[i] = "*.cdn.earth. 60 IN A 10.0." + (i >> 8) + "." + (i & 255);
+    }
+    island.install("earth", Island.build("earth.", 7, pool));
+    for (int seq = 0; seq < 20; ) {
+      var answers = get("/v1/inbox?wait_s=60&after=" + seq).json().get("answers");
+      assertThat(answers.toString()).hasSizeBetween(100_000, LookupRoutes.MAX_PAGE_BYTES + 100);
+      for (var answer : answers) {
+        assertThat(answer.get("seq").asInt()).isEqualTo(++seq);
+      }
+    }
+  }
+
+  @Test
+  void badRequestsNameTheirCauses() {
+    Map.of(
+            "/v1/lookup",
+            "'name' is missing",
+            "/v1/lookup?name=a..b",
+            "not a domain name",
+            "/v1/lookup?name=a.earth&type=AXFR",
+            "AXFR",
+            "/v1/lookup?name=a&type=nope",
+            "nope",
+            "/v1/lookup?name=a&name=b",
+            "twice",
+            "/v1/inbox?after=-1",
+            "'after'",
+            "/v1/inbox?wait_s=soon",
+            "'wait_s'",
+            "/v1/tickets/" + "0".repeat(32),
+            "no such ticket",
+            "/v1/tickets/x",
+            "no such ticket",
+            "/v1/updates",
+            "takes POST")
+        .forEach(
+            (path, cause) -> {
+              assertThat(get(path).code).as(path).isBetween(400, 405);
+              assertThat(get(path).field("/error")).contains(cause);
+            });
+  }
+
+  @Test
+  void updatesAreSavedAsPeopleWriteThem() {
+    Reply reply = update(LiveIsland.TOKEN, "\uFEFF" + adds(0, 3).replace("\n", "\r\n\r\n"));
+    assertThat(reply.text).isEqualTo("{\"applied\":3,\"serials\":{\"mars.\":1}}\n");
+    assertThat(get("/v1/lookup?name=h2.mars").field("/serial")).isEqualTo("1");
+  }
+
+  @Test
+  void updatesStopAtTheFirstBadLine() {
+    List<String> faults =
+        List.of(
+            "{\"zone\":\"mars\",\"add\":[\"bad.mars. 60 IN A 1.2.3\"]}",
+            "{\"zone\":\"mars\",\"add\":[\"www.earth. 60 IN A 192.0.2.1\"]}",
+            "{\"zone\":\"venus\",\"add\":[\"www.venus. 60 IN A 192.0.2.1\"]}",
+            "{\"zone\":\"mars\",\"adds\":[]}",
+            "{\"zone\":\"mars\",\"add\":[",
+            "nonsense");
+    int first = 0;
+    for (String fault : faults) {
+      Reply reply =
+          update(LiveIsland.TOKEN, adds(first, first + 6000) + fault + "\n" + adds(-20_000, 0));
+      first += 6000;
+      assertThat(reply.code).as(fault).isBetween(400, 409);
+      assertThat(reply.field("/error")).startsWith("line 6001: ");
+      assertThat(reply.field("/applied")).isEqualTo("6000");
+      assertThat(get("/v1/status").field("/zones/0/serial")).isEqualTo(String.valueOf(first - 2));
+    }
+  }
+
+  @Test
+  void updatesNeedATokenForTheirZone() {
+    assertThat(update("wrong", adds(0, 50_000)).code).isEqualTo(401);
+    assertThat(update(LiveIsland.NARROW_TOKEN, adds(0, 1)).code).isEqualTo(403);
+    assertThat(get("/v1/lookup?name=h0.mars").field("/status")).isEqualTo("nxdomain");
+  }
+
+  @Test
+  void lookupsComeOnlyFromAllowedNetworks(@TempDir Path folder) throws IOException {
+    island.close();
+    island = new LiveIsland(folder, Optional.empty(), List.of(Network.of("10.0.0.0/8")));
+    for (String path : List.of("/v1/lookup?name=mars", "/v1/inbox", "/v1/status", "/metrics")) {
+      assertThat(get(path).code).as(path).isEqualTo(403);
+    }
+    assertThat(get("/healthz").code).isEqualTo(200);
+    var withToken = request("/v1/status").header("Authorization", "bearer " + LiveIsland.TOKEN);
+    assertThat(send(withToken).join().code).isEqualTo(200);
+  }
+
+  @Test
+  void aNodeThatIsCatchingUpShowsNoSerial() {
+    assertThat(get("/metrics").text).contains("interisland_zone_serial{zone=\"mars.\"}");
+    island.current = false;
+    assertThat(get("/v1/status").field("/role")).isEqualTo("catching-up");
+    assertThat(get("/v1/status").json().get("zones")).isEmpty();
+    assertThat(get("/metrics").text).contains("interisland_answering 0").doesNotContain("serial");
+    assertThat(get("/healthz").code).isEqualTo(503);
+    assertThat(get("/v1/lookup?name=www.mars").code).isEqualTo(503);
+  }
+
+  @Test
+  void stalledClientsHoldUpNobody() throws IOException {
+    List<Socket> stalled = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      stalled.add(new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort()));
+      stalled.getLast().getOutputStream().write("GET /v1/st".getBytes(US_ASCII));
+    }
+    assertThat(get("/v1/lookup?name=www.mars").code).isEqualTo(200);
+    for (Socket socket : stalled) {
+      socket.close();
+    }
+  }
+}

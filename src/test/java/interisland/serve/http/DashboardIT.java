@@ -1,0 +1,233 @@
+package interisland.serve.http;
+
+import static interisland.tools.lab.RunningLab.contact;
+import static interisland.tools.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.tools.lab.RunningLab;
+import interisland.tools.lab.Shell;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/** Drives the dashboard in Chromium, and leaves screenshots in the lab's folder. */
+class DashboardIT {
+  private static final int CONJUNCTION_END_S = 1_209_600;
+
+  private RunningLab lab;
+  private ChromeDriver browser;
+
+  @BeforeEach
+  void open() throws IOException {
+    List.of("chromium", "chromedriver", "curl").forEach(Shell::require);
+    lab =
+        RunningLab.up(
+            "dashboard",
+            """
+        relays = ["orbiter"]
+        [islands.earth]
+        nodes = 1
+        suffixes = ["earth."]
+        zones = ["ZONES/earth.zone", "ZONES/library.earth.zone"]
+        replicate = ["tharsis."]
+        [islands.tharsis]
+        suffixes = ["tharsis."]
+        zones = ["ZONES/tharsis.zone"]
+        replicate = ["earth."]
+        """
+                + contact("earth", "orbiter", CONJUNCTION_END_S, CONJUNCTION_END_S + 28_800, 2)
+                + "every_s=86400\n"
+                + contact("orbiter", "tharsis", 0, 28_800, 0.05)
+                + "every_s=43200\n");
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(where("chromium"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-proxy-server",
+                "--window-size=1280,1000");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(where("chromedriver")).build(),
+            options);
+    browser.get(lab.endpoints().node("tharsis-1").http());
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    try (var _ = lab) {
+      if (browser != null) {
+        browser.quit();
+      }
+    }
+  }
+
+  @Test
+  void anOperatorFollowsABlackoutATicketAndADeadNode() throws Exception {
+    shows("nodes", "tharsis-1 (this)", "leader");
+    lab.command("lab", "skip", "--to", 864_000).ok();
+    shows("zones", "stale: 10 d of 2 d", "nothing held yet", "ours");
+    shows("timeline", "earth → orbiter", "opens in", "2 Mbit/s", "now");
+
+    lookUp("films.library.earth");
+    shows("answer", "Pending.", "The reply is expected at");
+    shows("tiles", "Answering", "1 of 3 zones stale", "Open tickets\n1");
+    shows("tiles", "Open\n", "orbiter");
+    assertThat(text("tiles")).doesNotContain("earth →");
+    screenshot("blackout");
+
+    String ticket = browser.findElement(By.tagName("code")).getText();
+    browser.findElement(By.tagName("code")).click();
+    Thread.sleep(2500);
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo(ticket);
+    browser.navigate().refresh();
+    shows("ticket", ticket);
+    shows("answer", "Pending.");
+
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 1800, "deviceScaleFactor", 1, "mobile", false));
+    shows("timeline", "earth → orbiter");
+    screenshot("phone");
+    assertThat(
+            browser.executeScript(
+                "return [...document.querySelectorAll('html, section')]"
+                    + ".filter(box => box.scrollWidth > box.clientWidth).length"))
+        .isEqualTo(0L);
+    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+
+    lab.command("lab", "kill", "tharsis-3").ok();
+    shows("nodes", "silent for", "unknown unknown");
+    shows("health", "needs attention", "gateway-down");
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
+    shows("answer", "from library.earth. at serial 1", "10.0.1.12");
+    shows("tiles", "0 of 3 zones stale", "Open tickets\n0");
+    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
+    screenshot("contact");
+
+    String markup = "<img src=x onerror=alert(1)>";
+    Path edit =
+        Files.writeString(
+            lab.lab().folder().resolve("edit.jsonl"),
+            "{\"zone\":\"tharsis.\",\"add\":[\"odd.tharsis. 60 IN TXT \\\"" + markup + "\\\"\"]}");
+    assertThat(
+            lab.curl(
+                    "tharsis-1",
+                    "/v1/updates",
+                    "-H",
+                    "Authorization: Bearer " + lab.endpoints().token(),
+                    "--data-binary",
+                    "@" + edit)
+                .status())
+        .isEqualTo(200);
+    browser.findElement(By.name("type")).clear();
+    browser.findElement(By.name("type")).sendKeys("TXT");
+    lookUp("odd.tharsis");
+    shows("answer", markup);
+
+    lab.command("lab", "kill", "tharsis-2").ok();
+    shows("tiles", "Refusing", "Unknown");
+    assertThat(text("tiles")).doesNotContain("0 of 0");
+    shows("health", "refuses lookups", "no-majority");
+    lab.command("lab", "kill", "tharsis-1").ok();
+    shows("health", "out of date");
+  }
+
+  @Test
+  void aPausedNodeLeavesNothingOldLookingCurrent() throws Exception {
+    lookUp("tharsis");
+    shows("answer", "from tharsis.");
+    shows("health", "tharsis is healthy");
+    long pid = lab.endpoints().node("tharsis-1").pid();
+    Shell.run("kill", "-STOP", pid).ok();
+    try {
+      lookUp("www.earth");
+      assertThat(text("answer")).isEqualTo("Asking…");
+      Thread.sleep(6000);
+      assertThat(text("health")).contains("out of date");
+    } finally {
+      Shell.run("kill", "-CONT", pid).ok();
+    }
+    shows("health", "tharsis is healthy");
+    lab.command("lab", "kill", "tharsis-1").ok();
+    Thread.sleep(6000);
+    assertThat(text("health")).contains("out of date");
+  }
+
+  @Test
+  void aDrainAfterAnUnplannedCutIsNeverShownAsNothing() throws Exception {
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
+    shows("backlog", "nothing as of that heartbeat");
+    lab.command("lab", "link", "down", "orbiter", "tharsis").ok();
+    Random random = new Random(1);
+    String edits =
+        IntStream.range(0, 3000)
+            .mapToObj(
+                i -> {
+                  byte[] data = new byte[1000];
+                  random.nextBytes(data);
+                  return "{\"zone\":\"earth.\",\"add\":[\"h%d.earth. 60 IN TYPE999 \\\\# 1000 %s\"]}\n"
+                      .formatted(i, HexFormat.of().formatHex(data));
+                })
+            .collect(Collectors.joining());
+    Path file = Files.writeString(lab.lab().folder().resolve("edits.jsonl"), edits);
+    lab.command("update", file, "--island=earth").ok();
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3600).ok();
+    shows("backlog", "unknown until the next heartbeat");
+    shows("tiles", "Silent");
+    shows("timeline", "planned, but silent");
+    screenshot("cut");
+
+    lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
+    eventually(() -> assertThat(text("backlog")).containsAnyOf("arriving", "serials"));
+    shows("backlog", "nothing as of that heartbeat");
+    assertThat(lab.dig("tharsis-1", "h2999.earth.", "TYPE999")).contains("ANSWER: 1");
+  }
+
+  private String text(String id) {
+    return browser.findElement(By.id(id)).getText();
+  }
+
+  private void lookUp(String name) {
+    browser.findElement(By.name("name")).clear();
+    browser.findElement(By.name("name")).sendKeys(name + "\n");
+  }
+
+  private void shows(String id, String... words) {
+    eventually(() -> assertThat(text(id)).contains(words));
+  }
+
+  private void screenshot(String name) throws IOException {
+    Files.write(
+        lab.lab().folder().resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private static File where(String program) {
+    return new File(Shell.run("sh", "-c", "command -v \"$0\"", program).ok().strip());
+  }
+}
