@@ -72,4 +72,4 @@ A zone's digest is the sum of its records' SHA-256 hashes, so that a change upda
 to itself. Sums of 256 bits can be forged by someone who may choose many records. A lattice hash that
 resists this needs about 2 kB of state for each zone and each record's hash, which 40,000 zones and
 3 million edits cannot afford. So the digest only catches accidents. Deltas are authenticated by the
-hash chain, and copies as `docs/feeds.md` describes.
+hash chain, and copies as `docs/design/feeds.md` describes.

@@ -29,6 +29,6 @@ No reply is safe everywhere. We had hoped for REFUSED, which does end glibc's wa
 failure of a dotted name, and resolved tries the next domain after any error code. REFUSED also means "ask another node" here.
 The last two rows come nearest. Both are lies: programs get "no such name", which is final, so mail would bounce where it should wait.
 
-So the reply stays SERVFAIL, and `docs/hosts.md` gives a set-up that is safe: one search domain, held whole and with no wildcard, or none.
+So the reply stays SERVFAIL, and `docs/guide/hosts.md` gives a set-up that is safe: one search domain, held whole and with no wildcard, or none.
 With `search mars`, `search .` or a final dot, all four clients gave a temporary failure for a miss, and never another machine.
 `search mars earth` was right too, but the documented rule does not depend on an order that DHCP and VPNs rearrange.

@@ -1,7 +1,7 @@
 # Simulating whole federations
 
 Each part had a seeded test of its own, against stand-ins for its neighbours. Nothing had run the parts
-together under faults. [The simulation](../docs/simulation.md) does, and found thirteen faults while it was written, nearly all between
+together under faults. [The simulation](../docs/design/simulation.md) does, and found thirteen faults while it was written, nearly all between
 two parts or two faults. [The campaign](#the-campaign) and a review of the checks found more.
 
 ## Faults found
@@ -34,7 +34,7 @@ had mostly allowed for that; code that stored a deadline had not.
 
 ## The campaign
 
-These seeds replay on the commits named. [The totals](../docs/simulation.md#the-campaign) are in the manual.
+These seeds replay on the commits named. [The totals](../docs/design/simulation.md#the-campaign) are in the manual.
 
 | seed | commit | invariant | cause | outcome |
 |---|---|---|---|---|
@@ -106,7 +106,7 @@ The simulation never removes a zone, so the limits of P2 were read against the c
 A replica now keeps a floor for each zone that it lets go (`feed.Floors`), and an origin one ending for each apex (`ownzone.Endings`).
 
 A primary's first copy still takes any serial. Refusing an older one would keep P2, but RFC 9432 gives a member a new label to have its state
-thrown away, and the zone would be absent until its serial was raised. The [promises](../docs/promises.md) say so.
+thrown away, and the zone would be absent until its serial was raised. The [promises](../docs/design/promises.md) say so.
 
 ## Wrong guesses
 

@@ -20,7 +20,7 @@ import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Checks the dependencies that docs/architecture.md describes. */
+/** Checks the dependencies that docs/design/architecture.md describes. */
 class ArchitectureTest {
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -47,7 +47,7 @@ class ArchitectureTest {
 
   @Test
   void theManualNamesEveryPackage() throws IOException {
-    String manual = Files.readString(Path.of("docs/architecture.md"));
+    String manual = Files.readString(Path.of("docs/design/architecture.md"));
     assertThat(PRODUCT.getPackage("interisland").getSubpackagesInTree())
         .isNotEmpty()
         .allSatisfy(

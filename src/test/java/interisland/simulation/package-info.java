@@ -1,4 +1,4 @@
 /**
- * Whole federations on the production cores, seeded and in virtual time. See docs/simulation.md.
+ * Whole federations on the production cores, seeded and in virtual time. See docs/design/simulation.md.
  */
 package interisland.simulation;

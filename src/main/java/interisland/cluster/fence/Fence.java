@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The read fence: a quorum register over log positions, by which no read on any node of an island
  * sees an older view than a read that ended before it began. It needs no leader, and trusts no
- * clock. See docs/fence.md.
+ * clock. See docs/design/fence.md.
  *
  * <p>Any thread may call, except as noted. Futures end on the fence's loop, which should not be the
  * state loop.

@@ -107,7 +107,7 @@ public final class HealthWatch {
           new Alarm(
               "no-majority",
               island,
-              "%s hears only %d of the %d gateways, itself included, so it refuses every lookup and update. Bring the others back. If most are lost for good, see `interisland salvage` in docs/runbooks.md"
+              "%s hears only %d of the %d gateways, itself included, so it refuses every lookup and update. Bring the others back. If most are lost for good, see `interisland salvage` in docs/guide/runbooks.md"
                   .formatted(node, voters - down.size(), voters)));
     } else if (now - ledMs > CATCH_UP_MS) {
       found.add(
