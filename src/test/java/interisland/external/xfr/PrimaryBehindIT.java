@@ -37,14 +37,15 @@ class PrimaryBehindIT {
       earth(lab, "primary", "remove", FARM, "--drop").ok();
       publish(primary, 9, 2, "a");
       earth(lab, "primary", "add", CATALOG, primary.address(), "--key=lab.", "--catalog").ok();
-      eventually(() -> assertThat(earth(lab, "status").out()).contains("primary-behind"));
+      eventually(() -> assertThat(earth(lab, "status").alarmed()).contains("primary-behind"));
       assertThat(lab.dig("earth-1", FARM, "SOA")).contains("REFUSED");
       publish(primary, 11, 2, "a");
       awaitSerial(lab, "earth-1", 11);
 
       publish(primary, 3, 3, "relabelled");
       eventually(
-          () -> assertThat(earth(lab, "status").out()).contains("3, is not newer than ours, 11"));
+          () ->
+              assertThat(earth(lab, "status").alarmed()).contains("3, is not newer than ours, 11"));
       assertThat(serial(lab, "earth-1")).isEqualTo("11");
     }
   }
@@ -71,7 +72,8 @@ class PrimaryBehindIT {
       eventually(() -> lab.command("adopt", "earth", "--island=tharsis").ok());
       eventually(
           () ->
-              assertThat(lab.command("status", "--island=tharsis").out()).contains("older-serial"));
+              assertThat(lab.command("status", "--island=tharsis").alarmed())
+                  .contains("older-serial"));
       assertThat(lab.dig("tharsis-1", FARM, "SOA")).contains("SERVFAIL");
 
       primary.restart();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
@@ -253,7 +254,8 @@ class UpdaterTest {
     cases.put(update -> update.delete(name("earth."), Type.AXFR), Rcode.FORMERR);
     var empty = org.xbill.DNS.Record.newRecord(name("earth."), Type.TXT, DClass.IN, 5);
     assertThatThrownBy(() -> send(update -> update.add(empty)))
-        .hasMessageContaining("bad TXT data");
+        .hasMessageContaining("bad TXT data")
+        .satisfies(refusedAs(Refusal.Reason.INVALID));
     cases.forEach(
         (fault, rcode) ->
             assertThat(send(fault.andThen(update -> update.add(record("new.earth. 1 A 1.1.1.1")))))
@@ -270,9 +272,11 @@ class UpdaterTest {
     assertThat(rcode).isEqualTo(Rcode.NOERROR);
     assertThat(at("www.earth.")).isEmpty();
     assertThatThrownBy(() -> replica.await(updater.update(new Update(name("mars.")))))
-        .hasMessageContaining("there is no zone mars.");
+        .hasMessageContaining("there is no zone mars.")
+        .satisfies(refusedAs(Refusal.Reason.NOT_FOUND));
     assertThatThrownBy(() -> replica.await(updater.update(new Update(name("luna.")))))
-        .hasMessageContaining("belongs to the island luna");
+        .hasMessageContaining("belongs to the island luna")
+        .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
     assertThat(replica.await(updater.update(new Message()))).isEqualTo(Rcode.FORMERR);
   }
 
@@ -475,5 +479,13 @@ class UpdaterTest {
 
   private static org.xbill.DNS.Record record(String text) {
     return RecordText.parse(text).toDnsjava();
+  }
+
+  /** The reason decides the rcode. */
+  private static Consumer<Throwable> refusedAs(Refusal.Reason reason) {
+    return failure ->
+        assertThat(Failures.cause(failure))
+            .isInstanceOfSatisfying(
+                Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(reason));
   }
 }

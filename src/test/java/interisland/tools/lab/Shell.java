@@ -31,6 +31,12 @@ public final class Shell {
       return out;
     }
 
+    /** The standard output of a {@code status} that found trouble. */
+    public String alarmed() {
+      assertThat(status).as("the exit status, after:%n%s%s", out, err).isEqualTo(5);
+      return out;
+    }
+
     public JsonNode json() {
       return Json.MAPPER.readTree(out);
     }
