@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the customer's 20,000 lookups a second a survivor of the worst day used 88% of a core, and its DNS workers and the fence took 32 of that. They woke 5,000 times a second for
+At the design load of 20,000 lookups a second a survivor of the worst day used 88% of a core, and its DNS workers and the fence took 32 of that. They woke 5,000 times a second for
 10,000 queries: a round of the fence covered six. Three rules set the gap between rounds, and all aimed at [a p99 of 2 ms](slowest-lookups.md) that nobody needs.
 The goals were 30% of a core in all, and twice the better peer's rate. Figures here are single runs at a quarter of the size unless stated. The guests' speed moved by 30% from one run to the next, so only runs made side by side are compared.
 

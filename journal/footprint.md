@@ -1,7 +1,7 @@
 # A node's footprint
 
-An idle node took 143 to 151 MiB against a target of 128. A first round of flags had reached 134 at best, and that by giving up
-address randomisation. This round began from `/proc/PID/smaps`, the JVM's native memory tracking and its log of loaded classes.
+An idle node took 143 to 151 MiB against a target of 128. A first pass over the flags had reached 134 at best, and that by giving up
+address randomisation. The second pass began from `/proc/PID/smaps`, the JVM's native memory tracking and its log of loaded classes.
 Figures are of the three gateways of `examples/small.toml`, one run each, 1 to 3 minutes after the start, on four cores of a busy machine.
 
 ## Memory
@@ -22,9 +22,9 @@ The node's own cache was the obvious step, and gave only 3 MiB: a node loads nea
 |---|---|---|
 | three to five times the first compiler's thresholds | 4 | the leader's idle CPU rose from 3.4% to 4.1% in the second minute |
 | no compact object headers, whose classes are padded to 1 KiB in the cache | 2.6 | objects grow, and pauses decide a busy node's p99 |
-| no linked classes in the cache (first round) | 6 | start-up is what they are for |
-| no cache (first round) | 8 | the same |
-| the cache not relocated (first round) | 0, and 21 of private memory | no address randomisation, in a process that parses packets in raw memory |
+| no linked classes in the cache (first pass) | 6 | start-up is what they are for |
+| no cache (first pass) | 8 | the same |
+| the cache not relocated (first pass) | 0, and 21 of private memory | no address randomisation, in a process that parses packets in raw memory |
 | no names of local variables in our classes | 0.3 | worse messages for next to nothing |
 | a young generation of 2 MiB; no malloc thread cache | 0 | |
 

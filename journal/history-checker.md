@@ -1,7 +1,7 @@
 # Checking the promises on real processes
 
 The simulation runs the cores, but not the sockets, threads, RocksDB, the JVM's warm-up or a real power cut. The
-history checker covers those. Its figures are in [its page](../docs/design/history-checker.md#figures).
+history checker covers those. Its figures are among [the earlier figures](earlier-figures.md#the-history-checker).
 
 ## Design
 
@@ -315,7 +315,7 @@ so a slower return cannot raise it. Refused and unanswered lookups together rose
 - Writers wait for each acknowledgement, so gathering commands for 200 ms (54d286c) should lower their count and raise the median stops.
 - Of the two gateways started alone at Tharsis, one had been back for only 7 s before the cut, and had to fetch a checkpoint. The third was started 17 s after the cut, and joined 4 s after the first update.
 
-`--wide` and `--upgrade` ran at the full 20,000 lookups a second; their figures are in [the checker's page](../docs/design/history-checker.md#figures).
+`--wide` and `--upgrade` ran at the full 20,000 lookups a second; their figures are among [the earlier ones](earlier-figures.md#the-history-checker).
 A second upgrade run was started by mistake in the folder of the first, 6 s after it. It wrote the same zones again and was refused a lab, so it has no record.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 # Lookup speed
 
-Current figures are in [docs/performance-lookups.md](../docs/performance-lookups.md). The goal of twice
+Current figures are in [the manual](../docs/performance.md), and those of that time in [earlier figures](earlier-figures.md#lookups). The goal of twice
 Knot's and NSD's rate for each core was not reached.
 
 ## Where the time goes

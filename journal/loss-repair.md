@@ -10,7 +10,7 @@ on the long hop costs 44 minutes, and the nodes learn the loss only after the tr
 
 **Selective repair alone** and **a sliding-window code with the same repair behind it** were both built.
 Commit `5db0cd2` has both (`-Dselective=true` for `LossStudy`). Twelve seeds each, with the loss on both hops;
-the method is in docs/performance-links.md.
+the method is in [earlier figures](earlier-figures.md#links).
 
 | case | selective: median, worst (s) | most MB | coded: median, worst (s) | most MB |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 The goal is the highest rate at which the worst day keeps its p99. The figures here are from single runs at a quarter
 of the size, on two cores a node, with other work on the machine's other cores. Current ones are in
-[docs/performance-lookups.md](../docs/performance-lookups.md).
+[the manual](../docs/performance.md), and those of that time in [earlier figures](earlier-figures.md#lookups).
 
 ## The problem
 

@@ -54,7 +54,7 @@ still stops the island, as it would a moment after the change.
 
 ## Thread wake-ups (63d3558)
 
-Waking a thread costs about 30 µs on this machine, and by our count a small commit took about 30: each of nine messages
+Waking a thread costs about 30 µs on that machine, and by our count a small commit took about 30: each of nine messages
 passed through a writer, a reader and the raft loop.
 
 | option | verdict |

@@ -1,7 +1,7 @@
 # Simulating whole federations
 
 Each part had a seeded test of its own, against stand-ins for its neighbours. Nothing had run the parts
-together under faults. [The simulation](../docs/design/simulation.md) does, and found thirteen faults while it was written, nearly all between
+together under faults. [The simulation](../docs/design/testing.md#the-simulation) does, and found thirteen faults while it was written, nearly all between
 two parts or two faults. [The campaign](#the-campaign) and a review of the checks found more.
 
 ## Faults found
@@ -34,7 +34,7 @@ had mostly allowed for that; code that stored a deadline had not.
 
 ## The campaign
 
-These seeds replay on the commits named. [The totals](../docs/design/simulation.md#the-campaign) are in the manual.
+These seeds replay on the commits named. [The totals](earlier-figures.md#the-simulation) are with the earlier figures.
 
 | seed | commit | invariant | cause | outcome |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The slowest lookups
 
 The goals, at 20,000 lookups a second on the worst day, are a p99 of 2 ms on the survivors and a p99.9 of 25 ms with retries. The first
-was not reached. Current figures are in [docs/performance-lookups.md](../docs/performance-lookups.md). Those here are at a quarter of the size
+was not reached. Current figures are in [the manual](../docs/performance.md), and those of that time in [earlier figures](earlier-figures.md#lookups). Those here are at a quarter of the size
 unless stated.
 
 ## The problem

@@ -1,7 +1,7 @@
 # What ten times the size exposed
 
 The run is `bench/ten-times`: 20 million names and 10 million tickets on four live nodes of five. Its
-figures are in docs/performance-ten-times.md. The machine's load was 35 to 130, so bytes here mean more
+figures are in [earlier figures](earlier-figures.md#ten-times-the-size). The machine's load was 35 to 130, so bytes here mean more
 than seconds. A rehearsal with 40,000 names and 70,000 tickets showed neither of the two faults.
 
 ## Checkpoints rewrote zones that had not changed
