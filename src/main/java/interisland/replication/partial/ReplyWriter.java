@@ -16,6 +16,7 @@ import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +45,15 @@ final class ReplyWriter {
   private static final int MAX_ALIAS_DEPTH = 16;
   private static final int SEAL_BYTES = 128;
   private static final byte[] NOTHING = State.NOTHING;
+
+  /** Why a verdict is looked at. */
+  private enum Cause {
+    CHANGE,
+    /** It ends the asker's wait. */
+    ANSWER,
+    /** It was asked for, and another zone's verdict ends the wait. */
+    COMPANION
+  }
 
   private final Replica replica;
   private final Transport post;
@@ -187,6 +197,7 @@ final class ReplyWriter {
       subscriber.heldUp.add(NameRequest.of(kind, name, turn == null ? Turn.LAST : turn));
       return;
     }
+    Zone sooner = asked ? shownSooner(homes) : null;
     for (Zone zone : homes) {
       Subscription subscription = subscription(zone.apex(), name);
       State state = subscriptions.watches.get(subscription);
@@ -198,9 +209,24 @@ final class ReplyWriter {
         // Below a delegation, it is the resolver's verdict that ends the wait.
         boolean answers =
             asked && (zone.apex().isRoot() || resolving(homes.getFirst(), name) == null);
-        tell(subscription, zone, state, answers, turn, depth);
+        Cause cause = zone.equals(sooner) ? Cause.COMPANION : answers ? Cause.ANSWER : Cause.CHANGE;
+        tell(subscription, zone, state, cause, turn, depth);
       }
     }
+  }
+
+  /**
+   * Of an apex's two zones, the one that is sealed first, if that is known. Were its verdict to end
+   * the wait, the name would be asked for again while the other is on its way (P7).
+   */
+  private @Nullable Zone shownSooner(List<Zone> homes) {
+    if (format == 1 || homes.size() != 2 || !homes.stream().allMatch(Zone::whole)) {
+      return null;
+    }
+    return homes.stream()
+        .filter(zone -> !subscriber.zones().containsKey(zone.apex()) || isSettled(zone.apex()))
+        .min(Comparator.comparing(Zone::apex))
+        .orElse(null);
   }
 
   private void revisit(Subscription subscription) {
@@ -213,7 +239,7 @@ final class ReplyWriter {
       if (zone.apex().equals(subscription.apex())) {
         subscriber.change(zone.apex(), served -> served.marked--);
         State unmarked = new State(state.sent(), state.owed(), false, state.servers());
-        tell(subscription, zone, unmarked, false, null, 0);
+        tell(subscription, zone, unmarked, Cause.CHANGE, null, 0);
         if (homes.size() > 1) {
           // The name may just have become the apex of a new zone.
           subscribe(subscription.name(), false, null, 0);
@@ -231,9 +257,10 @@ final class ReplyWriter {
       Subscription subscription,
       Zone zone,
       @Nullable State before,
-      boolean asked,
+      Cause cause,
       @Nullable Turn turn,
       int depth) {
+    boolean asked = cause == Cause.ANSWER;
     Name name = subscription.name();
     boolean owed = asked || (before != null && before.owed());
     boolean marked = before != null && before.marked();
@@ -261,7 +288,7 @@ final class ReplyWriter {
     if (!told) {
       end(subscription, after);
       refuse(name);
-    } else if (owed || !Arrays.equals(hash, sent)) {
+    } else if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
       Name target = target(name, verdict);
       Item item = new Item(name, verdict, owed);
       if (before == null && asked && target == null && mayBeLate(zone, name, turn)) {

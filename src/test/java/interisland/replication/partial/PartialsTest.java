@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 class PartialsTest {
@@ -36,6 +38,31 @@ class PartialsTest {
 
   private long ageMs() {
     return mars.lookUp("www.earth").zones().getFirst().ageMs();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth.", "kids.earth."})
+  void anApexIsAskedForOnceThoughOneOfItsZonesIsSealedLater(String busy) {
+    earth.edit("earth.", "+kids.earth. 60 IN NS ns.nowhere.");
+    earth.create("kids.earth.", "kids.earth. 60 IN A 192.0.2.3");
+    mars.ask("x.kids.earth");
+    world.settle();
+    mars.replica.entry(
+        () ->
+            IntStream.range(0, 3000)
+                .forEach(i -> mars.partials.want(Name.of(i + ".cdn." + busy), Type.A, false)));
+    world.settle();
+    long before = mars.partials.requestsSent();
+    world.network.bytesPerSecond = 5000;
+    earth.edit(busy, "+*.cdn." + busy + " 60 IN A 192.0.2.4");
+
+    List<String> tickets = List.of(mars.ask("kids.earth"), mars.ask("kids.earth DS"));
+    world.scheduler.runFor(60_000);
+
+    assertThat(tickets).allMatch(mars::isAnswered);
+    assertThat(mars.records("kids.earth")).hasSize(1);
+    assertThat(mars.partials.requestsSent()).isEqualTo(before + 1);
+    assertThat(mars.partials.isComing(Name.of("kids.earth"), Type.A)).isFalse();
   }
 
   @Test
