@@ -356,6 +356,37 @@ class WorldTest {
     assertThat(world.runUntil(alarmed, 20_000)).isTrue();
   }
 
+  @Test
+  void changesThatOutrunARelaysOnwardLinkDoNotPileUpThere() {
+    World world =
+        start(
+            islands(1, false)
+                .relay("orbiter")
+                .link("earth", "orbiter", Hours.ALWAYS, 1_000_000, 1000, Noise.NONE)
+                .link("orbiter", "tharsis", Hours.ALWAYS, 4000, 1000, Noise.NONE));
+    Requester host = TicketHolders.REQUESTERS.getFirst();
+    Machine tharsis = first(world, "tharsis");
+    for (int i = 0; i < 200; i++) {
+      world.await(tharsis.gateway().desk().issue(host, Name.of(i + ".hot.earth."), Type.A, false));
+    }
+    world.run(5000);
+    Random random = new Random(1);
+    List<Rr> last = List.of();
+
+    for (int sequence = 1; sequence <= 120; sequence++) {
+      byte[] data = new byte[500];
+      random.nextBytes(data);
+      List<Rr> next = List.of(new Rr(Name.of("*.hot.earth."), 65280, 300, data));
+      var change = new Transaction(EARTH, last, next);
+      world.await(first(world, "earth").gateway().updater().apply(List.of(change)));
+      last = next;
+      world.run(500);
+
+      // The onward link carries all of the names in about 4 s, or 8 changes.
+      assertThat(requireNonNull(replica(tharsis)).head().sequence()).isGreaterThan(sequence - 50);
+    }
+  }
+
   static Blueprint islands(int nodes, boolean whole) {
     Zone zone =
         ZoneFiles.parse(

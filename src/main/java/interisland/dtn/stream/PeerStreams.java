@@ -28,6 +28,21 @@ final class PeerStreams {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public List<SharedPayloads.Awaited> awaited = new ArrayList<>();
 
+    /**
+     * The mean size of the unacknowledged fragments. It is not stored, and only paces the leader.
+     */
+    private double fragmentBytes;
+
+    void addFragment(int bytes) {
+      unacknowledged.add(next);
+      fragmentBytes += (bytes - fragmentBytes) / unacknowledged.size();
+    }
+
+    /** An estimate, which is too low for a round trip after a restart. */
+    long unacknowledgedBytes() {
+      return (long) (fragmentBytes * unacknowledged.size());
+    }
+
     boolean hasWholeMessage() {
       return ends.first() < received.firstAbsent(0);
     }

@@ -134,7 +134,7 @@ final class StreamState {
     if (streams.unacknowledged.isEmpty()) {
       streams.stalledSince = replica.time();
     }
-    streams.unacknowledged.add(streams.next);
+    streams.addFragment(bytes.length + Packet.MAX_BYTES - PIECE_BYTES);
     return putInOutbox(
         them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every {@link PeerStreams} in memory, and the keys of what the store holds for each. */
 final class StreamTable {
@@ -60,6 +61,10 @@ final class StreamTable {
     busy.values()
         .removeIf(them -> !needsAck(them) && them.unacknowledged() == 0 && !them.hasMessage());
     return List.copyOf(busy.values());
+  }
+
+  @Nullable PeerStreams find(String island) {
+    return all.get(island);
   }
 
   boolean has(String island) {

@@ -152,6 +152,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public boolean isBackedUp(String to, Channel channel) {
+    PeerStreams them = correspondents.find(to);
+    return them != null
+        && Bottleneck.isFull(routes.get(), replica.island(), them, channel, replica.clock());
+  }
+
+  @Override
   public Optional<String> way(String to, Channel channel) {
     Link link = linkTo(to, channel);
     return link == null ? Optional.empty() : link.openWay(to, StreamState.priority(channel));

@@ -101,6 +101,14 @@ public interface Transport {
   long room(String to, Channel channel);
 
   /**
+   * Whether a channel's unacknowledged messages already keep some link beyond the first busy for as
+   * long as more would take to reach it. For the leader.
+   */
+  default boolean isBackedUp(String to, Channel channel) {
+    return false;
+  }
+
+  /**
    * When, by the plan, an immediate answer to a message sent at this mission time would be back.
    */
   OptionalLong roundTrip(String to, long time);

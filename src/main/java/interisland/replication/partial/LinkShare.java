@@ -33,6 +33,10 @@ final class LinkShare {
     long now = replica.loop().nanos();
     sweptAt = subscriber.sweep() == null ? sweptAt : now;
     long room = post.room(subscriber.island, Transport.Channel.REPLY);
+    if (room > 0 && post.isBackedUp(subscriber.island, Transport.Channel.REPLY)) {
+      // Here a name's later change replaces its earlier one. At a relay both would wait.
+      return 0;
+    }
     if (now - sweptAt < AFTER_SWEEP_NANOS) {
       long part = post.room(subscriber.island, Transport.Channel.CONTROL) / PARTS;
       boolean deltasWait = post.room(subscriber.island, Transport.Channel.DELTA) < room;
