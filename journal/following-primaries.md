@@ -53,3 +53,24 @@ Both failures of the first run against BIND, Knot and NSD looked like ours, and 
   numbers. Sending the whole zone at a wrap would suit it, but would lose those serials for every other client, so we do not.
 - An HTTPS record's signature failed wherever NSD was in the chain, and held from BIND through both islands to Knot.
   The target had come out in lower case.
+
+## Faults that other servers have had
+
+Each of these has been a fault in some DNS server, and has a test here.
+
+| | fault | test |
+|---|---|---|
+| 1 | a serial past the wrap is taken for older | `FollowingTest.aSerialPastTheWrapIsNewer` |
+| 2 | serial zero is taken for none | `FollowingTest.zeroIsAnOrdinarySerialAcrossARestart` |
+| 3, 4 | an IXFR's last additions are lost, or replace their set | `FollowingTest.theLastAdditionsAreKeptAndJoinTheirSet` |
+| 5 | a whole-zone reply doubles the SOA | `FollowingTest.aWholeZoneInReplyToIxfrBecomesOneDeltaWithOneSoa` |
+| 6 | a transfer mixes versions | `FollowingTest.aTransferThatClosesAtAnotherSerialIsDiscarded`, `TransfersTest.aChangeDuringATransferIsNotMixedIn` |
+| 7 | an incomplete zone is installed | `FollowingTest.aLoneNewerSoaAndThenSilenceChangesNothingAndIsRetried` |
+| 8 | history has a hole | `FollowingTest.aHoleOrADeltaThatDoesNotFitTurnsToAxfr`, `TransfersTest.aHoleInHistoryGivesTheWholeZoneWithItsSoaOnlyAtTheEnds` |
+| 9 | the journal and the zone file disagree | `ReplacedZoneFileIT` |
+| 10, 16 | messages are cut by count; TSIG fails on long transfers | `TransfersTest.aLongTransferIsCutBySizeAndEveryMessageVerifies`, `StockServersIT` |
+| 11 | a quiet zone expires | `FollowingTest.aQuietZoneStaysFreshPastItsExpiryAndAgesOnceItsPrimaryIsSilent` |
+| 12 | a wildcard reaches too far | `ResponderTest.aWildcardStopsAtTheClosestEncloser` |
+| 13 | an included file's origin leaks | `ZoneFilesTest.anIncludedFileKeepsItsOriginToItself` |
+| 14 | a TXT record over several lines is split | `ZoneFilesTest.readsWhatPeopleWrite` |
+| 15 | an update puts a CNAME beside data | `TransfersTest.anUpdateNeverGivesSecondariesACnameBesideData` |
