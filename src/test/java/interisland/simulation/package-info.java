@@ -1,4 +1,2 @@
-/**
- * Whole federations on the production cores, seeded and in virtual time. See docs/design/simulation.md.
- */
+/** Whole federations on the production cores, seeded and in virtual time. */
 package interisland.simulation;
