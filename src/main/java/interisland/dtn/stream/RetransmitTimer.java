@@ -7,6 +7,7 @@ import interisland.dtn.link.Ranges;
 import interisland.dtn.link.TimerDeferral;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class RetransmitTimer {
   /** Fragments that are timed together. */
   private static final class Batch {
     final long from;
-    final long to;
+    long to;
     long custodyBelow;
     long leftAt;
     long acksAtResend = NONE;
@@ -44,6 +45,16 @@ final class RetransmitTimer {
     Batch(long from, long to) {
       this.from = from;
       this.to = to;
+    }
+
+    /** Ends here, and returns the rest. */
+    Batch splitAt(long number) {
+      Batch rest = new Batch(number, to);
+      rest.leftAt = leftAt;
+      rest.acksAtResend = acksAtResend;
+      rest.backoff = backoff;
+      to = number;
+      return rest;
     }
   }
 
@@ -61,6 +72,11 @@ final class RetransmitTimer {
   private long watchedBelow;
   private long first;
   private long progressAt;
+
+  /** No fragment from this number on has been acknowledged. */
+  private long front;
+
+  private long frontMovedAt;
   private @Nullable Trip inherited;
   private boolean begun;
 
@@ -80,7 +96,7 @@ final class RetransmitTimer {
       while (toResend.isEmpty()
           && !away.isEmpty()
           && isOverdue(away.getFirst(), streams, outlook, clock)) {
-        giveUp(away.removeFirst(), them);
+        giveUp(takeOverdue(), them);
       }
     }
     if (toResend.isEmpty()) {
@@ -158,6 +174,20 @@ final class RetransmitTimer {
       first = streams.unacknowledged.first();
       progressAt = now;
     }
+    List<Ranges.Run> runs = streams.unacknowledged.runs();
+    long reached =
+        runs.isEmpty() || runs.getLast().to() < streams.next ? streams.next : runs.getLast().from();
+    frontMovedAt = reached == front ? Math.min(frontMovedAt, now) : now;
+    front = reached;
+  }
+
+  /** A gap says nothing of the fragments past the front, which may be queued at a slower hop. */
+  private Batch takeOverdue() {
+    Batch batch = away.removeFirst();
+    if (batch.from < front && front < batch.to) {
+      away.addFirst(batch.splitAt(front));
+    }
+    return batch;
   }
 
   /**
@@ -188,7 +218,8 @@ final class RetransmitTimer {
     boolean overtaken =
         streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
     long margin = margin(clock);
-    long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, progressAt)) + margin;
+    long movedAt = Math.max(progressAt, frontMovedAt);
+    long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, movedAt)) + margin;
     long latest = clock.now() - margin - batch.backoff;
     if (clock.now() - margin < progressAt && overtaken) {
       return false; // the gap has only just shown, and the last hop may be repairing it
