@@ -23,10 +23,13 @@ public final class TicketReader {
   /**
    * A ticket, as its holder sees it.
    *
-   * @param seq its place in its inbox; 0 while it is pending
+   * @param seq its place in its inbox; 0 while it is pending, or {@link #UNNUMBERED}
    * @param homeless its origin has no zone for a name of its chain
    */
-  public record Slip(String id, Question question, long seq, boolean homeless) {}
+  public record Slip(String id, Question question, long seq, boolean homeless) {
+    /** It is answered, in an inbox whose numbers are up to its first reader. */
+    public static final long UNNUMBERED = -1;
+  }
 
   /** Tickets, and zones that hold whatever answered them. */
   public record Collected(List<Slip> slips, Zones zones) {}
@@ -115,14 +118,17 @@ public final class TicketReader {
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {
     TicketIds ids = tickets.book().ids;
-    long base =
+    OptionalLong base =
         page.isEmpty() || !page.getFirst().answered()
-            ? 0
-            : tickets.book().counts.base(page.getFirst().application().inbox()).orElse(0);
+            ? OptionalLong.of(0)
+            : tickets.book().counts.base(page.getFirst().application().inbox());
     List<Slip> slips =
         page.stream()
             .map(
-                each -> new Slip(ids.id(each), each.question(), base + each.seq(), each.homeless()))
+                each -> {
+                  long seq = base.isEmpty() ? Slip.UNNUMBERED : base.getAsLong() + each.seq();
+                  return new Slip(ids.id(each), each.question(), seq, each.homeless());
+                })
             .toList();
     return views
         .readAtLeast(views.latest().position())

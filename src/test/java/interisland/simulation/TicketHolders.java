@@ -99,10 +99,10 @@ final class TicketHolders {
             .ticket(one)
             .thenCombine(
                 counter.ticket(other),
-                (a, b) -> a.slips().getFirst().seq() + b.slips().getFirst().seq()),
-        seqs ->
+                (a, b) -> a.slips().getFirst().seq() != 0 || b.slips().getFirst().seq() != 0),
+        answered ->
             require(
-                seqs > 0,
+                answered,
                 () -> one + " and " + other + " are both pending for " + issued.get(one)));
   }
 
@@ -174,7 +174,8 @@ final class TicketHolders {
     require(
         held == null || held.asked.equals(new Asked(requester, slip.question())),
         () -> slip + " came to " + requester + ", but is " + held);
-    if (slip.seq() == 0) {
+    // One that is unnumbered stays waiting until its inbox gives it a place.
+    if (slip.seq() == 0 || slip.seq() == TicketReader.Slip.UNNUMBERED) {
       return;
     }
     Place place = new Place(requester, slip.seq());

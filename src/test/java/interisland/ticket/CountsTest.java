@@ -79,6 +79,18 @@ class CountsTest {
   }
 
   @Test
+  void aTicketThatIsFetchedBeforeItsInboxIsReadClaimsNoOldNumber() {
+    mars.ask("old.earth");
+    passSweeps(3);
+    String id = mars.ask("new.earth");
+    world.settle();
+
+    assertThat(mars.slip(id).seq()).isEqualTo(TicketReader.Slip.UNNUMBERED);
+    assertThat(seqs(host(1), 1)).containsExactly(2L);
+    assertThat(mars.slip(id).seq()).isEqualTo(2);
+  }
+
+  @Test
   void anAddressThatWaitsKeepsItsCount() {
     world.link(false);
     mars.replica.await(mars.replica.state.propose(new TicketCommand.SetLimit(1)));
