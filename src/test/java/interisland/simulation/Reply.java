@@ -65,14 +65,12 @@ record Reply(
             .orElse(0);
     Status status =
         switch (message.getRcode()) {
-          case Rcode.NOERROR ->
-              authority == Type.SOA
-                  ? Status.NODATA
-                  : authority == Type.NS ? Status.REFERRAL : Status.OK;
+          case Rcode.NOERROR -> authority == Type.SOA ? Status.NODATA : Status.OK;
           case Rcode.NXDOMAIN -> Status.NXDOMAIN;
           case Rcode.REFUSED -> Status.REFUSED;
           default -> {
-            if (authority == Type.NS) {
+            // Hosts ask for recursion, so this is the only right form of a referral.
+            if (message.getRcode() == Rcode.SERVFAIL && authority == Type.NS) {
               yield Status.REFERRAL;
             }
             if (!text.startsWith(PENDING)) {
