@@ -3,6 +3,7 @@ package interisland.node;
 import interisland.base.health.Alarms;
 import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
+import interisland.base.udp.CollectorThreads;
 import interisland.base.udp.ThreadPriority;
 import interisland.cluster.fence.FencePort;
 import interisland.cluster.peer.Lanes;
@@ -97,6 +98,7 @@ public final class GatewayProcess {
           config.party().name(),
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
+      CollectorThreads.hasten();
       ConfigWatch watch =
           new ConfigWatch(
               config,

@@ -21,7 +21,10 @@ final class Tidier {
   private static final long CALM_BYTES = 1 << 20;
 
   /** Holds the thread for about 3 ms. */
-  private static final long BYTES_A_TURN = 6 << 20;
+  private static final long MAPPED_BYTES_A_TURN = 6 << 20;
+
+  /** Less, since each 16 MiB of old blocks may call for a collection, which pauses lookups. */
+  private static final long BYTES_A_TURN = 1 << 20;
 
   /** A node that has just started has other work to do first. */
   private static final int MAPPED_TURNS = 30;
@@ -50,7 +53,7 @@ final class Tidier {
   boolean turn() {
     if (!mapped.isEmpty()) {
       if (++turns > MAPPED_TURNS) {
-        move(mapped);
+        move(mapped, MAPPED_BYTES_A_TURN);
       }
       return turns > MAPPED_TURNS;
     }
@@ -71,15 +74,15 @@ final class Tidier {
     if (unmoved.isEmpty()) {
       return false;
     }
-    move(unmoved);
+    move(unmoved, BYTES_A_TURN);
     if (unmoved.isEmpty()) {
       writer.forgetChurn();
     }
     return true;
   }
 
-  private void move(Deque<Shard> shards) {
-    for (long bytes = 0; bytes < BYTES_A_TURN && !shards.isEmpty(); ) {
+  private void move(Deque<Shard> shards, long limit) {
+    for (long bytes = 0; bytes < limit && !shards.isEmpty(); ) {
       bytes += shards.getFirst().capacity();
       writer.move(shards.remove());
     }

@@ -45,12 +45,17 @@ public enum ThreadPriority {
 
   /** For the calling thread. One that may not have the niceness still gets the slice. */
   public void claim() {
-    if (!set(nice)) {
-      set(0);
+    grant(Linux.THIS_THREAD);
+  }
+
+  /** The same for the thread that Linux knows by this number. */
+  void grant(int thread) {
+    if (!set(thread, nice)) {
+      set(thread, 0);
     }
   }
 
-  private boolean set(int niceness) {
+  private boolean set(int thread, int niceness) {
     Long callNumber = SCHED_SETATTR.get(System.getProperty("os.arch"));
     if (callNumber == null) {
       return false;
@@ -61,7 +66,7 @@ public enum ThreadPriority {
       attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICENESS, niceness);
       attributes.set(JAVA_LONG, RUNTIME, sliceNanos);
-      Linux.call("syscall", callNumber, Linux.THIS_THREAD, attributes.address(), 0L);
+      Linux.call("syscall", callNumber, thread, attributes.address(), 0L);
       return true;
     } catch (IOException e) {
       LOG.debug("cannot have niceness {}: {}", niceness, e.getMessage());

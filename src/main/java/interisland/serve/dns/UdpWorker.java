@@ -1,5 +1,6 @@
 package interisland.serve.dns;
 
+import interisland.base.udp.Affinity;
 import interisland.base.udp.Clocks;
 import interisland.base.udp.DatagramBatch;
 import interisland.base.udp.Poller;
@@ -108,6 +109,7 @@ final class UdpWorker {
 
   private void run() {
     ThreadPriority.LOOKUPS.claim();
+    Affinity.pin(place, port.outlets().size());
     while (!socket.isStopped()) {
       if (lobby.size() > 0 || crew.needs(place, System.nanoTime())) {
         turn();
