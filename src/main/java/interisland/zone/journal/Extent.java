@@ -2,9 +2,22 @@ package interisland.zone.journal;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** What is kept of one zone's history. Bytes count from its start. */
 final class Extent {
+  /**
+   * What it takes to release a block.
+   *
+   * @param apart whether its steps are stored apart from its header
+   * @param surcharged false if none of its steps has a surcharge
+   */
+  record Span(long last, long bytesAfter, int pieces, boolean apart, boolean surcharged) {}
+
+  /** The first blocks after {@link #oldest}, as far as they have been read. It is not stored. */
+  final Queue<Span> oldestBlocks = new ArrayDeque<>(0);
+
   long oldest;
   long oldestBytes;
 

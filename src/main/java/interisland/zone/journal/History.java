@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ final class History {
 
   private static final long RECENT_BYTES_A_NAME = 64;
   private static final int MAX_BLOCKS_A_RELEASE = 2048;
+  private static final int BLOCKS_READ_AHEAD = 256;
 
   private static final int EXTENTS = 0;
   private static final int HEADERS = 1;
@@ -260,31 +262,53 @@ final class History {
     if (keepFrom <= extent.oldestBytes) {
       return;
     }
-    List<Header> gone = new ArrayList<>();
-    headers(
-        apex,
-        extent.oldest,
-        header ->
-            header.last() <= sequence
-                && header.bytesAfter() <= keepFrom
-                && gone.add(header)
-                && gone.size() < MAX_BLOCKS_A_RELEASE);
-    for (Header header : gone) {
-      store.delete(key(HEADERS, apex, header.last()));
-      if (header.steps().length == 0) {
-        store.delete(key(BLOCKS, apex, header.last()));
+    long before = extent.oldest;
+    boolean surcharged = false;
+    for (int count = 0; count < MAX_BLOCKS_A_RELEASE; count++) {
+      Extent.Span block = oldestBlock(apex, extent);
+      if (block == null || block.last() > sequence || block.bytesAfter() > keepFrom) {
+        break;
       }
-      deletePieces(apex, header.last(), 0, header.pieces());
+      extent.oldestBlocks.remove();
+      store.delete(key(HEADERS, apex, block.last()));
+      if (block.apart()) {
+        store.delete(key(BLOCKS, apex, block.last()));
+      }
+      deletePieces(apex, block.last(), 0, block.pieces());
+      surcharged |= block.surcharged();
+      extent.oldest = block.last();
+      extent.oldestBytes = block.bytesAfter();
     }
-    if (!gone.isEmpty()) {
-      if (!surcharges(apex, extent.oldest, 0).isEmpty()) {
-        store.deleteRange(
-            key(SURCHARGES, apex, 0), key(SURCHARGES, apex, gone.getLast().last() + 1));
-      }
-      extent.oldest = gone.getLast().last();
-      extent.oldestBytes = gone.getLast().bytesAfter();
+    if (surcharged) {
+      store.deleteRange(key(SURCHARGES, apex, 0), key(SURCHARGES, apex, extent.oldest + 1));
+    }
+    if (extent.oldest != before) {
       save(apex, extent);
     }
+  }
+
+  /** A scan is dear among the keys just deleted, so one serves many releases. */
+  private Extent.@Nullable Span oldestBlock(Name apex, Extent extent) {
+    Queue<Extent.Span> blocks = extent.oldestBlocks;
+    if (blocks.isEmpty()) {
+      long firstSurcharge =
+          surcharges(apex, extent.oldest, 0).keySet().stream()
+              .min(Long::compare)
+              .orElse(Long.MAX_VALUE);
+      headers(
+          apex,
+          extent.oldest,
+          header ->
+              blocks.add(
+                      new Extent.Span(
+                          header.last(),
+                          header.bytesAfter(),
+                          header.pieces(),
+                          header.steps().length == 0,
+                          header.last() >= firstSurcharge))
+                  && blocks.size() < BLOCKS_READ_AHEAD);
+    }
+    return blocks.peek();
   }
 
   /** Those after a sequence, until they pass this sum. */

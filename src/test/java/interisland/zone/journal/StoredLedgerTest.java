@@ -8,6 +8,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryStore;
+import interisland.base.store.Store;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -22,6 +23,7 @@ import interisland.zone.delta.DeltaCodec;
 import interisland.zone.delta.Edit;
 import interisland.zone.delta.Held;
 import interisland.zone.delta.ScriptWriter;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -44,6 +46,7 @@ class StoredLedgerTest {
     final ZoneEditor zones = new ZoneTables();
     final MemoryStore store = new MemoryStore();
     Ledger ledger = new StoredLedger(store, zones);
+    int scans;
 
     Island(RandomEdits model) {
       ledger.create(model.build(zones), INFO, 1);
@@ -305,6 +308,36 @@ class StoredLedgerTest {
     long oldest = island.ledger.oldestSequence(APEX);
     assertThat(oldest).isGreaterThan(10);
     assertThat(island.ledger.historyBytes(APEX, oldest)).isGreaterThanOrEqualTo(16 << 20);
+  }
+
+  @Test
+  void aReleaseAtEveryCommitSeldomScansAndLeavesWhatARestartedNodeWould() {
+    RandomEdits model = new RandomEdits(5, 0);
+    Island steady = new Island(model);
+    Island restarted = new Island(model);
+    Store counted =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  steady.scans += method.getName().equals("scan") ? 1 : 0;
+                  return method.invoke(steady.store, arguments);
+                });
+    steady.ledger = new StoredLedger(counted, steady.zones);
+    for (int serial = 1; serial <= 700; serial++) {
+      Rr large = new Rr(Name.of("n" + serial + ".earth."), 731, 60, new byte[60_000]);
+      restarted.ledger = new StoredLedger(restarted.store, restarted.zones);
+      for (Island island : List.of(steady, restarted)) {
+        island.commit(new Delta(Serials.with(model.soa, serial), List.of(), List.of(large)));
+        island.ledger.release(APEX, serial);
+      }
+      assertThat(steady.ledger.oldestSequence(APEX))
+          .isEqualTo(restarted.ledger.oldestSequence(APEX));
+    }
+    assertThat(steady.ledger.oldestSequence(APEX)).isGreaterThan(400);
+    assertThat(steady.keys()).isEqualTo(restarted.keys());
+    assertThat(steady.scans).isLessThan(40);
   }
 
   @Test
