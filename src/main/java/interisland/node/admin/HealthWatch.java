@@ -42,6 +42,7 @@ public final class HealthWatch {
   private final Alarms alarms;
   private final Conditions cluster;
   private final Conditions links;
+  private final UpgradeWatch upgrade = new UpgradeWatch();
   private final long startedMs = realMs();
   private long answeredMs = startedMs;
   private long ledMs = startedMs;
@@ -92,7 +93,7 @@ public final class HealthWatch {
             .filter(peer -> status.voters().contains(peer.member()))
             .filter(peer -> (peer.silentMs() < 0 ? now - startedMs : peer.silentMs()) > SETTLE_MS)
             .toList();
-    List<Alarm> found = new ArrayList<>();
+    List<Alarm> found = new ArrayList<>(upgrade.look(status, now));
     for (ClusterStatus.Peer peer : down) {
       found.add(
           new Alarm(
