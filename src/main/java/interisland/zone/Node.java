@@ -39,11 +39,25 @@ public final class Node {
   /** Where {@link NameTable#seek} found the entry, or the complement of where it would go. */
   int slot;
 
+  /** See {@link #readFor}. */
+  int askedType;
+
+  int replyBytes;
+
   private byte[] bytes = new byte[128];
   private int size;
   private int flags;
   private int recordsFrom;
   private int ownerOffset;
+
+  /**
+   * From now on, takes from a {@link LargeEntry} only what a reply of this size needs. With a size
+   * of 0 it takes all.
+   */
+  public void readFor(int type, int maxReplyBytes) {
+    askedType = type;
+    replyBytes = maxReplyBytes;
+  }
 
   /** Holds the records from {@link #recordsFrom} to {@link #recordsTo}. */
   public byte[] bytes() {
@@ -119,6 +133,15 @@ public final class Node {
       bytes = new byte[entryBytes + entryBytes / 2];
     }
     size = entryBytes;
+    return bytes;
+  }
+
+  /** Gives more room, after what is there. */
+  byte[] extend(int moreBytes) {
+    size += moreBytes;
+    if (size > bytes.length) {
+      bytes = Arrays.copyOf(bytes, size + size / 2);
+    }
     return bytes;
   }
 

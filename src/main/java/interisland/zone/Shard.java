@@ -13,7 +13,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,10 @@ final class Shard {
   private final AtomicInteger layouts = new AtomicInteger();
   private volatile boolean retired;
   private @Nullable TagIndex tagIndex;
+
+  /** Those that queries have read, by their addresses. */
+  private volatile @Nullable Map<Long, LargeEntry> largeEntries;
+
   private int usedSlots;
   private int end;
   private int deadBytes;
@@ -548,9 +554,23 @@ final class Shard {
     if (size == LONG_SIZE) {
       size = ALL.get(INT, at);
       at += Integer.BYTES;
+      if (size >= LargeEntry.MIN_BYTES && into.replyBytes > 0) {
+        large(at, size).excerpt(into.askedType, into.replyBytes, into);
+        return true;
+      }
     }
     MemorySegment.copy(ALL, JAVA_BYTE, at, into.reserve(size), 0, size);
     into.parse();
     return true;
+  }
+
+  /** Threads that race may each make a map, which only repeats some work. */
+  private LargeEntry large(long entry, int size) {
+    Map<Long, LargeEntry> known = largeEntries;
+    if (known == null) {
+      known = new ConcurrentHashMap<>();
+      largeEntries = known;
+    }
+    return known.computeIfAbsent(entry, _ -> new LargeEntry(entry, size));
   }
 }

@@ -82,6 +82,7 @@ public final class Responder {
       empty(query, 0, query.fault, 0, null);
       return Outcome.ERROR;
     }
+    walk.limitTo(query.maxReplyBytes);
     walk.ask(query.name, query.nameLength, query.hash);
     try {
       Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);

@@ -41,6 +41,7 @@ final class Walk {
   private @Nullable Zone answeredSoa;
 
   private long staleAgeMs;
+  private int maxReplyBytes;
 
   /** Commands of format 1 must find what older members do, who know no local zones. */
   Walk(LongConsumer used, boolean inFormat1) {
@@ -51,6 +52,11 @@ final class Walk {
   /** The array from which the question's name is given to a sink. */
   byte[] questionName() {
     return first.name;
+  }
+
+  /** Lets the walk leave out records that come after a reply of this size has overflowed. */
+  void limitTo(int replyBytes) {
+    maxReplyBytes = replyBytes;
   }
 
   void ask(byte[] name, int length, long hash) {
@@ -71,6 +77,7 @@ final class Walk {
     Status ended = null;
     while (ended == null) {
       ChainStep link = last();
+      link.node.readFor(type, maxReplyBytes);
       boolean overridden = overrides != null && Overrides.find(overrides, link, scratch);
       Zone zone = overridden ? overrides : zoneFor(zones, link, type);
       if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
@@ -179,7 +186,7 @@ final class Walk {
    * @param optional whether to include those outside the delegated name (RFC 9471)
    */
   void glue(RecordSink sink, boolean optional) {
-    if (status == Status.REFERRAL) {
+    if (status == Status.REFERRAL && !sink.isFull()) {
       ChainStep link = last();
       Name cut = Name.fromWire(link.name, link.node.ownerOffset());
       for (Rr address : requireNonNull(requireNonNull(link.zone).verdict(link.toName())).glue()) {

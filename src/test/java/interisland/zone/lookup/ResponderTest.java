@@ -9,6 +9,7 @@ import static org.xbill.DNS.Section.AUTHORITY;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Claim;
+import interisland.zone.Node;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
@@ -72,6 +73,51 @@ class ResponderTest {
     assertThat(section(rig.ask("earth.", "SOA"), ADDITIONAL)).isEmpty();
     assertThat(section(rig.ask("www.earth.", "TYPE731"), ANSWER))
         .containsExactly("www.earth. 600 IN TYPE731 \\# 2 0A0B");
+  }
+
+  @Test
+  void aLargeNameIsAnsweredFromAnExcerpt() {
+    Zone zone =
+        rig.zone(
+            "large.",
+            1,
+            """
+            $GENERATE 1-200 x A 10.0.2.$
+            $GENERATE 1-20 x MX $ x
+            $GENERATE 1-3000 x PTR h$.a-long-name-that-compresses-well
+            $GENERATE 1-50000 x TYPE999 \\# 3 ${0,6,x}
+            x AAAA ::1
+              TYPE1000 \\# 1 07
+            to CNAME x
+            $GENERATE 1-500 cut NS n$.elsewhere.example.
+            cut DS 1 13 2 %s
+            """
+                .formatted("AB".repeat(32)));
+    Name name = Name.of("x.large.");
+    for (String type : List.of("A", "MX", "PTR", "TXT", "AAAA", "TYPE999", "TYPE1000", "URI")) {
+      int code = Type.value(type);
+      List<String> all =
+          zone.at(name).stream().filter(rr -> rr.type() == code).map(Rr::toString).toList();
+      Message udp = rig.ask("x.large.", type);
+      assertThat(udp.getHeader().getFlag(Flags.TC)).as(type).isEqualTo(all.size() > 20);
+      assertThat(section(udp, ANSWER)).isEqualTo(all.size() > 20 ? List.of() : all);
+      Message tcp = rig.send(Rig.question("x.large.", type, true), true);
+      assertThat(tcp.getRcode()).isEqualTo(code == 999 ? Rcode.SERVFAIL : Rcode.NOERROR);
+      assertThat(section(tcp, ANSWER)).isEqualTo(code == 999 ? List.of() : all);
+
+      Node node = new Node();
+      node.readFor(code, 1232);
+      zone.find(name.wire(), name.length(), name.hash(), node);
+      assertThat(node.recordsTo()).isLessThan(10_000);
+    }
+    assertThat(rig.ask("x.large.", "ANY").getHeader().getFlag(Flags.TC)).isTrue();
+    assertThat(rig.send(Rig.question("x.large.", "ANY", true), true).getRcode())
+        .isEqualTo(Rcode.SERVFAIL);
+    assertThat(section(rig.ask("to.large.", "AAAA"), ANSWER)).hasSize(2);
+    assertThat(section(rig.ask("cut.large.", "DS"), ANSWER)).hasSize(1);
+    assertThat(rig.ask("a.cut.large.", "A").getHeader().getFlag(Flags.TC)).isTrue();
+    assertThat(section(rig.send(Rig.question("a.cut.large.", "A", false), true), AUTHORITY))
+        .hasSize(500);
   }
 
   @Test

@@ -1,0 +1,124 @@
+package interisland.zone;
+
+import static interisland.zone.OffHeap.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import interisland.dns.Name;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.xbill.DNS.Type;
+
+/**
+ * Copies from a large entry only the records that one DNS reply can depend on, so that the work is
+ * bounded by the reply's size. Any thread may use it, while it keeps the entry's shard alive.
+ */
+final class LargeEntry {
+  /** Smaller entries are copied whole. */
+  static final int MIN_BYTES = 8 << 10;
+
+  private static final int BYTES_A_MARK = 1 << 10;
+
+  /** Enough to tell where an entry's records start. */
+  private static final int MAX_START_BYTES = Name.MAX_BYTES + 16;
+
+  private static final int MIN_REPLY_BYTES_A_RECORD = 11;
+
+  /** The types that steer a lookup, whichever is asked for. */
+  private static final int[] STEERING = {
+    Type.NS, Type.CNAME, Type.DNAME, Type.DS, Verdict.KNOWN_TYPES
+  };
+
+  private static final ValueLayout.OfChar U16 =
+      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private final long address;
+  private final int size;
+  private final int recordsFrom;
+
+  /** Where some of the records start, in order. */
+  private final int[] marks;
+
+  LargeEntry(long address, int size) {
+    this.address = address;
+    this.size = size;
+    Node start = new Node();
+    MemorySegment.copy(ALL, JAVA_BYTE, address, start.reserve(MAX_START_BYTES), 0, MAX_START_BYTES);
+    start.parse();
+    recordsFrom = start.recordsFrom();
+    IntStream.Builder found = IntStream.builder();
+    for (int at = recordsFrom, due = 0; at < size; at = next(at)) {
+      if (at >= due) {
+        found.add(at);
+        due = at + BYTES_A_MARK;
+      }
+    }
+    marks = found.build().toArray();
+  }
+
+  /** Each set that is left in the node is whole, or else too large for the reply. */
+  void excerpt(int type, int replyBytes, Node into) {
+    int[] types = Arrays.copyOf(STEERING, STEERING.length + 1);
+    types[STEERING.length] = type;
+    Arrays.sort(types);
+    into.clear();
+    int at = type == Type.ANY ? end(recordsFrom, Type.ANY, replyBytes) : recordsFrom;
+    copy(0, at, into);
+    for (int each : types) {
+      int from = seek(at, each);
+      at = each == Type.ANY ? from : end(from, each, replyBytes);
+      copy(from, at, into);
+    }
+    into.parse();
+  }
+
+  /** The first record from a place on whose type is not lower. */
+  private int seek(int from, int type) {
+    int at = from;
+    for (int low = 0, high = marks.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (type(marks[middle]) < type) {
+        at = Math.max(at, marks[middle]);
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    while (at < size && type(at) < type) {
+      at = next(at);
+    }
+    return at;
+  }
+
+  /** Where a set ends, or has surely overflowed a reply. */
+  private int end(int from, int type, int replyBytes) {
+    int at = from;
+    for (int room = replyBytes;
+        room >= 0 && at < size && (type == Type.ANY || type(at) == type); ) {
+      // A reply may compress up to two names in the data of the oldest types.
+      int saved = type(at) <= Type.MX ? 2 * Name.MAX_BYTES : 0;
+      room -= MIN_REPLY_BYTES_A_RECORD + Math.max(0, dataLength(at) - saved);
+      at = next(at);
+    }
+    return at;
+  }
+
+  private void copy(int from, int to, Node into) {
+    int place = into.recordsTo();
+    MemorySegment.copy(ALL, JAVA_BYTE, address + from, into.extend(to - from), place, to - from);
+  }
+
+  private int type(int at) {
+    return ALL.get(U16, address + at);
+  }
+
+  private int dataLength(int at) {
+    return ALL.get(U16, address + at + Records.HEADER_BYTES - Short.BYTES);
+  }
+
+  private int next(int at) {
+    return at + Records.HEADER_BYTES + dataLength(at);
+  }
+}
