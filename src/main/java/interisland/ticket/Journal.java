@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -104,7 +105,7 @@ public final class Journal {
 
   private final Outbox outbox;
   private final Gathering folds;
-  private @Nullable JournalFiles files;
+  private volatile @Nullable JournalFiles files;
   private long lastSeq;
   private boolean pausing;
   private boolean draining;
@@ -138,6 +139,21 @@ public final class Journal {
     loop.repeat(TICK_MS, this::tick);
     ports.network.listen(
         bytes -> loop.executeHere(() -> Outbox.open(bytes).forEach(this::receive)));
+  }
+
+  /** What is wrong with a stopped node's journal, if its island counts on it. */
+  public static Optional<String> damage(Disk disk) {
+    try {
+      return JournalScan.of(disk).loss();
+    } catch (UncheckedIOException | MalformedException e) {
+      // Nothing is lost yet: the node raises an alarm, and drains no era until it has read them.
+      return Optional.empty();
+    }
+  }
+
+  /** The same, until this process has read it. Any thread may call. */
+  public Optional<String> damage() {
+    return files == null ? damage(ports.disk) : Optional.empty();
   }
 
   /**
@@ -485,6 +501,7 @@ public final class Journal {
     } else if (failing || !unsynced.isEmpty()) {
       sync();
     }
+    prepare();
     long now = loop.nanos();
     issuers
         .values()
@@ -528,6 +545,17 @@ public final class Journal {
                 }
               });
     } catch (UncheckedIOException | MalformedException e) {
+      failed(e);
+    }
+  }
+
+  /** So that no ticket waits for the files to be made. */
+  private void prepare() {
+    try {
+      if (files != null) {
+        files.prepare();
+      }
+    } catch (UncheckedIOException e) {
       failed(e);
     }
   }

@@ -1,17 +1,16 @@
 package interisland.ticket;
 
-import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import interisland.cluster.raft.SideJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
@@ -26,12 +25,9 @@ import java.util.zip.CRC32C;
 final class JournalFiles {
   static final int LAP_BYTES = 256 << 10;
 
-  private static final int MAX_BYTES = 64 << 20;
-  private static final int FORMAT = 1;
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
-
-  private record Entry(
-      int file, int end, long number, long oldestNeeded, List<JournalBatch> batches) {}
+  static final int MAX_BYTES = 64 << 20;
+  static final int FORMAT = 1;
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Disk disk;
   private final Path folder;
@@ -43,26 +39,37 @@ final class JournalFiles {
   /** The first record of the file in use. All in the other are older. */
   private long lapStart;
 
-  /** Hands over the batches that may still be needed, in order, each with its record's number. */
+  /**
+   * Hands over the batches that may still be needed, in order, each with its record's number. Files
+   * that are missing or damaged are made anew from what is left, unless the island counts on them.
+   *
+   * @throws MalformedException if it does
+   */
   JournalFiles(Disk disk, long random, ObjLongConsumer<JournalBatch> needed) {
     this.disk = disk;
     folder = disk.root().resolve("tickets");
-    List<Entry> entries = new ArrayList<>();
-    read(0, entries);
-    read(1, entries);
-    entries.sort(Comparator.comparingLong(Entry::number));
-    next = random >>> 2;
-    lapStart = next;
-    for (Entry entry : entries) {
-      Entry last = entries.getLast();
-      lapStart = entry.file != file || end == 0 ? entry.number : lapStart;
-      file = entry.file;
-      end = entry.end;
-      next = entry.number + 1;
-      if (entry.number >= last.oldestNeeded) {
-        entry.batches.forEach(batch -> needed.accept(batch, entry.number));
-      }
+    JournalScan scan = JournalScan.of(disk);
+    if (scan.loss().isPresent()) {
+      throw new MalformedException(scan.loss().get());
     }
+    next = random >>> 2;
+    for (JournalScan.Entry entry : scan.entries()) {
+      lapStart = entry.file() != file || end == 0 ? entry.number() : lapStart;
+      file = entry.file();
+      end = entry.end();
+      next = entry.number() + 1;
+    }
+    if (scan.isSound()) {
+      scan.needed()
+          .forEach(entry -> entry.batches().forEach(each -> needed.accept(each, entry.number())));
+    } else {
+      begin(scan.batches());
+      scan.batches().forEach(each -> needed.accept(each, lapStart));
+    }
+  }
+
+  static String name(int file) {
+    return "tickets/journal-" + file;
   }
 
   /**
@@ -73,7 +80,9 @@ final class JournalFiles {
    *     than all
    */
   long append(List<JournalBatch> batches, long oldestNeeded) {
-    prepare();
+    if (!prepared) {
+      prepare();
+    }
     if (end >= LAP_BYTES && oldestNeeded >= lapStart) {
       file ^= 1;
       end = 0;
@@ -81,74 +90,71 @@ final class JournalFiles {
     } else if (end >= MAX_BYTES) {
       throw new UncheckedIOException(new IOException(folder + " has long had nothing folded"));
     }
-    ByteWriter out = new ByteWriter().u64(0).u64(next).u8(FORMAT);
-    out.varint(next - Math.min(next, oldestNeeded));
-    batches.forEach(batch -> batch.write(out));
-    byte[] bytes = out.finish();
-    int length = bytes.length - HEADER_BYTES;
-    ByteBuffer.wrap(bytes).putInt(length).putInt(checksum(bytes, HEADER_BYTES, length));
+    byte[] bytes = encode(batches, oldestNeeded);
     disk.overwrite(path(file), end, bytes);
     end += bytes.length;
     return next++;
   }
 
-  private void prepare() {
-    if (prepared) {
-      return;
+  /** Says that the island counts on the files. A folder that has begun anew must be told again. */
+  void prepare() {
+    Path mark = SideJournal.mark(disk);
+    if (!prepared || Files.notExists(mark)) {
+      prepared = false;
+      disk.sync(folder);
+      disk.sync(disk.root());
+      create(mark, new byte[0]);
+      disk.sync(disk.root());
+      prepared = true;
     }
-    Folders.create(folder);
+  }
+
+  /** Makes both files, with one record. A crash leaves the batches in the old ones or the new. */
+  private void begin(List<JournalBatch> batches) {
+    byte[] first = encode(batches, Long.MAX_VALUE);
+    Path made = Folders.create(folder).resolve("new");
     for (int each = 0; each < 2; each++) {
-      if (!Files.exists(path(each))) {
-        disk.overwrite(path(each), 0, new byte[LAP_BYTES]);
-      }
+      create(
+          made,
+          each == 0
+              ? Arrays.copyOf(first, Math.max(first.length, LAP_BYTES))
+              : new byte[LAP_BYTES]);
+      Folders.move(made, path(each));
+      disk.sync(folder);
     }
-    disk.sync(folder);
-    disk.sync(disk.root());
-    prepared = true;
+    file = 0;
+    end = first.length;
+    lapStart = next++;
   }
 
-  private void read(int which, List<Entry> entries) {
-    ByteBuffer bytes = ByteBuffer.wrap(contents(path(which)));
-    for (long expected = -1; bytes.remaining() >= HEADER_BYTES; expected++) {
-      int length = bytes.getInt();
-      int checksum = bytes.getInt();
-      if (length <= Long.BYTES
-          || length > bytes.remaining()
-          || checksum != checksum(bytes.array(), bytes.position(), length)
-          || (expected >= 0 && bytes.getLong(bytes.position()) != expected)) {
-        return;
-      }
-      expected = bytes.getLong();
-      byte[] rest = new byte[length - Long.BYTES];
-      bytes.get(rest);
-      ByteReader in = new ByteReader(rest);
-      if (in.u8() != FORMAT) {
-        throw new MalformedException(path(which) + " was written by a later version");
-      }
-      long oldestNeeded = expected - in.varint();
-      List<JournalBatch> batches = new ArrayList<>();
-      while (in.remaining() > 0) {
-        batches.add(JournalBatch.read(in));
-      }
-      entries.add(new Entry(which, bytes.position(), expected, oldestNeeded, batches));
-    }
-  }
-
-  private static byte[] contents(Path path) {
+  /** {@link Disk#overwrite} may keep a file open, which suits none that is renamed or deleted. */
+  private void create(Path path, byte[] bytes) {
     try {
-      return Files.notExists(path) ? new byte[0] : Files.readAllBytes(path);
+      disk.sync(Files.write(path, bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Path path(int which) {
-    return folder.resolve("journal-" + which);
+  private byte[] encode(List<JournalBatch> batches, long oldestNeeded) {
+    ByteWriter out = new ByteWriter().u64(0).u64(next).u8(FORMAT);
+    out.varint(next - Math.min(next, oldestNeeded));
+    batches.forEach(batch -> batch.write(out));
+    byte[] bytes = out.finish();
+    int length = bytes.length - HEADER_BYTES;
+    ByteBuffer.wrap(bytes)
+        .putInt(length)
+        .putInt(checksum(ByteBuffer.wrap(bytes, HEADER_BYTES, length)));
+    return bytes;
   }
 
-  private static int checksum(byte[] bytes, int from, int length) {
+  private Path path(int which) {
+    return disk.root().resolve(name(which));
+  }
+
+  static int checksum(ByteBuffer bytes) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, from, length);
+    crc.update(bytes);
     return (int) crc.getValue();
   }
 }

@@ -295,9 +295,7 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   /** Folds what a stopped node's journal holds, after its log has been applied. */
   public void salvage(Disk disk) {
-    List<JournalBatch> batches = new ArrayList<>();
-    var _ = new JournalFiles(disk, 0, (batch, _) -> batches.add(batch));
-    for (JournalBatch batch : batches) {
+    for (JournalBatch batch : JournalScan.of(disk).batches()) {
       apply(new TicketCommand.Fold(batch.epoch(), batch.era(), batch.applications()));
     }
   }

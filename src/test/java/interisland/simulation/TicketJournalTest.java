@@ -3,13 +3,17 @@ package interisland.simulation;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.health.Alarms;
+import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.raft.SideJournal;
 import interisland.dns.Name;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.simulation.Blueprint.Hours;
+import interisland.ticket.Journal;
 import interisland.ticket.TicketCommand;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.TicketReader;
@@ -194,6 +198,28 @@ class TicketJournalTest {
     issuer.kill();
     third.kill();
     assertAnsweredOnce(wiped, id);
+  }
+
+  @Test
+  void aNodeThatLostItsJournalCountsOnlyOnceItHasCaughtUp() {
+    start(3);
+    site.lan.cut(nodes.get(0).member.address(), nodes.get(2).member.address());
+    String id = askWithTheLogHeld(nodes.get(0), "www.earth");
+    nodes.forEach(Machine::kill);
+    Machine harmed = nodes.get(1);
+    Folders.delete(harmed.disk.root().resolve("tickets"));
+    nodes.subList(1, 3).forEach(Machine::start);
+    assertThat(world.runUntil(() -> nodes.stream().anyMatch(Machine::serves), 10_000)).isFalse();
+    assertThat(harmed.alarms().active()).map(Alarms.Alarm::kind).contains("untrusted-folder");
+
+    site.lan.heal();
+    nodes.get(0).start();
+    assertAnsweredOnce(harmed, id);
+    world.run(2000);
+    assertThat(harmed.alarms().active()).isEmpty();
+    harmed.kill();
+    assertThat(SideJournal.mark(harmed.disk)).exists();
+    assertThat(Journal.damage(harmed.disk)).isEmpty();
   }
 
   @Test

@@ -1,17 +1,25 @@
 package interisland.ticket;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.raft.SideJournal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class JournalFilesTest {
   private final MemoryDisk disk = new MemoryDisk();
@@ -55,9 +63,96 @@ class JournalFilesTest {
     long first = files.append(batch(1, 100), Long.MAX_VALUE);
     files.append(batch(2, 100), first);
     disk.overwrite(file(0), 200, new byte[] {1});
+    assertThat(Journal.damage(disk)).isEmpty();
     assertThat(recovered()).containsExactly(1L);
 
     new JournalFiles(disk, 9, (_, _) -> {}).append(batch(3, 10), first);
     assertThat(recovered()).containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
+  void noTornWriteLooksLikeDamageWhicheverSectorsItReached() throws IOException {
+    Random random = new Random(2);
+    NavigableMap<Long, Long> needed = new TreeMap<>();
+    for (long seq = 1; seq < 600; seq++) {
+      JournalFiles files = new JournalFiles(disk, random.nextLong(), (_, _) -> {});
+      List<byte[]> before = List.of(Files.readAllBytes(file(0)), Files.readAllBytes(file(1)));
+      long oldest = needed.isEmpty() ? Long.MAX_VALUE : needed.firstKey();
+      long record = files.append(batch(seq, 1 + random.nextInt(40_000)), oldest);
+      for (int which = 0; which < 2 && seq % 2 == 0; which++) {
+        byte[] torn = Files.readAllBytes(file(which));
+        byte[] old = Arrays.copyOf(before.get(which), torn.length);
+        for (int at = 0; at < torn.length; at += 512) {
+          if (random.nextBoolean()) {
+            System.arraycopy(old, at, torn, at, Math.min(512, torn.length - at));
+          }
+        }
+        Files.write(file(which), torn);
+      }
+      assertThat(Journal.damage(disk)).isEmpty();
+      assertThat(recovered()).containsAll(needed.values());
+      if (seq % 2 == 1) {
+        needed.put(record, seq);
+      }
+      while (!needed.isEmpty() && random.nextInt(100) < 35) {
+        needed.pollFirstEntry();
+      }
+    }
+  }
+
+  enum Harm {
+    FOLDER_DELETED,
+    FILE_DELETED,
+    CUT_SHORT,
+    ZEROED,
+    OLDER_FILE_CHANGED,
+    FIRST_RECORD_CHANGED,
+    MIDDLE_RECORD_CHANGED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageIsRefusedUntilTheJournalIsNoLongerCountedOn(Harm harm) throws IOException {
+    JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    files.append(batch(1, 10), Long.MAX_VALUE);
+    long first = files.append(batch(2, JournalFiles.LAP_BYTES), Long.MAX_VALUE);
+    LongStream.of(3, 4, 5).forEach(seq -> files.append(batch(seq, 1000), first));
+    assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
+    List<Long> left =
+        switch (harm) {
+          case FOLDER_DELETED -> {
+            Folders.delete(file(0).getParent());
+            yield List.of();
+          }
+          case FILE_DELETED -> {
+            Folders.delete(file(1));
+            yield List.of(2L);
+          }
+          case CUT_SHORT -> {
+            Files.write(file(1), Arrays.copyOf(Files.readAllBytes(file(1)), 1500));
+            yield List.of(2L, 3L);
+          }
+          case ZEROED -> {
+            Files.write(file(0), new byte[JournalFiles.LAP_BYTES]);
+            Files.write(file(1), new byte[JournalFiles.LAP_BYTES]);
+            yield List.of();
+          }
+          case OLDER_FILE_CHANGED -> change(0, 5000, 3L, 4L, 5L);
+          case FIRST_RECORD_CHANGED -> change(1, 1, 2L, 4L, 5L);
+          case MIDDLE_RECORD_CHANGED -> change(1, 1500, 2L, 3L, 5L);
+        };
+    assertThatThrownBy(this::recovered).isInstanceOf(MalformedException.class);
+    assertThat(Journal.damage(disk)).isPresent();
+
+    Folders.delete(SideJournal.mark(disk));
+    assertThat(recovered()).isEqualTo(left);
+    new JournalFiles(disk, 9, (_, _) -> {}).prepare();
+    assertThat(Journal.damage(disk)).isEmpty();
+    assertThat(recovered()).isEqualTo(left);
+  }
+
+  private List<Long> change(int which, int at, Long... left) {
+    disk.overwrite(file(which), at, new byte[] {1});
+    return List.of(left);
   }
 }

@@ -27,7 +27,7 @@ public final class ClusterNode implements ReplicatedLog {
   private final Proposer proposer;
   private final long seed;
   private volatile @Nullable Participant participant;
-  private Supplier<CompletableFuture<?>> gathering = () -> CompletableFuture.completedFuture(true);
+  private SideJournal sideJournal = SideJournal.NONE;
 
   /**
    * Builds a node that is not yet started.
@@ -92,7 +92,7 @@ public final class ClusterNode implements ReplicatedLog {
             proposer,
             listener -> new Applier(data, around, policy, state, proposer, failures, listener),
             shownVoters,
-            gathering,
+            sideJournal,
             machine::format,
             seed);
     participant = created;
@@ -107,12 +107,9 @@ public final class ClusterNode implements ReplicatedLog {
     return proposer.joined().copy();
   }
 
-  /**
-   * Says how to bring into the log all that nodes have promised outside it. A backup, and the
-   * checkpoint for a node that has lost its disk, wait for that. Call it before the start.
-   */
-  public void gatherBeforeFreshCheckpoints(Supplier<CompletableFuture<?>> gather) {
-    gathering = gather;
+  /** Call it before the start. */
+  public void countOn(SideJournal journal) {
+    sideJournal = journal;
   }
 
   @Override

@@ -163,6 +163,7 @@ final class DataFolder {
   Checkpoint begin(Checkpoint sealed, long nonce) {
     distrust();
     Folders.delete(effects());
+    Folders.delete(SideJournal.mark(disk));
     checked();
     if (!isEmpty()) {
       Path aside = disk.root().resolve("set-aside");

@@ -122,10 +122,14 @@ public final class Founding {
     }
   }
 
-  /** Takes the operator's word that a stopped node's folder, though copied, is its latest. */
+  /**
+   * Takes the operator's word that a stopped node's folder, though copied, is its latest, and that
+   * what is left of its {@link SideJournal} will do.
+   */
   public static void trust(Disk disk) {
     try (LogStore log = open(new DataFolder(disk)).log()) {
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
+      Folders.delete(SideJournal.mark(disk));
       disk.sync(disk.root());
     }
   }

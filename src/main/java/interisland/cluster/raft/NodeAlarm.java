@@ -10,6 +10,9 @@ enum NodeAlarm {
   UNTRUSTED_FOLDER(
       "untrusted-folder",
       "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If the folder was only moved, and no such majority is left, stop it and run: interisland vouch CONFIG"),
+  DAMAGED_JOURNAL(
+      "untrusted-folder",
+      "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),
   CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
   ENTRY_FAILED(
       "entry-failed",

@@ -9,6 +9,7 @@ import interisland.cluster.raft.ClusterStatus.Condition;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,7 +55,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final CheckpointPolicy policy;
   private final DataFolder data;
   private final Proposer proposer;
-  private final Supplier<CompletableFuture<?>> gather;
+  private final SideJournal sideJournal;
   private final Applier applier;
   private final RandomGenerator random;
   private final RaftClock clock;
@@ -91,7 +92,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       Proposer proposer,
       Function<Applier.Listener, Applier> applier,
       Supplier<CompletableFuture<List<Member>>> shownVoters,
-      Supplier<CompletableFuture<?>> gather,
+      SideJournal sideJournal,
       IntSupplier format,
       long seed) {
     this.self = self;
@@ -100,7 +101,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     this.data = data;
     this.format = format;
     this.proposer = proposer;
-    this.gather = gather;
+    this.sideJournal = sideJournal;
     random = new SplittableRandom(seed);
     clock = new RaftClock(around.raft());
     peers = new Peers(self, seeds, around);
@@ -182,7 +183,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (!fresh) {
       return shelf.pinAtLeast(0);
     }
-    return gather
+    return sideJournal
+        .gather()
         .get()
         .thenCompose(
             _ -> proposer.submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0])))
@@ -350,6 +352,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       awaitCheckpoint("is not the one that it last ran on");
       return;
     }
+    Optional<String> damage = sideJournal.damage().get();
+    if (damage.isPresent()) {
+      awaitCheckpoint(NodeAlarm.DAMAGED_JOURNAL, damage.get());
+      return;
+    }
     restamper = new Restamper(opened, around, peers, random, this::failed);
     shelf.reset(contents.checkpoint());
     if (retryTick > 0) {
@@ -416,9 +423,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void awaitCheckpoint(String why) {
+    awaitCheckpoint(NodeAlarm.UNTRUSTED_FOLDER, why);
+  }
+
+  private void awaitCheckpoint(NodeAlarm alarm, String why) {
     stop(Condition.RECOVERING);
     NodeAlarm.DISK_FAILED.clear(alarms, self);
-    NodeAlarm.UNTRUSTED_FOLDER.raise(alarms, self, why);
+    alarm.raise(alarms, self, why);
   }
 
   private void recover() {

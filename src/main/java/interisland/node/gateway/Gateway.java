@@ -9,6 +9,7 @@ import interisland.cluster.raft.CheckpointPolicy;
 import interisland.cluster.raft.ClusterNode;
 import interisland.cluster.raft.Environment;
 import interisland.cluster.raft.Member;
+import interisland.cluster.raft.SideJournal;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.View;
 import interisland.dns.access.Access;
@@ -113,7 +114,7 @@ public final class Gateway {
             around.random().nextLong());
     journal = new Journal(island.tickets(), state::view, journalPorts);
     desk = new BatchingIssuer(island.tickets(), journal, fence);
-    cluster.gatherBeforeFreshCheckpoints(island.tickets()::drainJournals);
+    cluster.countOn(new SideJournal(island.tickets()::drainJournals, journal::damage));
     island.tickets().useSecret(secret);
     counter = new TicketReader(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());

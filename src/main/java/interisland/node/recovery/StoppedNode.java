@@ -9,12 +9,14 @@ import interisland.dns.Name;
 import interisland.federation.trust.Curves;
 import interisland.node.config.NodeConfig;
 import interisland.node.gateway.Restoration;
+import interisland.ticket.Journal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's data folder while its node is not running, and what an operator can do to it. */
@@ -55,7 +57,14 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   /** Takes the operator's word that the folder, though moved or copied, is the node's latest. */
-  public void vouch() {
+  public void vouch(boolean acceptLoss) {
+    Optional<String> damage = acceptLoss ? Optional.empty() : Journal.damage(disk);
+    if (damage.isPresent()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the ticket journal is damaged (%s), so tickets shown in the node's last seconds may be lost, and their hosts must ask again. Put tickets/ back as it was, or add --accept-loss"
+              .formatted(damage.get()));
+    }
     Founding.trust(disk);
   }
 

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code interisland vouch}. */
@@ -21,13 +22,18 @@ final class VouchCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CONFIG")
   private Path file = Path.of("");
 
+  @Option(
+      names = "--accept-loss",
+      description = "Accept a damaged ticket journal too. Its newest tickets may be lost.")
+  private boolean acceptLoss;
+
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() {
     NodeConfig config = NodeConfig.read(file);
     try (StoppedNode node = new StoppedNode(config)) {
-      node.vouch();
+      node.vouch(acceptLoss);
     }
     output.result(
         new TreeMap<>(Map.of("node", config.node(), "data", config.data().toString())),

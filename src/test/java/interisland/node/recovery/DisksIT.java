@@ -82,6 +82,26 @@ class DisksIT {
   }
 
   @Test
+  void aLoneGatewayWithoutItsTicketJournalWaitsForTheOperator() throws Exception {
+    try (Drill drill = Drill.alone("lost-journal", 1)) {
+      drill.add(A, "saved.earth.");
+      eventually(() -> assertThat(drill.data(A).resolve("journaled")).exists());
+      drill.kill(A);
+      Folders.delete(drill.data(A).resolve("tickets"));
+      drill.start(A);
+      drill.awaitAlarm(A, "vouch CONFIG --accept-loss");
+      assertThatThrownBy(() -> drill.lookUp(A, "saved.earth.")).isInstanceOf(IOException.class);
+
+      drill.kill(A);
+      assertThat(Shell.interisland("vouch", drill.config(A)).err()).contains("--accept-loss");
+      Shell.interisland("vouch", drill.config(A), "--accept-loss").ok();
+      drill.lab().restart(A);
+      drill.await(A, "saved.earth.", "ok");
+      eventually(() -> assertThat(drill.alarms(A)).isEqualTo("[]"));
+    }
+  }
+
+  @Test
   void anyTwoIntactNodesComeBackUnaidedAfterAllAreKilled() throws Exception {
     try (Drill drill = Drill.alone("two-of-three", 3)) {
       List<String> all = List.of(A, B, C);

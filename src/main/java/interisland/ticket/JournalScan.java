@@ -1,0 +1,148 @@
+package interisland.ticket;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Disk;
+import interisland.cluster.raft.SideJournal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link JournalFiles} hold, and whether they are damaged. Each record is synced before the
+ * next is begun, so a power cut can tear only the newest.
+ */
+final class JournalScan {
+  /** One record, and where it ends. */
+  record Entry(int file, int end, long number, long oldestNeeded, List<JournalBatch> batches) {}
+
+  private final boolean countedOn;
+  private final List<Entry> entries = new ArrayList<>();
+  private @Nullable String damage;
+
+  private JournalScan(boolean countedOn) {
+    this.countedOn = countedOn;
+  }
+
+  static JournalScan of(Disk disk) {
+    // The mark is made after the files, so it is read before them.
+    JournalScan scan = new JournalScan(Files.exists(SideJournal.mark(disk)));
+    scan.read(List.of(contents(disk, 0), contents(disk, 1)));
+    return scan;
+  }
+
+  boolean isSound() {
+    return damage == null;
+  }
+
+  /** The damage, unless the folder has had no journal since it began. */
+  Optional<String> loss() {
+    return Optional.ofNullable(countedOn ? damage : null);
+  }
+
+  /** The sound records, oldest first. */
+  List<Entry> entries() {
+    return entries;
+  }
+
+  List<Entry> needed() {
+    return entries.stream().filter(each -> each.number >= entries.getLast().oldestNeeded).toList();
+  }
+
+  /** Those that may not be in the log yet. */
+  List<JournalBatch> batches() {
+    return needed().stream().flatMap(entry -> entry.batches.stream()).toList();
+  }
+
+  private void read(List<ByteBuffer> files) {
+    for (int file = 0; file < files.size(); file++) {
+      readLap(file, files.get(file));
+    }
+    entries.sort(Comparator.comparingLong(Entry::number));
+    if (entries.isEmpty()) {
+      damage = "tickets/ holds no sound record";
+    } else {
+      Entry last = entries.getLast();
+      long found = needed().stream().mapToLong(Entry::number).distinct().count();
+      // After a full lap, a torn write may have begun on the other file, which was needed no more.
+      if (last.end < JournalFiles.LAP_BYTES && found <= last.number - last.oldestNeeded) {
+        damage = "tickets/ lacks a record that is still needed";
+      }
+      for (int file = 0; file < files.size(); file++) {
+        findLater(file, files.get(file), last.number);
+      }
+      entries.sort(Comparator.comparingLong(Entry::number));
+    }
+    for (int file = 0; file < files.size(); file++) {
+      if (files.get(file).limit() < JournalFiles.LAP_BYTES) {
+        damage = JournalFiles.name(file) + " is missing or cut short";
+      }
+    }
+  }
+
+  /** Leaves the position where the numbers stop following each other. */
+  private void readLap(int file, ByteBuffer bytes) {
+    Entry entry = entry(file, bytes, 0);
+    while (entry != null) {
+      entries.add(entry);
+      bytes.position(entry.end);
+      Entry next = entry(file, bytes, entry.end);
+      entry = next != null && next.number == entry.number + 1 ? next : null;
+    }
+  }
+
+  /** Earlier laps have lower numbers, and no host knows one that it could put in a name. */
+  private void findLater(int file, ByteBuffer bytes, long newest) {
+    for (int at = bytes.position(); fitsHeader(bytes, at); at++) {
+      long ahead = bytes.getLong(at + JournalFiles.HEADER_BYTES) - newest;
+      Entry later = ahead > 0 && ahead < JournalFiles.MAX_BYTES ? entry(file, bytes, at) : null;
+      if (later != null) {
+        entries.add(later);
+        damage = JournalFiles.name(file) + " has sound records after an unsound one";
+      }
+    }
+  }
+
+  private static @Nullable Entry entry(int file, ByteBuffer bytes, int at) {
+    int from = at + JournalFiles.HEADER_BYTES;
+    int length = fitsHeader(bytes, at) ? bytes.getInt(at) : 0;
+    if (length <= Long.BYTES
+        || length > bytes.limit() - from
+        || bytes.getInt(at + Integer.BYTES) != JournalFiles.checksum(bytes.slice(from, length))) {
+      return null;
+    }
+    byte[] body = new byte[length];
+    bytes.get(from, body);
+    ByteReader in = new ByteReader(body);
+    long number = in.u64();
+    if (in.u8() != JournalFiles.FORMAT) {
+      throw new MalformedException(JournalFiles.name(file) + " was written by a later version");
+    }
+    long oldestNeeded = number - in.varint();
+    List<JournalBatch> batches = new ArrayList<>();
+    while (in.remaining() > 0) {
+      batches.add(JournalBatch.read(in));
+    }
+    return new Entry(file, from + length, number, oldestNeeded, batches);
+  }
+
+  private static boolean fitsHeader(ByteBuffer bytes, int at) {
+    return bytes.limit() - at > JournalFiles.HEADER_BYTES + Long.BYTES;
+  }
+
+  private static ByteBuffer contents(Disk disk, int file) {
+    Path path = disk.root().resolve(JournalFiles.name(file));
+    try {
+      return ByteBuffer.wrap(Files.notExists(path) ? new byte[0] : Files.readAllBytes(path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
