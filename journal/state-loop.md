@@ -40,3 +40,9 @@ The first cost the compiler 12 to 17% of a core more throughout, which is more t
 
 A commit before 0.1.0 gave 36,700 to 45,200 a second. 0.1.0 gave 12,100 with the whole lab on eight cores, so we blamed that layout. But 7d47cf2 gave 11,700 to 14,700 on all 32
 cores of an idle guest. The cause is not known.
+
+## Releasing history
+
+Under heavy updates each log entry released about one block, with two scans among keys just deleted: a seventh of the state thread. Releasing in larger steps
+would have changed what is stored, and so needed a format. Instead one pair of scans reads 256 blocks ahead. In a test, 700 commits and releases make 10 scans.
+The thread was not profiled again.

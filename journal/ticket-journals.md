@@ -90,3 +90,19 @@ Counts by address and secret stayed for ever. Dropping an inbox's count would re
 `after=57` would miss 57 answers. Starting new inboxes above every forgotten one would break "numbered from 1". So an inbox that begins
 after any was forgotten takes its base from its first reader, at the cost of one log entry. Two programs that share one inbox, both silent
 for half a year and at different places, are not covered: the first to read decides.
+
+## Telling damage from a torn write
+
+At first a file simply ended at its first unsound record, so a flipped bit or a deleted `tickets/` lost shown tickets in silence. Each record is
+synced before the next begins, so only the newest can be torn. Anything else is damage: a missing or short file, no sound record at all, a
+sound record with a higher number past the end, or a gap among the records still needed.
+
+- A folder that never had a journal must pass. The empty file `journaled`, outside `tickets/`, says that it has had one. Whatever begins the folder
+  anew deletes it, and so does `vouch`. Without it the node rebuilds the files from what is readable, so one path serves a first start, a catch-up,
+  a restore and the operator.
+- The search past the end needs a number to compare with, or a host could hide a record in a name. So new files begin with an empty record.
+- A gap is no proof after a full lap: the torn write may have begun on the other file, which the last sound record still calls needed.
+- Not built: a count of synced records kept elsewhere, as the log has. It would show damage to the newest record, at a second sync for each ticket.
+  An empty record written at the next tick would come too late, as the tickets are folded by then.
+
+Our first version wrote the new files through `Disk.overwrite` and renamed them. That passed every simulation and failed on a real disk, which keeps such files open by name.

@@ -90,3 +90,21 @@ Two runs side by side, in ns a query from bytes to bytes:
 We expected more of huge pages: once a batch's misses overlap, their gain is lost in the noise. Fetching
 first costs about 33 ns when everything is cached (224 against 257). Alias targets are not fetched ahead,
 which may be part of the remaining gap; that was not measured.
+
+## A query for a very large name
+
+A lookup copied a name's whole entry and walked it to the type. For a DNS query, an entry over 8 KiB now gives an excerpt: the set asked for and
+those that steer a lookup, each cut off once the reply must overflow. A mark every KiB, made at the first query, finds a type by bisection.
+Marks at each set's start would cost half the entry's size for a name with many types, and a shared copy on the heap all of it. Neither was built.
+
+A lone gateway's CPU, in percent of a core, under about 400 UDP queries a second, in three alternating runs of 4 s on a busy machine:
+
+| query | before | after |
+|---|---|---|
+| a small name | 14, 17, 15 | 14, 14, 18 |
+| 300,000 small records, their type | 14, 19, 18 | 12, 12, 15 |
+| the same name, a later type | 42, 51, 49 | 10, 9, 12 |
+| 15 MiB of TXT | 31, 40, 38 | 10, 10, 12 |
+
+Another host's slowest lookup was 61 ms before and 35 ms after. The 0.5 s that set off this work did not recur on either build. In the first flood of a
+name it rose, from 4 to 13 ms to 24 to 35, probably as the marks are made by cold code. HTTP lookups, and the glue of a referral, still read whole entries.
