@@ -168,3 +168,26 @@ against interfaces that 276fc31 also has, and run on it, with the generator's re
 Only some seeds can fail: the island must hold the zone in part, and the large reply needs a nested zone whose apex nobody has asked for.
 The large names found nothing at first, through 100 seeds. Their records were of 65,000 bytes, the origin refused them at its
 limit of 64,000, and an offer may be refused. Those phases now fail if their sound records were not taken.
+
+## A narrow link beyond the first
+
+Once the product passed those kinds, 4 of 600 fresh seeds still failed, and one more in the next 2,500. Three had a first link
+that is wider than a later one, which no earlier test of partial replicas had.
+
+| seed | cause | cure |
+|---|---|---|
+| 5030, 5330 | The origin wrote a hot wildcard's verdicts at its own link's rate. In 5330, 2,311 packets waited at the relay at the end, nearly all out of date. | 0313ec5: changes wait at the origin, where they merge, while the plan says that the unacknowledged replies still fill a later link. |
+| 5429 | An apex has verdicts in two zones. The first to show ended the request, so the ticket asked again. It happens when a large reply is split, or one zone has a backlog. | Only the zone that is sealed last ends the wait. If both have a backlog the order is unknown, and the name may still be asked for twice. |
+| 5579 | One gap had the source resend a whole batch, most of it only queued at the narrow link. 58 fragments crossed it twice. | The batch is split at the last acknowledged fragment. 10 cross twice. |
+| 6850 | A ticket that was fetched before anyone had read its once-forgotten inbox had the provisional number 1. HTTP never showed it. | 5c742c5: it has no number until the inbox has. |
+
+A fixed window of unacknowledged bytes was rejected on paper. It would leave a relay empty when its two links are open at different
+times, and stop for good if the way back failed. The bound therefore adds the gaps of the earlier links, and grows at the narrow link's
+rate while nothing is acknowledged.
+
+**Seed 5579 still fails.** It converges after 101.5 s, and has 100. It sends 2.1 MB over a link that carries 3.0 MB in that time, before
+framing and the repair for an assumed loss of 5%. The limit takes no account of a plan's capacity, so other draws of large names can miss it too. It was left as it is.
+
+Two things were seen and not mended. A relay sends replies before deltas, so a wildcard that stays hot can hold up whole zones
+behind a narrow onward link; the origin shares only its own link. And deltas that wait there get no acknowledgement, so their source sends them again: in 5579,
+1.1 MB crossed the first link twice, and the relay dropped the copies.
