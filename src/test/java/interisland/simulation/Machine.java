@@ -29,7 +29,8 @@ public final class Machine {
   private static final Access PRIVATE = new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS);
   private static final int BACKGROUND_DELAY_MS = 20;
 
-  /** Its place among the loops that {@link #start} makes. */
+  // Their places among the loops that start() makes.
+  private static final int STATE_THREAD = 1;
   private static final int LINK_THREAD = 3;
 
   private record Running(Life life, Gateway gateway, Alarms alarms, Loop fence, Loop link) {}
@@ -131,6 +132,11 @@ public final class Machine {
   void stall(RandomGenerator random) {
     paused = true;
     life().threads().get(random.nextInt(life().threads().size())).pause();
+  }
+
+  void stallState() {
+    paused = true;
+    life().threads().get(STATE_THREAD).pause();
   }
 
   void stallLink() {

@@ -3,6 +3,8 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -21,12 +23,16 @@ import interisland.ticket.Requester;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /** Short stories in small worlds. All but the first pin a fault that random seeds can find. */
@@ -384,6 +390,45 @@ class WorldTest {
 
       // The onward link carries all of the names in about 4 s, or 8 changes.
       assertThat(requireNonNull(replica(tharsis)).head().sequence()).isGreaterThan(sequence - 50);
+    }
+  }
+
+  @Test
+  void aQueryThatIsPassedToAPeerWhichHasJustRestartedIsAnsweredByAnother() {
+    for (int restarted = 1; restarted <= 2; restarted++) {
+      World world = start(byRelay(3, true));
+      world.run(2000);
+      Machine leader = world.site("earth").leader().orElseThrow();
+      List<Machine> nodes = new ArrayList<>(world.site("earth").machines());
+      nodes.remove(leader);
+      nodes.add(leader);
+      nodes.getFirst().stallState();
+      Rr added = RecordText.parse("www.earth. 300 IN A 10.0.0.1");
+      world.await(
+          leader
+              .gateway()
+              .updater()
+              .apply(List.of(new Transaction(EARTH, List.of(), List.of(added)))));
+      world.run(100);
+      nodes.get(restarted).kill();
+      nodes.get(restarted).start();
+      world.run(1);
+      Message query =
+          Message.newQuery(org.xbill.DNS.Record.newRecord(EARTH.toDnsjava(), Type.SOA, DClass.IN));
+      byte[] passed = new ByteWriter().u8(0).u8(4).raw(new byte[4]).raw(query.toWire()).toBytes();
+      List<Integer> codes = new ArrayList<>();
+
+      nodes
+          .getFirst()
+          .gateway()
+          .fence()
+          .pass(
+              List.of(
+                  new PassedQuery(
+                      passed, reply -> codes.add(reply.length == 0 ? -1 : reply[3] & 15))));
+      world.run(50);
+
+      assertThat(codes).containsExactly(Rcode.NOERROR);
     }
   }
 

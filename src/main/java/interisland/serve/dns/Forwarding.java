@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Both ends of the lookups that a node which is behind passes to a peer. This code runs seldom, so
@@ -85,14 +84,17 @@ final class Forwarding {
     return respondent.take();
   }
 
-  /** A query is passed only once, so these wait for the view. */
+  /**
+   * A query is passed only once, so these wait for the view. With none, as just after a restart,
+   * they get no reply: a refusal would reach the client before another peer had been tried.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // without an answer, the peer times out
   private void answerForPeer(List<PassedQuery> queries) {
-    fence.read().whenCompleteAsync((view, _) -> queries.forEach(each -> answer(each, view)), loop);
+    fence.read().thenAcceptAsync(view -> queries.forEach(each -> answer(each, view)), loop);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // a miss's reply never fails, and ends on the loop
-  private void answer(PassedQuery passed, @Nullable View view) {
+  private void answer(PassedQuery passed, View view) {
     byte[] bytes = passed.bytes();
     int start = 2 + bytes[1];
     query.parse(bytes, start, bytes.length - start, bytes[0] == 1);
