@@ -185,9 +185,16 @@ A fixed window of unacknowledged bytes was rejected on paper. It would leave a r
 times, and stop for good if the way back failed. The bound therefore adds the gaps of the earlier links, and grows at the narrow link's
 rate while nothing is acknowledged.
 
-**Seed 5579 still fails.** It converges after 101.5 s, and has 100. It sends 2.1 MB over a link that carries 3.0 MB in that time, before
-framing and the repair for an assumed loss of 5%. The limit takes no account of a plan's capacity, so other draws of large names can miss it too. It was left as it is.
+**Seeds 5579, 12954 and 13229 still fail.** They converge after 101.5, 105.5 and 105 s, and have 100. Seed 5579 sends 2.1 MB over a link that carries 3.0 MB in that
+time, before framing and the repair for an assumed loss of 5%. The other two were the only failures among 475 seeds of large names and hot wildcards, and each has a thin link
+that loses 23%. The limit takes no account of a plan's capacity. It was left as it is.
 
 Two things were seen and not mended. A relay sends replies before deltas, so a wildcard that stays hot can hold up whole zones
 behind a narrow onward link; the origin shares only its own link. And deltas that wait there get no acknowledgement, so their source sends them again: in 5579,
 1.1 MB crossed the first link twice, and the relay dropped the copies.
+
+## A refusal that came first
+
+Seed 20241 broke P5. A node that was behind passed a query to the peer that had been furthest ahead, which had restarted a millisecond before and refused.
+That refusal went to the client before the second try, at 10 ms, could reach the peer that was current. A peer with no view now stays silent (d56a143).
+If no peer has one, the client's refusal therefore takes 100 to 200 ms.
