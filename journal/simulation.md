@@ -198,3 +198,9 @@ behind a narrow onward link; the origin shares only its own link. And deltas tha
 Seed 20241 broke P5. A node that was behind passed a query to the peer that had been furthest ahead, which had restarted a millisecond before and refused.
 That refusal went to the client before the second try, at 10 ms, could reach the peer that was current. A peer with no view now stays silent (d56a143).
 If no peer has one, the client's refusal therefore takes 100 to 200 ms.
+
+## A race in the last comparison
+
+Seed 1002580 on 52af009 said that a zone differed from the model. The node's view was at transaction 62 and the model at 66: the check repeats its
+closing update until one is acknowledged, and four repeats were applied while it waited for the fence. The view was exactly the model's at 62. The check
+now compares each zone with the model at the zone's own head, having required just before that this was the model's head.

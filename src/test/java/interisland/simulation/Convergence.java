@@ -161,7 +161,10 @@ final class Convergence {
           }
         }
       }
-      if (zone.whole() && !records.equals(model.zone(zone.apex()).head().records())) {
+      // All had reached the head, but a repeated update may have been applied during that wait.
+      ZoneModel.Version version =
+          model.zone(zone.apex()).version(zone.head().epoch(), zone.head().sequence());
+      if (zone.whole() && (version == null || !records.equals(version.records()))) {
         throw new Violation(
             Invariant.P1_ONE_COMPLETE_SERIAL, zone.apex() + " differs on " + machine);
       }
