@@ -78,10 +78,13 @@ final class Passing {
 
   /** A peer that has answered anything since is only slow, and its queue is not doubled. */
   private void tryOthers(FencePeer first, List<DatagramPacker.Item> sent, long since, long built) {
-    if (answeredAt.getOrDefault(first.id, since) - since > 0) {
+    sent.removeIf(item -> !outstanding.containsKey(item.number()));
+    if (!sent.isEmpty() && answeredAt.getOrDefault(first.id, since) - since > 0) {
+      // That answer may have been its last.
+      long now = loop.nanos();
+      loop.schedule(SECOND_TRY_MS, () -> tryOthers(first, sent, now, built));
       return;
     }
-    sent.removeIf(item -> !outstanding.containsKey(item.number()));
     for (FencePeer peer : register.peers()) {
       if (!peer.equals(first) && peer.responsive() && peer.built > built) {
         sent.forEach(item -> queries.add(peer, channel, item));
