@@ -86,7 +86,7 @@ No run from 260,000 a second up passed, and NSD's worst day was not run beside t
 in which 12 to 17% of two seconds were late. Cold nodes also lose most of their first two to six seconds at such rates.
 
 One burst came as the drain ended. The JVM's log shows `Responder.respond` and `Walk.answers` being thrown out of optimised code once during such a run, as a path ran for the first time, and we took that for the cause.
-But compiling every path from the start (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) gave 10.7 and 17.0% late at 280,000, beside 18.8 and 13.3% without, so it was not kept. The bursts are not explained.
+But compiling every path from the start (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) gave 10.7 and 17.0% late at 280,000, beside 18.8 and 13.3% without, so it was not kept. The bursts were [explained later](worst-day-rate.md#the-burst), and pinning came back.
 
 ## What stops it
 
