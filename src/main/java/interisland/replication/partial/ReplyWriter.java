@@ -455,8 +455,12 @@ final class ReplyWriter {
     items.forEach(
         (apex, news) -> {
           Served served = subscriber.served(apex);
-          boolean fresh = served.fresh;
           boolean ends = isSettled(apex);
+          if (ends && served.names == 0 && !served.checked && format > 1) {
+            // The island may await a sweep, and none comes for a zone that is no longer served.
+            served.startAfresh();
+          }
+          boolean fresh = served.fresh;
           ReplySection.End end = ends ? ending(apex, served) : null;
           if (end != null || !news.isEmpty()) {
             sections.add(new ReplySection(apex, fresh, news, end));

@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.ticket.Island;
 import interisland.zone.lookup.Answer.Status;
 import java.util.List;
@@ -61,6 +62,27 @@ class RepairTest {
     assertThat(tickets).allMatch(mars::isAnswered);
     assertThat(mars.records("www.earth")).containsExactly(MOVED);
     assertThat(mars.slip(tickets.getFirst()).homeless()).isEqualTo(readersFormat == 1);
+  }
+
+  @Test
+  void aRepairEndsThoughTheOriginDropsTheLastNameBeforeItsSweep() {
+    holdOneName();
+    world.network.lost = message -> message.channel() == Transport.Channel.REPLY;
+    earth.edit("earth.", "-" + WWW, "+" + MOVED);
+    world.settle();
+    world.network.lost = _ -> false;
+    world.network.open = (from, _) -> from.equals("earth");
+    earth.edit("earth.", "+x.earth. 60 IN A 192.0.2.9");
+    world.scheduler.runFor(6000);
+    assertThat(alarms()).containsExactly("replica-repairing");
+
+    HeldName held = new HeldName(Name.of("earth."), Name.of("www.earth."));
+    mars.replica.await(mars.replica.state.propose(new PartialCommand.Drop(List.of(held))));
+    world.link(true);
+    world.scheduler.runFor(20_000);
+
+    assertThat(mars.zone("earth.").size()).isZero();
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
