@@ -79,6 +79,9 @@ So CPU is 0.57 to 0.67 of 276fc31's. Some of the higher resident figure is proba
 
 The first pair put 17.1 and 17.2 MB on Earth's link, and 15.7 and 14.2 MB on the orbiter's, without spare repair.
 
+One uniform run at 280,000 a second, on that busy guest, collapsed: 47% late, CPU 199, a peak of 911 MiB and a catch-up of 123 s. The generator fell behind, so it shows no limit,
+and it was stopped before its inboxes were read. So neither a high uniform rate nor the tickets of a high rate have been shown.
+
 ## What stops it
 
 The processors are now nearly full when a run fails. By thread, on the guest of the first table:
