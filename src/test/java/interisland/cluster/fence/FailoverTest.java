@@ -88,6 +88,24 @@ class FailoverTest {
     assertThat(service.slowestMs()).isLessThan(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void aQueryIsTriedAtAnotherPeerThoughTheDeadOneAnsweredTheOneBefore(String dying) {
+    leaveBehind();
+    load(100);
+    island.node(dying).passedQueryMicros = 3000;
+    CompletableFuture<Long> first = island.node("b").lookUp();
+    island.scheduler.runFor(1);
+    CompletableFuture<Long> second = island.node("b").lookUp();
+    island.scheduler.runFor(3);
+    assertThat(first).isCompleted();
+
+    island.node(dying).host.kill();
+    island.scheduler.runFor(30);
+
+    assertThat(second).isCompleted();
+  }
+
   @Test
   void roundsOnALongNetworkAskOnePeerOnceARoundTrip() {
     island.leastDelayMicros = 1500;
