@@ -78,6 +78,8 @@ class RepairTest {
 
     HeldName held = new HeldName(Name.of("earth."), Name.of("www.earth."));
     mars.replica.await(mars.replica.state.propose(new PartialCommand.Drop(List.of(held))));
+    world.network.open = (from, _) -> from.equals("mars");
+    world.scheduler.runFor(2000);
     world.link(true);
     world.scheduler.runFor(20_000);
 
