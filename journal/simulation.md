@@ -204,3 +204,15 @@ If no peer has one, the client's refusal therefore takes 100 to 200 ms.
 Seed 1002580 on 52af009 said that a zone differed from the model. The node's view was at transaction 62 and the model at 66: the check repeats its
 closing update until one is acknowledged, and four repeats were applied while it waited for the fence. The view was exactly the model's at 62. The check
 now compares each zone with the model at the zone's own head, having required just before that this was the model's head.
+
+Seed 1001780 was its relative. The peer paused between two answers, and the first made it count as merely slow, so the second query went nowhere else.
+Such a peer is now looked at again every 10 ms (a000221).
+
+## A repair that the origin forgot
+
+Seeds 1036095, 1038975 and 1051196 froze a partial replica for good. A zone that had been whole became partial, and failed its digest. The request to send it afresh
+overtook earlier ones that dropped names. When those dropped the last name, the origin forgot the zone, and the sweep with it, while the replica refused every other seal.
+The origin's last seal of such a zone now starts afresh.
+
+Four more seeds on thin links miss only a time limit, which was lifted in a scratch copy to see: 1000679 (109.5 s), 1005305 (113.5 s), 1004479 (157 s) and 1009580.
+In the last, a ticket takes 209 s, as three subscribers are swept through one link of 25 kB/s. Each is allowed its own queue at the relay.
