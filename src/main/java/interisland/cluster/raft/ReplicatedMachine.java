@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
   /** The highest format of commands, peer messages and checkpoints that this version reads. */
-  int NEWEST_FORMAT = 2;
+  int NEWEST_FORMAT = 3;
 
   /** The format that the state is in, and that every member reads. Any thread may call. */
   default int format() {

@@ -51,7 +51,6 @@ public final class IslandState implements ReplicatedMachine, Replica {
   private final List<StateModule<?>> subjects = new ArrayList<>();
   private final List<Runnable> flushes = new ArrayList<>();
   private final List<Runnable> reloads = new ArrayList<>();
-  private final List<Runnable> upgrades = new ArrayList<>();
   private final LeaderTask upgrading = new LeaderTask(this, this::dueUpgrade);
   private final Quarantine quarantine;
   private volatile int format = NEWEST_FORMAT;
@@ -90,13 +89,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public <S extends StateModule<?>> S add(S subject) {
     subjects.add(subject);
     keep(subject::flush, subject::reload);
-    onUpgrade(subject::upgrade);
     return subject;
-  }
-
-  /** For state that is no subject. See {@link StateModule#upgrade}. */
-  public void onUpgrade(Runnable upgrade) {
-    upgrades.add(upgrade);
   }
 
   /**
@@ -152,9 +145,12 @@ public final class IslandState implements ReplicatedMachine, Replica {
   }
 
   private @Nullable Upgrade dueUpgrade() {
-    return format < NEWEST_FORMAT && log.votersIfAllRead(NEWEST_FORMAT).equals(view.voters())
-        ? new Upgrade(NEWEST_FORMAT, view.voters())
-        : null;
+    for (int target = NEWEST_FORMAT; target > format; target--) {
+      if (log.votersIfAllRead(target).equals(view.voters())) {
+        return new Upgrade(target, view.voters());
+      }
+    }
+    return null;
   }
 
   private boolean upgrade(Upgrade command) {
@@ -163,19 +159,21 @@ public final class IslandState implements ReplicatedMachine, Replica {
     }
     boolean due = command.format() > format && command.voters().equals(view.voters());
     if (due) {
-      raiseFormat();
+      raiseFormat(command.format());
     }
     return due;
   }
 
-  void raiseFormat() {
-    format = NEWEST_FORMAT;
-    upgrades.forEach(Runnable::run);
+  void raiseFormat(int target) {
+    for (int next = format + 1; next <= target; next++) {
+      format = next;
+      subjects.forEach(subject -> subject.upgrade(format));
+    }
   }
 
   /** For tests of the upgrade. */
-  void lowerFormat() {
-    format = 1;
+  void lowerFormat(int earlier) {
+    format = earlier;
   }
 
   private static MalformedException unreadable(int format) {

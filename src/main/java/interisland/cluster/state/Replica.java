@@ -17,8 +17,8 @@ public interface Replica {
   long epoch();
 
   /**
-   * 1 until every member runs a version that reads format 2, and then 2 for good. It changes at one
-   * log entry, with {@link StateModule#upgrade}. Any thread may call.
+   * The format of the state. It rises for good once every member reads a higher one, at one log
+   * entry, with {@link StateModule#upgrade}. Any thread may call.
    */
   int format();
 

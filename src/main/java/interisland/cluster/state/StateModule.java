@@ -21,11 +21,11 @@ public interface StateModule<C extends Command<?>> {
   default void reload() {}
 
   /**
-   * Part of the command that raises {@link Replica#format} to 2, which it already returns. It must
-   * be quick: leave long work to a {@link LeaderTask}. An island founded in format 2 never calls
-   * it.
+   * Part of the command that raises {@link Replica#format}, which already returns the new one. It
+   * is called once for each format that the island enters, in order, and never for those up to the
+   * one it was founded in. It must be quick: leave long work to a {@link LeaderTask}.
    */
-  default void upgrade() {}
+  default void upgrade(int format) {}
 
   /** Ends a log entry, before its view is published. It may still change the state. */
   default void finishEntry() {}

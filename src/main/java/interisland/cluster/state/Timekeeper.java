@@ -177,10 +177,12 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   }
 
   @Override
-  public void upgrade() {
-    upgradedAt = state.time();
-    state.store().put(UPGRADED_AT, Cbor.encode(upgradedAt));
-    save(AgreedTime.from(upgradedAt));
+  public void upgrade(int format) {
+    if (format == 2) {
+      upgradedAt = state.time();
+      state.store().put(UPGRADED_AT, Cbor.encode(upgradedAt));
+      save(AgreedTime.from(upgradedAt));
+    }
   }
 
   private void save(AgreedTime next) {

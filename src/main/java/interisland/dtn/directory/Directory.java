@@ -130,8 +130,10 @@ public final class Directory implements StateModule<DirectoryCommand> {
   }
 
   @Override
-  public void upgrade() {
-    rotation().restartOverlap(replica.elapsed());
+  public void upgrade(int format) {
+    if (format == 2) {
+      rotation().restartOverlap(replica.elapsed());
+    }
   }
 
   /** A founding or a restore begins a new life. */

@@ -275,7 +275,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   /** Even an idle correspondent is told, by an acknowledgement. */
   @Override
-  public void upgrade() {
+  public void upgrade(int format) {
     List.copyOf(correspondents.all())
         .forEach(them -> correspondents.change(them.island).owesAck = true);
   }

@@ -390,8 +390,10 @@ public final class Partials implements StateModule<PartialCommand> {
   }
 
   @Override
-  public void upgrade() {
-    asking.upgrade();
+  public void upgrade(int format) {
+    if (format == 2) {
+      asking.upgrade();
+    }
   }
 
   @Override

@@ -4,11 +4,11 @@ package interisland.cluster.state;
 public final class Formats {
   private Formats() {}
 
-  public static void lower(IslandState state) {
-    state.lowerFormat();
+  public static void lower(IslandState state, int format) {
+    state.lowerFormat(format);
   }
 
   public static void raise(IslandState state) {
-    state.raiseFormat();
+    state.raiseFormat(IslandState.NEWEST_FORMAT);
   }
 }

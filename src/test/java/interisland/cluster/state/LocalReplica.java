@@ -75,12 +75,16 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   /** Behaves as an island that an earlier version founded, until {@link #upgrade}. */
   public void useFormat1() {
-    state.lowerFormat();
+    useFormat(1);
+  }
+
+  public void useFormat(int format) {
+    state.lowerFormat(format);
   }
 
   /** Raises the format as one log entry, at once. */
   public void upgrade() {
-    entry(state::raiseFormat);
+    entry(() -> Formats.raise(state));
   }
 
   /** Saves a checkpoint and takes it on again, as a restart does. */

@@ -1,5 +1,6 @@
 package interisland.dtn.stream;
 
+import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.dtn.stream.Conjunction.LIGHT_TIME;
 import static interisland.dtn.stream.Conjunction.OPENS;
 import static interisland.dtn.stream.Conjunction.loss;
@@ -75,10 +76,10 @@ class CatchUpTest {
     run.space.run(SECOND);
     assertThat(run.mars.post().format("earth")).isOne();
     assertThat(run.catchUp()).isLessThan(75);
-    assertThat(run.mars.post().format("earth")).isEqualTo(2);
+    assertThat(run.mars.post().format("earth")).isEqualTo(NEWEST_FORMAT);
     assertThat(run.earth.post().format("mars")).isOne();
     run.space.run(3 * LIGHT_TIME);
-    assertThat(run.earth.post().format("mars")).isEqualTo(2);
+    assertThat(run.earth.post().format("mars")).isEqualTo(NEWEST_FORMAT);
     assertThat(run.earth.status().heldPackets()).isZero();
   }
 

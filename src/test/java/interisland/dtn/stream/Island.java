@@ -136,7 +136,7 @@ final class Island {
   }
 
   void useFormat1() {
-    gateways.forEach(gateway -> Formats.lower(gateway.state));
+    gateways.forEach(gateway -> Formats.lower(gateway.state, 1));
   }
 
   /** Every gateway does so between the same two commands. */

@@ -1,5 +1,6 @@
 package interisland.dtn.stream;
 
+import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.dtn.stream.Conjunction.loss;
 import static interisland.dtn.stream.Space.DAY;
 import static interisland.dtn.stream.Space.HOUR;
@@ -69,15 +70,15 @@ class TransportTest {
     assertThat(a.post().format("b")).isOne();
     a.write("b", Channel.DELTA, 1, 100);
     arrives(space, b, "a", 1, 2 * MINUTE);
-    assertThat(b.post().format("a")).as("it comes with the first message").isEqualTo(2);
+    assertThat(b.post().format("a")).as("it comes with the first message").isEqualTo(NEWEST_FORMAT);
     space.run(2 * MINUTE);
-    assertThat(a.post().format("b")).isEqualTo(2);
+    assertThat(a.post().format("b")).isEqualTo(NEWEST_FORMAT);
     space.setDown("a", "b", true);
     a.restore(2);
     space.run(SECOND);
     assertThat(a.post().format("b")).isOne();
     space.setDown("a", "b", false);
-    assertThat(space.runUntil(() -> a.post().format("b") == 2, HOUR)).isTrue();
+    assertThat(space.runUntil(() -> a.post().format("b") == NEWEST_FORMAT, HOUR)).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms.Alarm;
@@ -22,8 +23,8 @@ class UpgradeWatchTest {
     List<ClusterStatus.Peer> peers =
         List.of(
             new ClusterStatus.Peer(OLD, true, 0, Condition.RUNNING, 1, false, 1),
-            new ClusterStatus.Peer(DOWN, false, 9000, Condition.RUNNING, 1, false, 2),
-            new ClusterStatus.Peer(READY, true, 0, Condition.RUNNING, 1, false, 2));
+            new ClusterStatus.Peer(DOWN, false, 9000, Condition.RUNNING, 1, false, NEWEST_FORMAT),
+            new ClusterStatus.Peer(READY, true, 0, Condition.RUNNING, 1, false, NEWEST_FORMAT));
     return new ClusterStatus(
         "c",
         format,
@@ -50,6 +51,6 @@ class UpgradeWatchTest {
     assertThat(found.getLast().cause()).contains("not heard", "member remove down");
 
     assertThat(watch.look(status(1, OLD, READY), 6 + WAIT)).map(Alarm::subject).containsOnly("old");
-    assertThat(watch.look(status(2, OLD, DOWN, READY), 3 * WAIT)).isEmpty();
+    assertThat(watch.look(status(NEWEST_FORMAT, OLD, DOWN, READY), 3 * WAIT)).isEmpty();
   }
 }
