@@ -63,7 +63,9 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   @Override
   public Object apply(UpdateCommand command) {
-    return replica.format() == 1 ? run(command) : ledger.bounded(() -> run(command));
+    return replica.format() == 1
+        ? run(command)
+        : ledger.bounded(replica.format(), () -> run(command));
   }
 
   private Object run(UpdateCommand command) {

@@ -80,8 +80,10 @@ public interface Ledger {
   /**
    * Runs a command whose drafts refuse to read more than {@link #MAX_HELD_BYTES} in all. A {@link
    * Weigher} keeps commands far below that, unless names grow while they wait.
+   *
+   * @param format the island's
    */
-  <T> T bounded(Supplier<T> command);
+  <T> T bounded(int format, Supplier<T> command);
 
   /** Starts a history with a zone that a builder finished. Equal zones get equal heads. */
   void create(Zone built, ZoneInfo info, long epoch);

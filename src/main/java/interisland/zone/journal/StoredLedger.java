@@ -51,8 +51,8 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
-  public <T> T bounded(Supplier<T> command) {
-    return bench.bounded(command);
+  public <T> T bounded(int format, Supplier<T> command) {
+    return bench.bounded(format, command);
   }
 
   @Override
@@ -91,12 +91,16 @@ public final class StoredLedger implements Ledger {
       return known;
     }
     TableDraft draft = open(apex);
+    bench.replay(known != null, () -> applyStaged(apex, draft));
+    return draft;
+  }
+
+  private void applyStaged(Name apex, TableDraft draft) {
     long sequence = draft.head().sequence() + 1;
     for (int index = 0, count = history.staged(apex); index < count; index++) {
       draft.applyEncodedPiece(DeltaCodec.open(requireNonNull(piece(apex, sequence, index))));
       var _ = draft.steps().takePieces();
     }
-    return draft;
   }
 
   @Override

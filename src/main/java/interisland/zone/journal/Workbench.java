@@ -23,24 +23,40 @@ final class Workbench {
   final Namesakes namesakes = new Namesakes();
 
   private long bytesRead;
+  private boolean countsOvertaken;
   private long readLimit = Long.MAX_VALUE;
   private final ByteWriter script = new ByteWriter();
   private final ByteWriter step = new ByteWriter();
   private final ByteWriter after = new ByteWriter();
   private @Nullable ByteWriter spareBlock;
 
-  /** The size of all the held names that drafts have worked on. It is the same on every node. */
+  /**
+   * The size of the held names that drafts have worked on. A command adds the same on every node.
+   */
   long heldBytes() {
     return bytesRead + namesakes.bytesRead();
   }
 
   /** See {@link Ledger#bounded}. */
-  <T> T bounded(Supplier<T> work) {
+  <T> T bounded(int format, Supplier<T> work) {
+    countsOvertaken = format < 3;
     readLimit = heldBytes() + Ledger.MAX_HELD_BYTES;
     try {
       return work.get();
     } finally {
       readLimit = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Makes a staged draft again. Only some nodes have to, so the work must not count against the
+   * command. Format 2 did count it, which its members agree on if another draft overtook this one.
+   */
+  void replay(boolean overtaken, Runnable work) {
+    long before = heldBytes();
+    work.run();
+    if (!(overtaken && countsOvertaken)) {
+      bytesRead -= heldBytes() - before;
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Changes that cost far more than their size. */
@@ -26,12 +28,13 @@ class HeavyChangesTest {
   private static final Name APEX = Name.of("earth.");
   private static final Name POOL = Name.of("pool.earth.");
   private static final int SEGMENT_BYTES = 320_000;
+  private static final int HEAVY_PIECES = 100;
   private static final List<Rr> POOL_RECORDS =
       IntStream.range(0, 64_000).mapToObj(i -> address(POOL, i)).toList();
 
   private static final class Island {
     final ZoneEditor zones = new ZoneTables();
-    final Ledger ledger = new StoredLedger(new MemoryStore(), zones);
+    final StoredLedger ledger = new StoredLedger(new MemoryStore(), zones);
 
     Island(List<Rr> records) {
       ZoneEditor.Builder builder = zones.newBuilder(APEX);
@@ -103,9 +106,48 @@ class HeavyChangesTest {
     assertThatThrownBy(
             () ->
                 origin.ledger.bounded(
-                    () -> IntStream.range(0, 100).map(_ -> draft.at(POOL).size()).sum()))
+                    3, () -> IntStream.range(0, 100).map(_ -> draft.at(POOL).size()).sum()))
         .hasMessageContaining("send it again");
     assertThat(draft.at(POOL)).hasSize(POOL_RECORDS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void piecesThatARestartedNodeAppliesAgainDoNotCountAgainstTheNextCommand(int format) {
+    Island origin = withHeavyPiecesStaged();
+    origin.ledger.reload();
+    assertThat(resume(origin, format)).isEqualTo(HEAVY_PIECES);
+  }
+
+  @Test
+  void piecesThatADroppedDraftOvertookCountOnlyInFormat2() {
+    Island origin = withHeavyPiecesStaged();
+    var _ = origin.ledger.draft(APEX);
+    assertThat(resume(origin, 3)).isEqualTo(HEAVY_PIECES);
+    var _ = origin.ledger.draft(APEX);
+    assertThatThrownBy(() -> resume(origin, 2)).hasMessageContaining("send it again");
+  }
+
+  /** Each new child copies its large parent, so together they pass the bound of one command. */
+  private static Island withHeavyPiecesStaged() {
+    Island origin = new Island(POOL_RECORDS);
+    Draft draft = origin.ledger.draft(APEX);
+    for (int i = 0; i < HEAVY_PIECES; i++) {
+      draft.applyPiece(List.of(), List.of(address(Name.of(i + "." + POOL), i)));
+    }
+    origin.ledger.stage(draft);
+    return origin;
+  }
+
+  private static int resume(Island origin, int format) {
+    return origin.ledger.bounded(
+        format,
+        () -> {
+          Draft draft = origin.ledger.resume(APEX);
+          assertThat(draft.at(POOL)).hasSize(POOL_RECORDS.size());
+          origin.ledger.stage(draft);
+          return draft.pieces();
+        });
   }
 
   @Test
