@@ -86,6 +86,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void theProgramLeavesTheMachinesLocaleOnceAndForAll() {
+    assertThat(PRODUCT.stream().flatMap(each -> each.getMethodCallsFromSelf().stream()))
+        .filteredOn(
+            call -> call.getTarget().getFullName().startsWith("java.util.Locale.setDefault"))
+        .extracting(call -> call.getOrigin().getFullName())
+        .singleElement()
+        .asString()
+        .startsWith("interisland.tools.cli.Main.main(");
+  }
+
+  @Test
   void aLibraryThatMightBeReplacedStaysBehindOnePackage() {
     Map.of(
             "io.microraft..",

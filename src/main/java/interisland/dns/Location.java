@@ -83,11 +83,12 @@ final class Location {
   private static String angle(long coded, String plus, String minus, int most) {
     long angle = Math.abs(coded - EQUATOR);
     require(angle <= most * DEGREE, "an angle is over " + most + " degrees");
-    return "%d %d %s %s "
-        .formatted(
-            angle / DEGREE,
-            angle % DEGREE / MINUTE,
-            BigDecimal.valueOf(angle % MINUTE, 3).toPlainString(),
-            coded < EQUATOR ? minus : plus);
+    return String.format(
+        Locale.ROOT,
+        "%d %d %s %s ",
+        angle / DEGREE,
+        angle % DEGREE / MINUTE,
+        BigDecimal.valueOf(angle % MINUTE, 3).toPlainString(),
+        coded < EQUATOR ? minus : plus);
   }
 }

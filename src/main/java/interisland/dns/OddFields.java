@@ -7,6 +7,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
@@ -104,9 +105,12 @@ final class OddFields {
             int algorithm = in.u8();
             int key = in.u16();
             require(tag > 0 && key > 0, "the tag or key is empty");
-            return "%d %s %s"
-                .formatted(
-                    algorithm, Field.DIGITS.formatHex(in.take(tag)), Field.base64(in.take(key)));
+            return String.format(
+                Locale.ROOT,
+                "%d %s %s",
+                algorithm,
+                Field.DIGITS.formatHex(in.take(tag)),
+                Field.base64(in.take(key)));
           });
 
   /** RFC 2874. */
@@ -222,9 +226,13 @@ final class OddFields {
     require(family == Address.IPv4 || family == Address.IPv6, "the family must be 1 or 2");
     require(bits <= 8 * whole && address.length <= whole, "a prefix is too long for its family");
     require(address.length == 0 || address[address.length - 1] != 0, "a prefix ends with a zero");
-    return "%s%d:%s/%d"
-        .formatted(
-            length > 0x7f ? "!" : "", family, Field.address(Arrays.copyOf(address, whole)), bits);
+    return String.format(
+        Locale.ROOT,
+        "%s%d:%s/%d",
+        length > 0x7f ? "!" : "",
+        family,
+        Field.address(Arrays.copyOf(address, whole)),
+        bits);
   }
 
   private static void parseA6(Words in, ByteWriter out) {

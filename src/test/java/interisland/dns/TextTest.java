@@ -2,8 +2,13 @@ package interisland.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.zone.file.RecordText;
+import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 import org.xbill.DNS.Type;
 
 /** The quick ways to write names and addresses agree with dnsjava's. */
@@ -28,6 +33,24 @@ class TextTest {
       random.nextBytes(data);
       Rr record = new Rr(Name.ROOT, Type.A, 0, data);
       assertThat(Rdata.text(Type.A, data)).isEqualTo(record.toDnsjava().rdataToString());
+    }
+  }
+
+  @Test
+  @ResourceLock(Resources.LOCALE)
+  void aRecordHasTheSameTextInALocaleWithDigitsOfItsOwn() {
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.of("ar", "EG"));
+    try {
+      for (String text :
+          List.of(
+              "x. 1 IN LOC 52 22 23.000 N 4 53 32.000 E -2.00m 1m 10000m 10m",
+              "x. 1 IN APL 1:192.0.2.0/24",
+              "x. 1 IN HIP 2 20010011 AwEAAbdx")) {
+        assertThat(RecordText.parse(text)).hasToString(text);
+      }
+    } finally {
+      Locale.setDefault(usual);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Text reaches clients and the replicated state, so neither our digits and letter case nor a
+    // library's may follow the machine's locale.
+    Locale.setDefault(Locale.ROOT);
     System.exit(run(arguments));
   }
 
