@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -21,6 +23,10 @@ import java.util.zip.CRC32C;
  * number, a format, how far back the oldest record still needed lies, and batches. A file ends
  * where its numbers stop following each other. They start at random, so that no host can hide a
  * record in the names of an earlier lap.
+ *
+ * <p>The {@link SideJournal#mark}, which lies outside the folder, has the number of the newest
+ * record, so an older copy of the folder shows. It is written after the record and is not synced:
+ * it may trail the files after a power cut, but is never ahead of them.
  */
 final class JournalFiles {
   static final int LAP_BYTES = 256 << 10;
@@ -92,8 +98,19 @@ final class JournalFiles {
     }
     byte[] bytes = encode(batches, oldestNeeded);
     disk.overwrite(path(file), end, bytes);
+    try {
+      Files.write(SideJournal.mark(disk), marking(next), StandardOpenOption.WRITE);
+    } catch (NoSuchFileException _) {
+      prepared = false; // the folder has just begun anew
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     end += bytes.length;
     return next++;
+  }
+
+  private static byte[] marking(long record) {
+    return new ByteWriter().u64(record).toBytes();
   }
 
   /** Says that the island counts on the files. A folder that has begun anew must be told again. */
@@ -103,7 +120,7 @@ final class JournalFiles {
       prepared = false;
       disk.sync(folder);
       disk.sync(disk.root());
-      create(mark, new byte[0]);
+      create(mark, marking(next - 1));
       disk.sync(disk.root());
       prepared = true;
     }

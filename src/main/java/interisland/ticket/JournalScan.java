@@ -33,9 +33,22 @@ final class JournalScan {
 
   static JournalScan of(Disk disk) {
     // The mark is made after the files, so it is read before them.
-    JournalScan scan = new JournalScan(Files.exists(SideJournal.mark(disk)));
+    boolean countedOn = Files.exists(SideJournal.mark(disk));
+    ByteBuffer mark = contents(SideJournal.mark(disk));
+    JournalScan scan = new JournalScan(countedOn);
     scan.read(List.of(contents(disk, 0), contents(disk, 1)));
+    // An earlier version's mark is empty.
+    long marked = mark.limit() == Long.BYTES ? mark.getLong() : 0;
+    if (scan.isSound() && marked != 0 && !scan.reaches(marked)) {
+      scan.damage = "tickets/ is an older copy, or has lost its newest record";
+    }
     return scan;
+  }
+
+  /** Another journal's numbers began elsewhere, and so lie far ahead or behind. */
+  private boolean reaches(long number) {
+    long ahead = entries.getLast().number - number;
+    return ahead >= 0 && ahead < Integer.MAX_VALUE;
   }
 
   boolean isSound() {
@@ -138,7 +151,10 @@ final class JournalScan {
   }
 
   private static ByteBuffer contents(Disk disk, int file) {
-    Path path = disk.root().resolve(JournalFiles.name(file));
+    return contents(disk.root().resolve(JournalFiles.name(file)));
+  }
+
+  private static ByteBuffer contents(Path path) {
     try {
       return ByteBuffer.wrap(Files.notExists(path) ? new byte[0] : Files.readAllBytes(path));
     } catch (IOException e) {

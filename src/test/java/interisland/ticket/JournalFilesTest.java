@@ -58,10 +58,12 @@ class JournalFilesTest {
   }
 
   @Test
-  void aTornRecordEndsTheJournalAndIsWrittenOver() {
+  void aTornRecordEndsTheJournalAndIsWrittenOver() throws IOException {
     JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
     long first = files.append(batch(1, 100), Long.MAX_VALUE);
+    byte[] mark = Files.readAllBytes(SideJournal.mark(disk));
     files.append(batch(2, 100), first);
+    Files.write(SideJournal.mark(disk), mark);
     disk.overwrite(file(0), 200, new byte[] {1});
     assertThat(Journal.damage(disk)).isEmpty();
     assertThat(recovered()).containsExactly(1L);
@@ -78,6 +80,8 @@ class JournalFilesTest {
       JournalFiles files = new JournalFiles(disk, random.nextLong(), (_, _) -> {});
       List<byte[]> before = List.of(Files.readAllBytes(file(0)), Files.readAllBytes(file(1)));
       long oldest = needed.isEmpty() ? Long.MAX_VALUE : needed.firstKey();
+      files.prepare();
+      byte[] mark = Files.readAllBytes(SideJournal.mark(disk));
       long record = files.append(batch(seq, 1 + random.nextInt(40_000)), oldest);
       for (int which = 0; which < 2 && seq % 2 == 0; which++) {
         byte[] torn = Files.readAllBytes(file(which));
@@ -88,6 +92,7 @@ class JournalFilesTest {
           }
         }
         Files.write(file(which), torn);
+        Files.write(SideJournal.mark(disk), mark);
       }
       assertThat(Journal.damage(disk)).isEmpty();
       assertThat(recovered()).containsAll(needed.values());
@@ -107,7 +112,10 @@ class JournalFilesTest {
     ZEROED,
     OLDER_FILE_CHANGED,
     FIRST_RECORD_CHANGED,
-    MIDDLE_RECORD_CHANGED
+    MIDDLE_RECORD_CHANGED,
+    NEWEST_RECORD_CHANGED,
+    OLDER_COPY,
+    ANOTHER_NODES
   }
 
   @ParameterizedTest
@@ -116,7 +124,9 @@ class JournalFilesTest {
     JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
     files.append(batch(1, 10), Long.MAX_VALUE);
     long first = files.append(batch(2, JournalFiles.LAP_BYTES), Long.MAX_VALUE);
-    LongStream.of(3, 4, 5).forEach(seq -> files.append(batch(seq, 1000), first));
+    LongStream.of(3, 4).forEach(seq -> files.append(batch(seq, 1000), first));
+    MemoryDisk older = disk.copy();
+    files.append(batch(5, 1000), first);
     assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
     List<Long> left =
         switch (harm) {
@@ -140,6 +150,13 @@ class JournalFilesTest {
           case OLDER_FILE_CHANGED -> change(0, 5000, 3L, 4L, 5L);
           case FIRST_RECORD_CHANGED -> change(1, 1, 2L, 4L, 5L);
           case MIDDLE_RECORD_CHANGED -> change(1, 1500, 2L, 3L, 5L);
+          case NEWEST_RECORD_CHANGED -> change(1, 2500, 2L, 3L, 4L);
+          case OLDER_COPY -> takeFolderOf(older, 2L, 3L, 4L);
+          case ANOTHER_NODES -> {
+            MemoryDisk other = new MemoryDisk();
+            new JournalFiles(other, 1L << 50, (_, _) -> {}).append(batch(9, 10), Long.MAX_VALUE);
+            yield takeFolderOf(other, 9L);
+          }
         };
     assertThatThrownBy(this::recovered).isInstanceOf(MalformedException.class);
     assertThat(Journal.damage(disk)).isPresent();
@@ -153,6 +170,12 @@ class JournalFilesTest {
 
   private List<Long> change(int which, int at, Long... left) {
     disk.overwrite(file(which), at, new byte[] {1});
+    return List.of(left);
+  }
+
+  private List<Long> takeFolderOf(MemoryDisk other, Long... left) {
+    Folders.delete(file(0).getParent());
+    Folders.copy(other.root().resolve("tickets"), file(0).getParent());
     return List.of(left);
   }
 }

@@ -144,6 +144,30 @@ class RealClusterTest {
         .isEqualTo(fault.equals("copy") || fault.equals("damaged"));
   }
 
+  /**
+   * An older log or stamp is an old disk. Checkpoints and effects only repeat what the log holds.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "stamps", "checkpoints", "effects"})
+  void anOlderCopyOfOneSubfolderLosesNothing(String name) throws Exception {
+    Path data = folder.resolve("node-0");
+    write(nodes[0]);
+    nodes[0].close();
+    Folders.copy(data.resolve(name), folder.resolve("older"));
+    nodes[0] = new Node(0);
+    assertAllAgree();
+    write(nodes[0]);
+    nodes[0].close();
+    Folders.delete(data.resolve(name));
+    Folders.move(folder.resolve("older"), data.resolve(name));
+    nodes[0] = new Node(0);
+    assertAllAgree();
+    assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
+    if (name.equals("log") || name.equals("stamps")) {
+      assertThat(data.resolve("set-aside")).exists();
+    }
+  }
+
   @Test
   @Timeout(120)
   void aFileThatMayNotBeReadIsNotTakenForDamage() throws Exception {
