@@ -167,14 +167,31 @@ class DiskFaultTest {
   }
 
   @Test
-  void aNearlyFullLeaderWarnsEveryNode() {
+  void aNearlyFullLeaderHandsOverSoThatOnlyItRefuses() {
     a.disk.setFreeBytes(200 << 20);
-    island.run(1500);
-    assertThat(island.nodes).allMatch(node -> node.log.diskNearlyFull());
+    island.run(2000);
+    assertThat(island.leader()).isNotEqualTo(a);
+    assertThat(island.nodes).filteredOn(node -> node.log.diskNearlyFull()).containsExactly(a);
     island.assertConverges();
     a.disk.setFreeBytes(1L << 40);
     island.run(1500);
     assertThat(island.nodes).noneMatch(node -> node.log.diskNearlyFull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyNodeRefusesWhileNoMajorityHasRoom(boolean leaderIsFull) {
+    c.kill();
+    island.run(2000);
+    Node full = leaderIsFull ? a : b;
+    full.disk.setFreeBytes(200 << 20);
+    island.run(3000);
+    assertThat(island.leader()).isEqualTo(a);
+    assertThat(List.of(a, b)).allMatch(node -> node.log.diskNearlyFull());
+    island.assertConverges();
+    c.start();
+    island.run(3000);
+    assertThat(island.nodes).filteredOn(node -> node.log.diskNearlyFull()).containsExactly(full);
   }
 
   @Test
