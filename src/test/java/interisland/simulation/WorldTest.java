@@ -171,6 +171,39 @@ class WorldTest {
   }
 
   @Test
+  void aWipedRelayTakesNoLifeThatANeighbourRemembers() {
+    World world = start(byRelay(1, true));
+    Orbiter relay = world.relays().getFirst();
+    List<Contact> plan = world.federation().contacts();
+    order(world, "earth", new DirectoryCommand.SetPlan(plan.reversed(), false));
+    // Its lives run ahead of its clock, and Earth hears of one more than Tharsis does.
+    relay.clockErrorMs = World.DAY;
+    restart(world, relay);
+    relay.clockErrorMs = 0;
+    restart(world, relay);
+    world.space.cutOff("tharsis", true);
+    restart(world, relay);
+    world.space.cutOff("tharsis", false);
+    world.space.cutOff("earth", true);
+    relay.wipe(world.federation());
+    restart(world, relay);
+    world.space.cutOff("earth", false);
+    world.run(20_000);
+
+    order(world, "earth", new DirectoryCommand.SetPlan(plan, false));
+    world.run(60_000);
+
+    assertThat(first(world, "tharsis").gateway().island().directory().federation())
+        .isEqualTo(first(world, "earth").gateway().island().directory().federation());
+  }
+
+  private static void restart(World world, Orbiter relay) {
+    relay.kill();
+    relay.start();
+    world.run(10_000);
+  }
+
+  @Test
   void aHubsOldEpochDoesNotReplaceAnswersFromTheNew() {
     World world =
         start(

@@ -126,7 +126,9 @@ public final class Directory implements StateModule<DirectoryCommand> {
   public void reload() {
     FederationState book =
         new FederationState(replica.island(), replica.store(), curves, replica.alarms(), () -> {});
-    loaded = new Rotation(book, new Gossip(book, notices));
+    // An island forgets its lives only in a restore, which gives it another epoch.
+    Gossip gossip = new Gossip(book, notices, () -> replica.format() > 2 ? replica.epoch() : 0);
+    loaded = new Rotation(book, gossip);
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,11 @@ final class Gossip {
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
 
+  /** The longest step from one life to the next, in milliseconds of the clock: about 5 hours. */
+  private static final long MAX_STRIDE = 1 << 24;
+
   private final FederationState book;
+  private final LongSupplier chance;
   private final Notices notices;
   private final Batches batches;
   private final Map<String, GossipState> peers = new TreeMap<>();
@@ -53,8 +58,10 @@ final class Gossip {
   private @Nullable Topology indexed;
   private SortedSet<String> neighbours = new TreeSet<>();
 
-  Gossip(FederationState book, Notices notices) {
+  /** The supplier gives numbers that this party did not have before it last lost its store. */
+  Gossip(FederationState book, Notices notices, LongSupplier chance) {
     this.book = book;
+    this.chance = chance;
     this.notices = notices;
     batches = new Batches(book.store);
     byte[] saved = book.store.get(LIFE);
@@ -73,8 +80,20 @@ final class Gossip {
   }
 
   /** Has every neighbour send its whole log again, and offers ours again. */
-  void renew(long atLeast) {
-    life = Math.max(life + 1, atLeast);
+  void renew(long now) {
+    begin(now > life ? now : after(life));
+  }
+
+  /**
+   * A lost store may have had later lives than any that we know of. A neighbour that remembered the
+   * very life that we took would go on from where that store had got to, so the step is by chance.
+   */
+  private long after(long known) {
+    return known + 1 + Math.floorMod(chance.getAsLong(), MAX_STRIDE);
+  }
+
+  private void begin(long next) {
+    life = next;
     book.store.put(LIFE, new ByteWriter().varint(life).toBytes());
     for (GossipState peer : peers.values()) {
       peer.restart();
@@ -173,7 +192,7 @@ final class Gossip {
         if (ack.theirLife() == life) {
           peer.confirmed = Math.max(peer.confirmed, Math.min(ack.position(), book.log.end()));
         } else if (ack.theirLife() > life) {
-          renew(ack.theirLife() + 1);
+          begin(after(ack.theirLife()));
         }
       }
       case Notice.KeysQuestion _ -> answerKeys(peer.name);

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class RelayDirectory {
 
   private final FederationState book;
   private final MissionClock clock;
+  private final RandomGenerator random;
 
   /** The elapsed time of all this relay's runs, less that of this one. */
   private final long lead;
@@ -52,6 +54,7 @@ public final class RelayDirectory {
       Curves curves,
       Link.Surroundings node) {
     clock = node.clock();
+    random = node.random();
     byte[] saved = store.get(ELAPSED);
     lead = saved == null ? 0 : Cbor.decode(saved, Long.class) - clock.elapsed();
     book = new FederationState(name, store, curves, node.alarms(), this::changed);
@@ -63,7 +66,7 @@ public final class RelayDirectory {
 
   /** Each start is a new life, as the disk may be older than what we have confirmed. */
   public void start(Notices notices, Consumer<Topology> changes) {
-    Gossip gossip = new Gossip(book, notices);
+    Gossip gossip = new Gossip(book, notices, random::nextLong);
     rotation = new Rotation(book, gossip);
     if (book.store.get(ELAPSED) == null) {
       rotation.restartOverlap(elapsed());

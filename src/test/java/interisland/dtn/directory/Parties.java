@@ -100,7 +100,8 @@ final class Parties {
               public boolean canReach(String party) {
                 return true;
               }
-            });
+            },
+            random::nextLong);
     gossip.renew(++now);
     all.put(name, new Rotation(book, gossip));
   }
