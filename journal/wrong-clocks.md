@@ -49,3 +49,20 @@ It costs a log entry every 10 s, and a monotonic reading beside each reading of 
   gateway whose clock was 400 days ahead, and its answered tickets went. Nothing now expires until its whole span has passed since the upgrade.
 - Accepting a step back by itself after a day was the first plan. A dead clock battery in a blackout would then
   have dropped every stale mark a day later, so it takes an operator.
+
+## A new island's first time
+
+Mission time needed a majority, but elapsed time took its first value from whichever gateway reported first, and it only rises. On 9793e0a, a new island of
+three with one clock three days ahead therefore kept that clock's time for good. The two right clocks reported an offset of minus three days, and the floor, which
+starts at zero, held the island above it. The fast gateway did not even have to be first: a report that it had sent before hearing of any agreed time looked like
+time that only it had seen pass.
+
+| option | why not |
+|---|---|
+| Start elapsed time at the founding's epoch | `form` may have run on the machine with the wrong clock. |
+| Leave the floor unset until an offset has stood for a day | Clocks that step back in the first day would hide ages. |
+| Set the floor at the first majority's offset | A gateway that had waited an hour for the others would then report that hour as elapsed, and it would count twice. |
+| **A first report of its own kind** | chosen |
+
+A gateway that knows of no agreed time sends a `FirstReport`, which holds only its clock. Elapsed time begins at the highest time that a majority of those have reached, and a first report
+that arrives later is ignored. If the first majority includes a slow clock, elapsed time starts low, which is harmless: the offset makes up for it once the third clock is heard.

@@ -127,6 +127,22 @@ class ClockTest {
     assertThat(alarms(world)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,3", "1,3", "2,3", "0,-3", "1,-3", "2,-3"})
+  void oneWrongClockDoesNotSetANewIslandsTime(int wrong, int days) {
+    World world = new World(byRelay(3, true), 1);
+    List<Machine> machines = world.site("tharsis").machines();
+    machines.get(wrong).clockErrorMs = days * World.DAY;
+
+    world.start().run(ALARM_MS);
+
+    // The wrong one goes by the log, which lags by a commit.
+    assertThat(machines)
+        .allSatisfy(
+            each -> assertThat(time(each)).isBetween(world.now() - World.SECOND, world.now()));
+    assertThat(alarms(world)).containsExactly(machines.get(wrong).toString());
+  }
+
   @Test
   void anOperatorAcceptsClocksThatWereCorrected() {
     World world = new World(byRelay(3, true), 1);

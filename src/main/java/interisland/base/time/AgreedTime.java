@@ -3,6 +3,7 @@ package interisland.base.time;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -59,8 +60,8 @@ public record AgreedTime(
     return new AgreedTime(elapsed, next, next, elapsed, clocks);
   }
 
-  private static OptionalLong reachedByMajority(
-      NavigableMap<String, Long> clocks, List<String> voters) {
+  /** The highest value that a majority of the voters have reached, if a majority are known. */
+  public static OptionalLong reachedByMajority(Map<String, Long> clocks, List<String> voters) {
     return voters.stream()
         .map(clocks::get)
         .filter(Objects::nonNull)

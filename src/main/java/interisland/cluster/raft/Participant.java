@@ -210,11 +210,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
-  public boolean hasRoom(Member member) {
-    return standing.hasRoom(member);
-  }
-
-  @Override
   public void stepped() {
     RaftDriver driver = requireNonNull(raft);
     appliedByMajority = driver.appliedByMajority();
@@ -326,9 +321,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     recover();
     if (standing.ownDiskNearlyFull()) {
       trimLog();
-      if (raft != null && standing.majorityHasRoom(raft.voters())) {
-        raft.stepAside();
-      }
     }
     if (restamper != null) {
       restamper.tick(applier.applied());

@@ -9,8 +9,11 @@ import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +28,16 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   record Report(AgreedTime.Reading reading) implements ClockCommand {}
 
+  /** A clock's mission time, from a gateway that knows of no agreed time yet. */
+  record FirstReport(String node, long now) implements ClockCommand {}
+
   /** An operator's word that the clocks of the majority are right. */
   public record Accept() implements ClockCommand {}
 
   private static final String ALARM = "wrong-clock";
   private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
   private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
+  private static final int FIRST_REPORTS = 3;
   private static final long LOOK_MS = 500;
 
   /** Time for a majority that starts together to report. */
@@ -89,13 +96,18 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     if (node == null || state.format() < 2) {
       return;
     }
+    // This is read first, so that a report's elapsed time is the island's and not the machine's.
+    boolean first = agreed == null && state.format() > 2;
     AgreedTime.Reading reading = node.clock.read(node.node);
     AgreedTime.Reading sent = inFlight.get();
     boolean due =
         sent == null ? isNews(reading) : reading.elapsed() - sent.elapsed() > reading.tolerance();
     if (due && inFlight.compareAndSet(sent, reading)) {
       state
-          .propose(new Report(reading))
+          .propose(
+              first
+                  ? new FirstReport(node.node, reading.elapsed() + reading.offset())
+                  : new Report(reading))
           .whenComplete((_, _) -> inFlight.compareAndSet(reading, null));
     }
   }
@@ -170,10 +182,32 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
         switch (command) {
           case Report(AgreedTime.Reading reading) ->
               (known == null ? AgreedTime.from(reading.elapsed()) : known).after(reading, voters());
+          case FirstReport report -> known == null ? begin(report) : known;
           case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
         };
+    if (next == null) {
+      return 0L;
+    }
     save(next);
     return next.offset();
+  }
+
+  /** Elapsed time never goes back, so it begins only once a majority of the clocks are known. */
+  private @Nullable AgreedTime begin(FirstReport report) {
+    state.store().put(firstReport(report.node()), Cbor.encode(report.now()));
+    Map<String, Long> clocks = new HashMap<>();
+    for (String voter : voters()) {
+      byte[] saved = state.store().get(firstReport(voter));
+      if (saved != null) {
+        clocks.put(voter, Cbor.decode(saved, Long.class));
+      }
+    }
+    OptionalLong reached = AgreedTime.reachedByMajority(clocks, voters());
+    return reached.isPresent() ? AgreedTime.from(reached.getAsLong()) : null;
+  }
+
+  private static byte[] firstReport(String node) {
+    return Keyspace.CLOCK.key(FIRST_REPORTS).text(node).toBytes();
   }
 
   @Override
