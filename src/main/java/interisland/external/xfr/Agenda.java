@@ -16,6 +16,9 @@ public final class Agenda {
   /** Goes before all that a timer made due. */
   public static final long AT_ONCE = 0;
 
+  /** Times up to this are long past, and only rank what is due at once. */
+  private static final long LAST_RANK = Integer.MAX_VALUE;
+
   private static final long FIRST_RETRY_MS = 1000;
   private static final int MAX_DOUBLINGS = 20;
 
@@ -47,6 +50,10 @@ public final class Agenda {
   /** For each name under way, whether it was asked for again meanwhile. */
   private final Map<Name, Boolean> running = new HashMap<>();
 
+  /** How far the clock has been set back. Slots are timed without that, so none waits it out. */
+  private long setBack;
+
+  private long latest;
   private long order;
   private boolean closed;
 
@@ -57,7 +64,9 @@ public final class Agenda {
   }
 
   /** Makes a name due at a mission time, unless it is due sooner. */
-  public void add(Name name, long at) {
+  public void add(Name name, long missionTime) {
+    now();
+    long at = missionTime <= LAST_RANK ? missionTime : missionTime + setBack;
     Slot old = waiting.get(name);
     if (running.containsKey(name)) {
       running.put(name, true);
@@ -80,7 +89,7 @@ public final class Agenda {
   /** Starts what is due. Call it often. */
   @SuppressWarnings("FutureReturnValueIgnored") // a job never fails
   public void run() {
-    long now = replica.clock().now();
+    long now = now();
     while (!closed && running.size() < atOnce && !queue.isEmpty() && queue.first().at <= now) {
       Slot slot = queue.removeFirst();
       waiting.remove(slot.name);
@@ -97,7 +106,7 @@ public final class Agenda {
 
   private void finish(Slot slot, Next next) {
     int failures = next.failed ? slot.failures + 1 : 0;
-    long now = replica.clock().now();
+    long now = now();
     if (Boolean.TRUE.equals(running.remove(slot.name))) {
       put(slot.name, AT_ONCE, failures);
     } else if (next.failed) {
@@ -107,6 +116,13 @@ public final class Agenda {
       put(slot.name, now + next.delayMs, 0);
     }
     run();
+  }
+
+  private long now() {
+    long clock = replica.clock().now();
+    setBack = Math.max(setBack, latest - clock);
+    latest = clock + setBack;
+    return latest;
   }
 
   private void put(Name name, long at, int failures) {

@@ -1,0 +1,48 @@
+package interisland.external.xfr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.zone.ZoneTables;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AgendaTest {
+  private static final long PAUSE_MS = 60_000;
+  private static final long ERROR_MS = Duration.ofDays(90).toMillis();
+
+  private final Scheduler scheduler = new Scheduler();
+  private long now = 1_800_000_000_000L;
+  private int runs;
+
+  @Test
+  void aJobThatRanUnderAFastClockRunsAgainOnTime() {
+    LocalReplica replica = new LocalReplica("earth", new ZoneTables(), scheduler, () -> now);
+    Agenda agenda =
+        new Agenda(
+            replica.state,
+            1,
+            (_, _) -> {
+              runs++;
+              return CompletableFuture.completedFuture(new Agenda.Next(PAUSE_MS, false));
+            });
+    agenda.add(Name.of("earth."), now);
+
+    pass(agenda, ERROR_MS);
+    pass(agenda, -ERROR_MS);
+    pass(agenda, PAUSE_MS - 1);
+    assertThat(runs).isEqualTo(1);
+
+    pass(agenda, 1);
+    assertThat(runs).isEqualTo(2);
+  }
+
+  private void pass(Agenda agenda, long missionMs) {
+    now += missionMs;
+    agenda.run();
+    scheduler.runFor(1);
+  }
+}
