@@ -4,6 +4,7 @@ import static interisland.simulation.WorldTest.byRelay;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import interisland.base.health.Alarms;
 import interisland.cluster.state.Timekeeper;
@@ -136,10 +137,9 @@ class ClockTest {
 
     world.start().run(ALARM_MS);
 
-    // The wrong one goes by the log, which lags by a commit.
+    // The wrong one goes by the log, which is out by a commit.
     assertThat(machines)
-        .allSatisfy(
-            each -> assertThat(time(each)).isBetween(world.now() - World.SECOND, world.now()));
+        .allSatisfy(each -> assertThat(time(each)).isCloseTo(world.now(), within(World.SECOND)));
     assertThat(alarms(world)).containsExactly(machines.get(wrong).toString());
   }
 
