@@ -395,6 +395,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: retry, in: query, schema: {type: boolean}, description: "For a stopped zone: send no copy, but the transaction that failed once more."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -1,8 +1,10 @@
 package interisland.federation;
 
 import interisland.base.health.Refusal;
+import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.federation.plan.Contact;
+import interisland.zone.lookup.Overrides;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +50,27 @@ public record Federation(List<Party> parties, List<Contact> contacts, Map<String
         versions);
   }
 
-  /** Refuses a zone unless that island has the longest suffix at or above its apex. */
+  /** As {@link #requireOrigin(Name, String)} for a command, as the island's format has it. */
+  public void requireOrigin(Name apex, Replica replica) {
+    if (replica.format() > 2) {
+      requireOrigin(apex, replica.island());
+    } else {
+      requireSuffix(apex, replica.island());
+    }
+  }
+
+  /** Refuses a zone that the island may not be the origin of. */
   public void requireOrigin(Name apex, String island) {
+    if (apex.equals(Overrides.APEX)) {
+      throw new Refusal(
+          Refusal.Reason.INVALID,
+          "the name " + apex + " is reserved for overrides, and cannot be a zone");
+    }
+    requireSuffix(apex, island);
+  }
+
+  /** Refuses a zone unless that island has the longest suffix at or above its apex. */
+  private void requireSuffix(Name apex, String island) {
     String owner = null;
     int longest = 0;
     for (Party party : parties) {

@@ -277,7 +277,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
 
   private void open(WayOut way) {
     Name apex = way.apex();
-    federation.get().requireOrigin(apex, replica.island());
+    federation.get().requireOrigin(apex, replica);
     OutsideZone known = zones.get(apex);
     if (known == null && replica.zones().snapshot().get(apex) != null) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " is here already");

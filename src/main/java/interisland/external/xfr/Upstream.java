@@ -194,7 +194,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     Source old = sources.get(apex);
 
     if (!source.catalog()) {
-      federation.get().requireOrigin(apex, replica.island());
+      federation.get().requireOrigin(apex, replica);
     }
     if ((old != null && old.catalog() != source.catalog())
         || (!source.catalog() && zones.isOtherwiseHeld(apex))) {
@@ -254,7 +254,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   private void install(Install install) {
     Source source = install.source();
     requireCurrent(source);
-    federation.get().requireOrigin(source.apex(), replica.island());
+    federation.get().requireOrigin(source.apex(), replica);
     if (zones.isOtherwiseHeld(source.apex())) {
       throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
     }
@@ -273,7 +273,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   /** Why a catalog may not add this zone, or null if it may. */
   @Nullable String obstacle(Source member) {
     try {
-      federation.get().requireOrigin(member.apex(), replica.island());
+      federation.get().requireOrigin(member.apex(), replica);
     } catch (Refusal foreign) {
       return foreign.getMessage();
     }

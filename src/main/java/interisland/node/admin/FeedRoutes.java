@@ -37,7 +37,7 @@ public final class FeedRoutes implements RouteGroup {
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
     router.post("/v1/admin/serve-stale", call -> aboutIsland(call, this::serveStale), "island");
-    router.post("/v1/admin/refill", this::refill, "zone");
+    router.post("/v1/admin/refill", this::refill, "zone", "retry");
     router.get("/v1/admin/trace", this::trace, "zone", "serial");
     router.get("/v1/admin/ticket-limit", this::ticketLimit);
     router.post("/v1/admin/ticket-limit", this::setTicketLimit, "per_address", "names");
@@ -59,24 +59,29 @@ public final class FeedRoutes implements RouteGroup {
 
   private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)
       throws IOException {
-    boolean changed = orders.give(inFormat2(command.apply(Orders.patterns(call))));
+    boolean changed = orders.give(inFormat(2, command.apply(Orders.patterns(call))));
     call.json(
         200, Map.of("changed", changed, "hidden", orders.read(island.feeds()::status).hidden()));
   }
 
   private FeedCommand serveStale(String origin) {
-    return inFormat2(new FeedCommand.ServeStale(origin));
+    return inFormat(2, new FeedCommand.ServeStale(origin));
   }
 
-  private FeedCommand inFormat2(FeedCommand command) {
-    if (island.state().format() < 2) {
+  private FeedCommand inFormat(int format, FeedCommand command) {
+    if (island.state().format() < format) {
       throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
     }
     return command;
   }
 
   private void refill(Call call) throws IOException {
-    call.json(200, Map.of("changed", orders.give(new FeedCommand.Refill(Orders.zone(call)))));
+    Name apex = Orders.zone(call);
+    FeedCommand order =
+        call.flag("retry")
+            ? inFormat(3, new FeedCommand.Retry(apex))
+            : new FeedCommand.Refill(apex);
+    call.json(200, Map.of("changed", orders.give(order)));
   }
 
   private void trace(Call call) throws IOException {

@@ -8,6 +8,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.update.UpdateCommand.Requests;
+import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Draft;
@@ -137,6 +138,12 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
           "the zone " + apex + " belongs to the island " + origin + "; update it there");
+    }
+    Claim claim = zones.claim(apex);
+    if (replica.format() > 2 && claim != null && !claim.island().equals(origin)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " has moved to the island " + claim.island() + "; update it there");
     }
     if (followsPrimary.test(apex)) {
       throw new Refusal(

@@ -221,7 +221,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   }
 
   private void checkFollows(Name apex, Upload before) {
-    federation.get().requireOrigin(apex, replica.island());
+    federation.get().requireOrigin(apex, replica);
     if (followsPrimary.test(apex)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "the zone " + apex + " is copied from another server");

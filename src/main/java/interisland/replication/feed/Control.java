@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A message that steers a session between a subscriber and its upstream. */
 record Control(String origin, long session, Body body) {
@@ -63,12 +64,35 @@ record Control(String origin, long session, Body body) {
   record Unknown() implements Body {}
 
   /**
+   * What a subscriber wants of a zone. An upstream before format 3 takes the last two for the
+   * first.
+   */
+  enum Mode {
+    FOLLOW(0),
+    /** A full copy, though it has a position. */
+    REFILL(1),
+    /** Transactions in segments of their own, so that a failure shows which zone is at fault. */
+    APART(2),
+    /** No transactions, though their history must be kept. */
+    PAUSE(3);
+
+    private final int code;
+
+    Mode(int code) {
+      this.code = code;
+    }
+
+    private static Mode of(int code) {
+      return Stream.of(values()).filter(mode -> mode.code == code).findAny().orElse(FOLLOW);
+    }
+  }
+
+  /**
    * Where a subscriber is in a zone.
    *
    * @param check the start of the hash of its head, to find a fork
-   * @param refill whether it wants a full copy all the same
    */
-  record Position(long id, long sequence, int check, boolean refill) {
+  record Position(long id, long sequence, int check, Mode mode) {
     static int check(long id, Head head) {
       return ByteBuffer.wrap(Seal.headLeaf(id, head)).getInt();
     }
@@ -91,7 +115,7 @@ record Control(String origin, long session, Body body) {
         table.varint(open.positions().size());
         for (Position position : open.positions()) {
           ids.write(table, position.id());
-          table.varint(position.sequence()).u32(position.check()).u8(position.refill() ? 1 : 0);
+          table.varint(position.sequence()).u32(position.check()).u8(position.mode().code);
         }
         table.u8(open.more() ? 1 : 0);
       }
@@ -135,7 +159,7 @@ record Control(String origin, long session, Body body) {
               Packing.list(
                   in,
                   MAX_POSITIONS,
-                  () -> new Position(ids.read(in), number(in), in.u32(), in.u8() == 1)),
+                  () -> new Position(ids.read(in), number(in), in.u32(), Mode.of(in.u8()))),
               in.u8() == 1);
       case WIDEN -> new Widen(patterns(in));
       case ACKNOWLEDGE ->

@@ -114,7 +114,7 @@ final class CopyReceiver {
   private void install(Feed feed, FeedMessage.CopyEnd end, Copies.Parts before) {
     long id = end.last().id();
     Listing listing = feed.catalog.require(id);
-    if (!replicas.takes(feed, listing.apex())) {
+    if (!feed.takes(listing.apex())) {
       return;
     }
     Zone held = feed.held(id);

@@ -43,6 +43,9 @@ record Cursor(
       return new Spot(sequence, NONE, 0, 0, 0);
     }
 
+    /** Beyond every transaction, so that none is sent. */
+    static final Spot PAUSED = at(Catalog.MAX_NUMBER);
+
     static Spot awaitingCopy(long leastSequence) {
       return new Spot(NONE, leastSequence, 0, 0, 0);
     }
@@ -70,6 +73,11 @@ record Cursor(
 
   static Cursor stoppedAtFork(Cursor old) {
     return new Cursor(Spot.at(NONE), 0, old.needsAfter, new TreeMap<>(), true);
+  }
+
+  /** Whether it only remembers what islands behind a hub need, while the hub opens a session. */
+  boolean awaitsPosition() {
+    return !forked && spot.equals(Spot.at(NONE));
   }
 
   /** An acknowledgement of more than was sent releases no more than was sent. */

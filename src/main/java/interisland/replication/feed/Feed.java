@@ -83,15 +83,33 @@ final class Feed {
     /** Why the last session was given up, until a message applies again. */
     @Nullable String rejection;
 
-    /** How many sessions have ended at a transaction in a row. */
+    /** In format 2, how many sessions have ended at a transaction in a row. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int failures;
+
+    /** By zone, how often its next transaction has failed when the origin itself sent it. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Long, Integer> failed = new TreeMap<>();
+
+    /** Why a transaction last failed. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable String failure;
+
+    /** Whether the session's patterns name zones one by one, so as to leave some out. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean narrowed;
+
+    /** Partial replicas whose history is not the origin's. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> forkedPartials = new TreeSet<>();
 
     /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
     long restoredAt;
 
     boolean unconfirmed;
   }
+
+  static final int FAILURES_BEFORE_STOP = 3;
 
   final String origin;
   final boolean own;
@@ -162,6 +180,34 @@ final class Feed {
     Zone zone =
         listing == null || (!own && holdings.get(id) == null) ? null : context.zone(listing.apex());
     return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
+  }
+
+  /** Whether the zone takes no more transactions until an operator says how to go on. */
+  boolean isStopped(long id) {
+    return state.failed.getOrDefault(id, 0) >= FAILURES_BEFORE_STOP
+        && !state.refills.contains(id)
+        && !state.forked.contains(id);
+  }
+
+  boolean isForked() {
+    return !state.forked.isEmpty() || !state.forkedPartials.isEmpty();
+  }
+
+  /**
+   * Whether we want a listed zone whole but may not take it, as it is not this origin's here or has
+   * forked.
+   */
+  boolean declines(Listing listing) {
+    return listing.shape().whole() && wants(listing.apex()) && !takes(listing.apex());
+  }
+
+  /** Whether the zone is one that this origin may speak for, and that we want whole. */
+  boolean takes(Name apex) {
+    Zone zone = context.zone(apex);
+    return wants(apex)
+        && zone != null
+        && zone.info().origin().equals(origin)
+        && !state.forkedPartials.contains(apex);
   }
 
   /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */

@@ -35,6 +35,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Has a fresh full copy of a zone sent. The zone is served meanwhile. */
   record Refill(Name apex) implements FeedCommand {}
 
+  /** Has the transaction at which a zone stopped sent once more. Format 3. */
+  record Retry(Name apex) implements FeedCommand {}
+
   /** After a restore, shows an origin's zones as they are held, and stale. Format 2. */
   record ServeStale(String origin) implements FeedCommand {}
 

@@ -107,7 +107,7 @@ final class FeedFounding {
     context.editor().setConfirmedAt(feed.origin, now);
     for (int i = 0; i < sorted.size(); i++) {
       Feeds.SeedZone zone = sorted.get(i);
-      if (replicas.takes(feed, zone.apex())) {
+      if (feed.takes(zone.apex())) {
         context
             .ledger()
             .create(
@@ -129,7 +129,7 @@ final class FeedFounding {
                 listing.id(),
                 zone.head().sequence(),
                 Control.Position.check(listing.id(), zone.head()),
-                false));
+                Control.Mode.FOLLOW));
       }
     }
     SignedHeartbeat beat = feed.state.beat;

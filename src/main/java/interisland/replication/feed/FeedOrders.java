@@ -15,8 +15,10 @@ final class FeedOrders {
 
   private final Context context;
   private final Supplier<Registry> registry;
+  private final Replicas replicas;
 
-  FeedOrders(Context context, Supplier<Registry> registry) {
+  FeedOrders(Context context, Supplier<Registry> registry, Replicas replicas) {
+    this.replicas = replicas;
     this.context = context;
     this.registry = registry;
   }
@@ -88,14 +90,17 @@ final class FeedOrders {
 
   void adopt(String origin) {
     Feed feed = registry.get().find(origin);
-    if (feed == null
-        || (feed.state.offeredEpoch == SignedHeartbeat.NO_EPOCH && feed.state.forked.isEmpty())) {
+    if (feed == null || (feed.state.offeredEpoch == SignedHeartbeat.NO_EPOCH && !feed.isForked())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no new epoch or forked history of " + origin + " has been seen here");
     }
     boolean news = feed.state.adoptedEpoch != feed.state.offeredEpoch;
     feed.state.adoptedEpoch = feed.state.offeredEpoch;
+    for (Name apex : List.copyOf(feed.state.forkedPartials)) {
+      replicas.adopt(feed, apex);
+      news |= feed.wants(apex);
+    }
     restart(feed, feed.state.refills.addAll(feed.state.forked) || news);
   }
 
@@ -111,6 +116,15 @@ final class FeedOrders {
           "the history of " + apex + " has forked: adopt " + feed.origin + " to replace it");
     }
     restart(feed, feed.state.refills.add(held.listing().id()));
+  }
+
+  void retry(Name apex) {
+    Held held = held(apex);
+    if (!held.feed().isStopped(held.listing().id())) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " has not stopped");
+    }
+    held.feed().state.failed.put(held.listing().id(), Feed.FAILURES_BEFORE_STOP - 1);
+    restart(held.feed(), true);
   }
 
   Feed unconfirmed(String origin) {

@@ -174,6 +174,7 @@ final class FeedReceiver {
                 feed.state.forked.remove(run.id());
                 feed.state.rejection = null;
                 feed.state.failures = 0;
+                feed.state.failed.remove(run.id());
                 replicas.refresh(feed, feed.catalog.require(run.id()));
               });
     }

@@ -225,15 +225,16 @@ final class FeedSender {
       }
       Stretch stretch = stretch(feed, zone, id, spot, (int) room);
       long bytes = stretch.steps().stream().mapToLong(Step::weight).sum();
-      boolean large = stretch.steps().getFirst().pieces() > 0;
-      if ((large || bytes > room) && !stretches.isEmpty()) {
+      boolean alone =
+          stretch.steps().getFirst().pieces() > 0 || subscriber.state.apart.contains(id);
+      if ((alone || bytes > room) && !stretches.isEmpty()) {
         pipeline.nextZone = id;
         break;
       }
       if (spot.piece() < stretch.steps().getFirst().pieces()) {
         return piece(feed, zone, id, spot);
       }
-      if (large) {
+      if (alone) {
         return write(feed, List.of(stretch));
       }
       stretches.add(stretch);

@@ -65,7 +65,7 @@ public record FeedStatus(
   /**
    * One zone's way to one subscriber, in sequences.
    *
-   * @param sent null until a full copy has gone
+   * @param sent null until a full copy has gone, and while the zone is paused
    * @param acknowledged the least over the subscriber and those behind it; null before the first
    */
   public record Delivery(

@@ -1,12 +1,14 @@
 package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** An island that takes one origin's feed from us. The state loop owns it. */
@@ -40,6 +42,10 @@ final class FeedSubscriber {
 
     /** Whether it has left this session, which only keeps its history now. */
     boolean suspended;
+
+    /** The zones whose transactions share no segment with another's. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Long> apart = new TreeSet<>();
   }
 
   final String island;
@@ -60,6 +66,11 @@ final class FeedSubscriber {
     cursors = new StoredMap<>(store, FeedTable.CURSORS.key(origin).text(island), Cursor.class);
     choice = new Choice(state.patterns);
     due.addAll(cursors.keys());
+  }
+
+  /** Whether it has no session here, and only keeps the history that its hub has lost. */
+  boolean isStandIn() {
+    return state.session == 0 && state.suspended;
   }
 
   boolean wants(Name apex) {

@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -38,6 +40,15 @@ public final class Feeds implements StateModule<FeedCommand> {
 
     /** The origin's zone list has come, and its claims say so. */
     default void listed(String origin) {}
+
+    /** An operator has adopted the origin's side of its forks, or its new epoch. */
+    default void adopted(String origin) {}
+
+    /**
+     * An operator has ordered the origin's zones shown as they are held, as if confirmed at this
+     * time.
+     */
+    default void servedStale(String origin, long time) {}
   }
 
   /**
@@ -75,7 +86,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     inbox = new Inbox(context, receiver);
     reporter = new Reporter(context, serving, inbox, () -> registry().topology());
     sessions = new Sessions(context, this::registry, serving, replicas, inbox);
-    orders = new FeedOrders(context, () -> registry());
+    orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
     post.listen(Transport.Channel.CONTROL, sessions);
@@ -91,6 +102,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
           @Override
           public void replaced(Name apex) {
+            registry().moves.replaced(apex);
             publisher.replaced(registry().own(), apex);
           }
         });
@@ -119,7 +131,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Read on first use, as a node has no store until its first checkpoint is loaded. */
   private Registry registry() {
     if (loaded == null) {
-      loaded = new Registry(context);
+      loaded = new Registry(context, serving);
     }
     return loaded;
   }
@@ -167,6 +179,26 @@ public final class Feeds implements StateModule<FeedCommand> {
     String origin = registry().topology().owner(apex);
     Feed feed = origin == null ? null : registry().feeds.get(origin);
     return feed != null && feed.catalog.get(apex) != null;
+  }
+
+  /**
+   * Notes that a partial replica's history is not its origin's, which raises the alarm and waits
+   * for an adoption. Only while a command is applied, in format 3.
+   */
+  public void forked(Name apex) {
+    Feed feed = registry().follow(requireNonNull(context.zone(apex)).info().origin());
+    if (feed.state.forkedPartials.add(apex) && feed.wants(apex)) {
+      feed.endSession();
+    }
+  }
+
+  /**
+   * Whether {@link #forked} was called for this partial replica, and nothing has replaced it since.
+   */
+  public boolean isForked(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry().feeds.get(zone.info().origin());
+    return feed != null && feed.state.forkedPartials.contains(apex);
   }
 
   /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
@@ -262,9 +294,16 @@ public final class Feeds implements StateModule<FeedCommand> {
         return announce(orders.publish(patterns));
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
-      case FeedCommand.Adopt adopt -> orders.adopt(adopt.origin());
+      case FeedCommand.Adopt(String origin) -> {
+        orders.adopt(origin);
+        listeners.forEach(listener -> listener.adopted(origin));
+      }
+      case FeedCommand.Retry retry -> orders.retry(retry.apex());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
-      case FeedCommand.ServeStale order -> replicas.serveStale(orders.unconfirmed(order.origin()));
+      case FeedCommand.ServeStale(String origin) -> {
+        long time = replicas.serveStale(orders.unconfirmed(origin));
+        listeners.forEach(listener -> listener.servedStale(origin, time));
+      }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
       case FeedCommand.Report report -> reporter.report(registry().follow(report.origin()));
       case FeedCommand.Resume resume ->
@@ -315,9 +354,17 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
   }
 
+  /** Format 2 passed over a zone that moved away from here for good, and could not decline one. */
+  @Override
+  public void upgrade(int format) {
+    if (format == 3) {
+      registry().moves.reassign(replicas, serving);
+    }
+  }
+
   @Override
   public void reload() {
-    loaded = new Registry(context);
+    loaded = new Registry(context, serving);
     leader.reload();
   }
 

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts a session's two lanes back in order, and long messages back together. A message that cannot
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   static final long MAX_PARKED_BYTES = 1L << 30;
-  private static final int FAILURES_BEFORE_COPY = 3;
+  private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
   private record Place(Feed feed, long session, long streamMessage) {}
 
@@ -172,15 +174,27 @@ final class Inbox {
       if (!mends && !(e instanceof MalformedException || e instanceof Refusal)) {
         throw e;
       }
+      String reason = reason(feed, e);
       if (mends && message != null && feed.origin.equals(feed.state.upstream)) {
-        askForCopies(feed, message);
+        countFailure(feed, message, reason);
       }
-      reject(feed, String.valueOf(e.getMessage()));
+      reject(feed, reason);
     }
   }
 
-  /** Transactions that fail each time that the origin itself sends them can only be gone round. */
-  private static void askForCopies(Feed feed, FeedMessage message) {
+  /** The reason is replicated, and only our own words are sure to be the same on every node. */
+  private String reason(Feed feed, RuntimeException e) {
+    boolean ours =
+        (e instanceof MalformedException || e instanceof Refusal) && e.getCause() == null;
+    if (ours || context.replica().format() < 3) {
+      return String.valueOf(e.getMessage());
+    }
+    LOG.warn("a message of the feed of {} could not be applied", feed.origin, e);
+    return "it could not be applied (the log has the details)";
+  }
+
+  /** A transaction that fails each time that the origin itself sends it stops its zone. */
+  private void countFailure(Feed feed, FeedMessage message, String reason) {
     Stream<Long> zones =
         switch (message) {
           case FeedMessage.Segment segment ->
@@ -191,7 +205,10 @@ final class Inbox {
           case FeedMessage.Bulletin _, FeedMessage.Part _, FeedMessage.CopyEnds _ -> Stream.empty();
         };
     List<Long> held = zones.filter(id -> feed.held(id) != null).toList();
-    if (!held.isEmpty() && ++feed.state.failures >= FAILURES_BEFORE_COPY) {
+    if (context.replica().format() > 2) {
+      held.forEach(id -> feed.state.failed.merge(id, 1, Integer::sum));
+      feed.state.failure = held.isEmpty() ? feed.state.failure : reason;
+    } else if (!held.isEmpty() && ++feed.state.failures >= Feed.FAILURES_BEFORE_STOP) {
       feed.state.failures = 0;
       feed.state.refills.addAll(held);
     }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.health.Stalls;
+import interisland.dns.Name;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +59,7 @@ final class Inspector {
     for (Listing listing : feed.catalog.all()) {
       Zone zone = feed.held(listing.id());
       boolean forked = feed.state.forked.contains(listing.id());
-      if (zone == null
-          && listing.shape().whole()
-          && feed.wants(listing.apex())
-          && feed.origin.equals(topology.owner(listing.apex()))) {
+      if (zone == null && listing.shape().whole() && feed.takes(listing.apex())) {
         behind.add(new FeedStatus.Lag(listing.apex(), null, listing.sequence(), false));
       } else if (zone != null && (forked || zone.head().sequence() < listing.sequence())) {
         behind.add(
@@ -129,7 +128,7 @@ final class Inspector {
     return new FeedStatus.Delivery(
         zone.apex(),
         head,
-        orNull(cursor.spot().sent()),
+        cursor.spot().sent() == Catalog.MAX_NUMBER ? null : orNull(cursor.spot().sent()),
         cursor.confirmed().values().stream().min(Long::compare).orElse(null),
         backlog,
         cursor.forked());
@@ -185,12 +184,15 @@ final class Inspector {
                 + " They are served as they were and grow stale. To take its new history, "
                 + adopt);
       }
-      if (!state.forked.isEmpty()) {
+      if (feed.isForked()) {
         now.put(
             new Key("forked-history", feed.origin),
             state.forked.size()
+                + state.forkedPartials.size()
                 + " zone(s), among them "
-                + requireNonNull(feed.catalog.get(state.forked.first())).apex()
+                + (state.forked.isEmpty()
+                    ? state.forkedPartials.first()
+                    : feed.catalog.require(state.forked.first()).apex())
                 + ", have another history at "
                 + state.upstream
                 + " than here. They are served as they were and grow stale. To take the origin's, "
@@ -202,7 +204,8 @@ final class Inspector {
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
       }
-      if (!feed.own && state.unconfirmed && feed.listed() && !feed.holdings.rows().isEmpty()) {
+      checkStopped(feed, now);
+      if (!feed.own && state.unconfirmed && feed.listed() && holdsNames(feed, measure)) {
         now.put(
             new Key("withheld", feed.origin),
             "this island was restored, and the zones of "
@@ -217,6 +220,7 @@ final class Inspector {
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
+    checkCeded(registry, now);
     Alarms alarms = context.replica().alarms();
     raised.keySet().stream()
         .filter(key -> !now.containsKey(key))
@@ -225,16 +229,56 @@ final class Inspector {
     raised = now;
   }
 
+  /** A long list is searched for partial replicas only at a measure. */
+  private boolean holdsNames(Feed feed, boolean measure) {
+    if (!feed.holdings.rows().isEmpty()) {
+      return true;
+    }
+    if (!measure && feed.catalog.size() > MAX_ZONES_MEASURED) {
+      return raised.containsKey(new Key("withheld", feed.origin));
+    }
+    return feed.catalog.all().stream()
+        .map(listing -> context.zone(listing.apex()))
+        .anyMatch(zone -> zone != null && zone.info().behind() && zone.size() > 0);
+  }
+
+  private static void checkStopped(Feed feed, Map<Key, String> alarms) {
+    List<Long> stopped = feed.state.failed.keySet().stream().filter(feed::isStopped).toList();
+    if (!stopped.isEmpty()) {
+      alarms.put(
+          new Key("zone-stopped", feed.origin),
+          ("%d zone(s), among them %s, cannot take their next transaction, because %s. They are served as they are and grow stale."
+                  + " Once the cause is mended, run `interisland refill --retry %2$s`. To skip serials instead, run `interisland refill %2$s`")
+              .formatted(
+                  stopped.size(),
+                  feed.catalog.require(stopped.getFirst()).apex(),
+                  feed.state.failure));
+    }
+  }
+
+  private static void checkCeded(Registry registry, Map<Key, String> alarms) {
+    NavigableSet<Name> ceded = registry.moves.ceded;
+    if (!ceded.isEmpty()) {
+      String owner = String.valueOf(registry.topology().owner(ceded.first()));
+      alarms.put(
+          new Key("zone-moved", owner),
+          ("%d own zone(s), among them %s, are now under a suffix of %s. They are served only here, and take no updates."
+                  + " Add each there from `interisland zone export %2$s`, and then remove it here")
+              .formatted(ceded.size(), ceded.first(), owner));
+    }
+  }
+
   /** Heartbeats are no progress: they go on while a zone never comes. */
   private void checkProgress(Feed feed, FeedTopology topology) {
     boolean waits =
         !feed.own
             && topology.isIsland(feed.origin)
-            && feed.state.forked.isEmpty()
+            && !feed.isForked()
             && feed.state.offeredEpoch <= Math.max(feed.epoch(), feed.state.adoptedEpoch)
             && (!feed.listed()
                 || !feed.state.refills.isEmpty()
-                || origin(feed, topology).zonesBehind() > 0);
+                || origin(feed, topology).zonesBehind()
+                    > feed.state.failed.keySet().stream().filter(feed::isStopped).count());
     if (waits) {
       stalls.waiting(
           feed.origin,

@@ -10,7 +10,6 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.zone.Claim;
-import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -47,6 +46,7 @@ final class Registry {
   record Orphan(String island, String origin, long session) {}
 
   final Settings settings;
+  final Moves moves;
 
   /**
    * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
@@ -59,6 +59,7 @@ final class Registry {
   private final SortedMap<String, Feed> unsaved = new TreeMap<>();
   private Choice hidden;
   private final Context context;
+  private final Serving serving;
   private @Nullable FeedTopology topology;
 
   /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
@@ -66,7 +67,8 @@ final class Registry {
 
   private final SortedSet<String> unreconciled = new TreeSet<>();
 
-  Registry(Context context) {
+  Registry(Context context, Serving serving) {
+    this.serving = serving;
     this.context = context;
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
@@ -84,6 +86,7 @@ final class Registry {
               return true;
             });
     states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
+    moves = new Moves(context, this);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
@@ -162,6 +165,16 @@ final class Registry {
 
   @SuppressWarnings("ReferenceEquality") // as in topology()
   void reconcile(Replicas replicas) {
+    moves.finishEntry(replicas);
+    for (Feed feed : inEntry.values()) {
+      for (FeedSubscriber spent :
+          feed.subscribers.values().stream()
+              .filter(each -> each.isStandIn() && each.cursors.rows().isEmpty())
+              .toList()) {
+        feed.dropSubscriber(spent.island);
+        changed(feed.origin);
+      }
+    }
     FeedTopology now = topology();
     if (reconciled == now.federation && unreconciled.isEmpty()) {
       return;
@@ -175,9 +188,14 @@ final class Registry {
 
     for (String origin : unreconciled) {
       Feed feed = follow(origin);
-      List.copyOf(feed.subscribers.keySet()).stream()
-          .filter(island -> !now.isIsland(island))
-          .forEach(feed::dropSubscriber);
+      for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
+        if (!now.isIsland(subscriber.island)) {
+          if (feed.own) {
+            serving.standIn(feed, subscriber);
+          }
+          feed.dropSubscriber(subscriber.island);
+        }
+      }
       noteKeys(feed, now.federation.party(origin));
       if (!feed.own) {
         rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);
@@ -213,7 +231,7 @@ final class Registry {
       settings.claims = claims;
       context.editor().setClaims(claims);
       if (moved) {
-        reassign(replicas);
+        moves.reassign(replicas, serving);
       }
     }
   }
@@ -237,28 +255,6 @@ final class Registry {
       feed.endSession();
       replicas.placeAll(feed);
     }
-  }
-
-  /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */
-  private void reassign(Replicas replicas) {
-    for (boolean gaining : new boolean[] {false, true}) {
-      for (Feed feed : all()) {
-        if (!feed.own
-            && feed.catalog.all().stream()
-                .anyMatch(listing -> isMisplaced(feed, listing, gaining))) {
-          feed.endSession();
-          replicas.placeAll(feed);
-        }
-      }
-    }
-  }
-
-  private boolean isMisplaced(Feed feed, Listing listing, boolean gaining) {
-    boolean entitled = feed.origin.equals(topology().owner(listing.apex()));
-    Zone zone = context.zone(listing.apex());
-    boolean present = zone != null && zone.info().origin().equals(feed.origin);
-    return entitled == gaining
-        && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
   }
 
   private boolean isListed(String origin) {

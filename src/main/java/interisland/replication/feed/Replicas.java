@@ -7,6 +7,7 @@ import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -111,6 +112,10 @@ final class Replicas {
     context.editor().setConfirmedAt(feed.origin, time);
     added.forEach(listing -> place(feed, listing));
     moved.forEach(listing -> refresh(feed, listing));
+    if (context.replica().format() > 2 && added.stream().anyMatch(feed::declines)) {
+      feed.endSession(); // only an opening can tell the upstream not to send it
+    }
+    state.widened |= state.narrowed && !added.isEmpty();
     if (context.replica().format() > 1) {
       // A clock that was ahead at the restore has been set right, and the restore is still past.
       state.restoredAt = Math.min(state.restoredAt, context.replica().time());
@@ -132,10 +137,15 @@ final class Replicas {
     }
   }
 
-  /** Stops waiting for the origin's word after a restore. Its zones are stale until it comes. */
-  void serveStale(Feed feed) {
+  /**
+   * Stops waiting for the origin's word after a restore. Its zones are stale until it comes.
+   * Returns the time from which they age.
+   */
+  long serveStale(Feed feed) {
     List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
-    long bound = held.stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
+    long bound =
+        (context.replica().format() > 2 ? feed.catalog.all() : held)
+            .stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
     context.editor().setConfirmedAt(feed.origin, stale);
     feed.state.unconfirmed = false;
@@ -147,6 +157,7 @@ final class Replicas {
       }
       refresh(feed, listing);
     }
+    return stale;
   }
 
   /** Places every zone again, after the patterns or the suffixes changed. */
@@ -154,16 +165,16 @@ final class Replicas {
     feed.catalog.all().forEach(listing -> place(feed, listing));
   }
 
-  /** Whether the zone is one that this origin may speak for, and that we want whole. */
-  boolean takes(Feed feed, Name apex) {
-    Zone zone = context.zone(apex);
-    return feed.wants(apex) && zone != null && zone.info().origin().equals(feed.origin);
+  /** Whether an origin may have a zone at this apex. */
+  boolean isEntitled(Feed feed, Name apex) {
+    return feed.origin.equals(topology.get().owner(apex))
+        && !(context.replica().format() > 2 && apex.equals(Overrides.APEX));
   }
 
-  private void place(Feed feed, Listing listing) {
+  void place(Feed feed, Listing listing) {
     Name apex = listing.apex();
     Zone zone = context.zone(apex);
-    if (!feed.origin.equals(topology.get().owner(apex))
+    if (!isEntitled(feed, apex)
         || (zone != null && zone.info().origin().equals(context.island()))) {
       letGo(feed, listing);
       remove(feed, apex);
@@ -185,6 +196,7 @@ final class Replicas {
     if (zone != null && zone.whole()) {
       context.ledger().remove(listing.apex());
     }
+    feed.state.forkedPartials.remove(listing.apex());
     long epoch = listing.shape().epoch();
     long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
     context
@@ -196,10 +208,28 @@ final class Replicas {
     listener.zoneChanged(listing.apex());
   }
 
-  private void remove(Feed feed, Name apex) {
+  /** Empties a forked partial replica, so that it fills from the origin's side of the fork. */
+  void adopt(Feed feed, Name apex) {
+    feed.state.forkedPartials.remove(apex);
+    Zone zone = context.zone(apex);
+    if (zone != null && !zone.whole() && zone.info().origin().equals(feed.origin)) {
+      Head start = new Head(zone.head().epoch(), 0, new byte[0], new byte[0]);
+      // Sequences say nothing about two sides of a fork, so their serials must be compared.
+      context
+          .editor()
+          .installPartial(
+              apex, new ZoneInfo(feed.origin, zone.info().staleAfterMs(), 0, false, true), start);
+      listener.zoneChanged(apex);
+    }
+  }
+
+  void remove(Feed feed, Name apex) {
+    boolean forked = feed.state.forkedPartials.remove(apex);
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().origin().equals(feed.origin)) {
-      floors.raise(zone);
+      if (!forked) {
+        floors.raise(zone);
+      }
       if (zone.whole()) {
         context.ledger().remove(apex);
       } else {
@@ -226,6 +256,7 @@ final class Replicas {
     Feed.State state = feed.state;
     List.of(state.unlisted, state.unreported, state.copiesAsked, state.refills, state.forked)
         .forEach(ids -> ids.remove(id));
+    state.failed.remove(id);
   }
 
   /** Keeps later heartbeats from vouching for a zone. */
@@ -265,6 +296,8 @@ final class Replicas {
     }
     feed.holdings.put(id, new Holding(floor, List.of(), head.sequence()));
     feed.state.refills.remove(id);
+    feed.state.failed.remove(id);
+    feed.state.widened |= feed.state.narrowed;
     feed.state.forked.remove(id);
     feed.touched.add(id);
     refresh(feed, listing);

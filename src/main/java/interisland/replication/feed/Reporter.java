@@ -98,10 +98,10 @@ final class Reporter {
     }
     if (!state.open) {
       begin(feed, upstream);
-      openings(feed).forEach(open -> send(feed, upstream, state.session, open));
+      Opening.of(context, feed).forEach(open -> send(feed, upstream, state.session, open));
     } else if (state.widened) {
       state.widened = false;
-      send(feed, upstream, state.session, new Control.Widen(state.wanted));
+      send(feed, upstream, state.session, new Control.Widen(Opening.patterns(feed)));
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed));
@@ -148,40 +148,11 @@ final class Reporter {
     state.heardAt = state.openedAt;
     state.copiesAsked.clear();
     state.unreported.clear();
-    if (!feed.subscribers.isEmpty()) {
+    // The upstream keeps history for those who were behind us, until it is told that they have
+    // left.
+    if (!feed.subscribers.isEmpty() || (context.replica().format() > 2 && state.session > 1)) {
       state.unreported.addAll(feed.holdings.keys());
     }
-  }
-
-  private static List<Control.Open> openings(Feed feed) {
-    Feed.State state = feed.state;
-    if (state.adoptedEpoch > feed.epoch()) {
-      return List.of(
-          new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of(), false));
-    }
-    List<Control.Position> positions = new ArrayList<>();
-    for (long id : feed.holdings.keys()) {
-      Zone zone = feed.held(id);
-      boolean refill = state.refills.contains(id);
-      if (zone != null && !(refill && state.forked.contains(id))) {
-        positions.add(
-            new Control.Position(
-                id, zone.head().sequence(), Control.Position.check(id, zone.head()), refill));
-      }
-    }
-    List<Control.Open> openings = new ArrayList<>();
-    for (int start = 0; start == 0 || start < positions.size(); start += Control.MAX_POSITIONS) {
-      int end = Math.min(positions.size(), start + Control.MAX_POSITIONS);
-      openings.add(
-          new Control.Open(
-              state.wanted,
-              feed.epoch(),
-              state.beat.number(),
-              state.beat.root(),
-              positions.subList(start, end),
-              end < positions.size()));
-    }
-    return openings;
   }
 
   private Control.Acknowledge acknowledge(Feed feed) {

@@ -45,21 +45,45 @@ final class Serving {
     List<Long> forked = new ArrayList<>();
     for (Control.Position position : open.positions()) {
       long sequence = position.sequence();
-      Cursor.Spot spot = position.refill() ? refill(feed, position) : Cursor.Spot.at(sequence);
+      Cursor old = subscriber.cursors.get(position.id());
+      SortedMap<String, Long> confirmed =
+          new TreeMap<>(old != null && old.awaitsPosition() ? old.confirmed() : Map.of());
+      boolean declined = sequence == Catalog.MAX_NUMBER && context.replica().format() > 2;
+      if (!declined) {
+        confirmed.put(island, sequence);
+      }
+      long needsAfter = confirmed.values().stream().reduce(sequence, Math::min);
       subscriber.cursors.put(
           position.id(),
-          new Cursor(spot, 0, sequence, new TreeMap<>(Map.of(island, sequence)), false));
+          new Cursor(spot(feed, subscriber, position), 0, needsAfter, confirmed, false));
       feed.touched.add(position.id());
-      if (served && isFork(feed, position)) {
+      if (served && !declined && isFork(feed, position)) {
         forked.add(position.id());
       }
     }
     fork(feed, subscriber, forked);
     subscriber.state.opening = open.more() && subscriber.cursors.rows().size() < Catalog.MAX_ZONES;
     if (!subscriber.state.opening) {
+      for (long id : subscriber.cursors.keys()) {
+        if (requireNonNull(subscriber.cursors.get(id)).awaitsPosition()) {
+          subscriber.cursors.remove(id);
+        }
+      }
       choose(feed, subscriber, open.patterns());
       feed.touched.addAll(subscriber.cursors.keys());
     }
+  }
+
+  private Cursor.Spot spot(Feed feed, FeedSubscriber subscriber, Control.Position position) {
+    boolean knowsModes = context.replica().format() > 2;
+    if (knowsModes && position.mode() == Control.Mode.APART) {
+      subscriber.state.apart.add(position.id());
+    }
+    return position.mode() == Control.Mode.REFILL
+        ? refill(feed, position)
+        : knowsModes && position.mode() == Control.Mode.PAUSE
+            ? Cursor.Spot.PAUSED
+            : Cursor.Spot.at(position.sequence());
   }
 
   /** A kept copy would be followed by the very transactions that a refill may be meant to pass. */
@@ -70,6 +94,7 @@ final class Serving {
   }
 
   private FeedSubscriber admit(Feed feed, String island, long session, Control.Open open) {
+    SortedMap<Long, Cursor> needs = needsBehind(feed.subscribers.get(island), open.epoch());
     feed.dropSubscriber(island);
     FeedSubscriber.State state = new FeedSubscriber.State();
     state.session = session;
@@ -90,8 +115,71 @@ final class Serving {
       }
     }
     FeedSubscriber subscriber = new FeedSubscriber(context.store(), feed.origin, island, state);
+    needs.forEach(subscriber.cursors::put);
     feed.subscribers.put(island, subscriber);
     return subscriber;
+  }
+
+  /**
+   * What the islands behind a hub last confirmed. It stands until the hub reports on them again.
+   */
+  private SortedMap<Long, Cursor> needsBehind(@Nullable FeedSubscriber hub, long epoch) {
+    SortedMap<Long, Cursor> needs = new TreeMap<>();
+    if (hub != null && hub.state.epoch == epoch && context.replica().format() > 2) {
+      hub.cursors
+          .rows()
+          .forEach(
+              (id, cursor) -> {
+                SortedMap<String, Long> behind = new TreeMap<>(cursor.confirmed());
+                behind.remove(hub.island);
+                if (!behind.isEmpty()) {
+                  needs.put(
+                      id,
+                      new Cursor(
+                          Cursor.Spot.at(Cursor.NONE), 0, cursor.needsAfter(), behind, false));
+                }
+              });
+    }
+    return needs;
+  }
+
+  /**
+   * A hub has lost the history that it kept for the islands behind it. Each of them gets a stand-in
+   * here, which keeps that history until the island subscribes or a hub reports on it.
+   */
+  void standIn(Feed feed, FeedSubscriber hub) {
+    needsBehind(hub, feed.epoch())
+        .forEach(
+            (id, needs) ->
+                needs
+                    .confirmed()
+                    .forEach(
+                        (island, sequence) -> {
+                          if (topology.get().isIsland(island) && !island.equals(context.island())) {
+                            FeedSubscriber standIn =
+                                feed.subscribers.computeIfAbsent(
+                                    island, _ -> newStandIn(feed, hub, island));
+                            if (standIn.isStandIn()) {
+                              standIn.cursors.put(
+                                  id,
+                                  new Cursor(
+                                      Cursor.Spot.PAUSED,
+                                      0,
+                                      sequence,
+                                      new TreeMap<>(Map.of(island, sequence)),
+                                      false));
+                            }
+                          }
+                        }));
+  }
+
+  private FeedSubscriber newStandIn(Feed feed, FeedSubscriber hub, String island) {
+    FeedSubscriber.State state = new FeedSubscriber.State();
+    state.suspended = true;
+    state.patterns = hub.state.patterns;
+    state.epoch = hub.state.epoch;
+    state.heardAt = hub.state.heardAt;
+    return new FeedSubscriber(context.store(), feed.origin, island, state);
   }
 
   /** Stops sending these zones, and tells the subscriber that its history is not the origin's. */
@@ -144,7 +232,10 @@ final class Serving {
     long id = listing.id();
     if (listing.shape().whole()
         && subscriber.wants(listing.apex())
-        && subscriber.cursors.get(id) == null) {
+        && subscriber.cursors.get(id) == null
+        && (context.replica().format() < 3
+            || (!subscriber.isStandIn()
+                && feed.origin.equals(topology.get().owner(listing.apex()))))) {
       Zone zone = feed.held(id);
       long needsAfter = zone == null ? 0 : zone.head().sequence();
       subscriber.cursors.put(
@@ -168,6 +259,12 @@ final class Serving {
             progress.id(),
             new Cursor(spot, cursor.bulkMessages(), least, progress.confirmed(), false));
         feed.touched.add(progress.id());
+        for (String island : progress.confirmed().keySet()) {
+          FeedSubscriber behind = feed.subscribers.get(island);
+          if (behind != null && behind.isStandIn()) {
+            behind.cursors.remove(progress.id());
+          }
+        }
       }
     }
   }

@@ -138,6 +138,10 @@ final class Sessions implements Transport.Reader {
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
         subscriber.state.suspended = true;
+        serving.standIn(feed, subscriber);
+        if (context.replica().format() > 2) {
+          registry.get().changed(feed.origin);
+        }
       }
     }
   }

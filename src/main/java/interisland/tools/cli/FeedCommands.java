@@ -123,14 +123,21 @@ final class FeedCommands {
     @Parameters(paramLabel = "ZONE", description = "Another island's zone that is held whole.")
     private String zone = "";
 
+    @Option(
+        names = "--retry",
+        description =
+            "For a stopped zone: skip no serial, but try the transaction that failed once more.")
+    private boolean retry;
+
     @Override
     JsonNode send() throws IOException {
-      return post("refill", "zone", zone);
+      return post("refill", "zone", zone, "retry", retry ? true : null);
     }
 
     @Override
     String describe(JsonNode result) {
-      return "A full copy of %s is asked for. The zone is served meanwhile.".formatted(zone);
+      return "%s of %s is asked for. The zone is served meanwhile."
+          .formatted(retry ? "The next transaction" : "A full copy", zone);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
 import interisland.base.time.Scheduler;
+import interisland.cluster.raft.ReplicatedMachine;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Delta;
@@ -21,6 +22,7 @@ import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.Endings;
+import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
@@ -91,7 +93,13 @@ final class Archipelago {
 
   /** Founds an island, or founds it again from nothing, with a zone of its name. */
   Island found(String name, String... patterns) {
+    return found(name, ReplicatedMachine.NEWEST_FORMAT, patterns);
+  }
+
+  Island found(String name, int format, String... patterns) {
     Island island = new Island(name);
+    island.replica.useFormat(format);
+    network.formats.put(name, format);
     island.replica.entry(
         () -> {
           island.create(name, 3, 1);
@@ -195,6 +203,10 @@ final class Archipelago {
       replica.state.add(new SerialGuard(replica.state, feeds::released));
     }
 
+    Partials addPartials() {
+      return replica.state.add(new Partials(replica.state, ledger, post, feeds));
+    }
+
     Zones zones() {
       return replica.latest().zones();
     }
@@ -286,6 +298,11 @@ final class Archipelago {
 
     void edit(String apex) {
       edit(apex, 1, 1, 4);
+    }
+
+    void upgrade() {
+      replica.upgrade();
+      network.formats.put(name, replica.state.format());
     }
 
     /** Saves a checkpoint and loads it, losing whatever is only in memory. */

@@ -3,7 +3,6 @@ package interisland.replication.feed;
 import static interisland.ticket.Island.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
@@ -27,15 +26,10 @@ class MissesTest {
   private final Archipelago sea = new Archipelago("earth-mars");
   private final Island earth = sea.found("earth");
   private final Island mars = sea.found("mars");
-  private final Partials earthPartials = partials(earth);
-  private final Partials marsPartials = partials(mars);
+  private final Partials earthPartials = earth.addPartials();
+  private final Partials marsPartials = mars.addPartials();
   private final Tickets tickets =
       mars.replica.state.add(new Tickets(mars.replica.state, mars.ledger, marsPartials));
-
-  private static Partials partials(Island island) {
-    IslandState state = island.replica.state;
-    return state.add(new Partials(state, island.ledger, island.post, island.feeds));
-  }
 
   private final TicketIssuer desk = desk(tickets, mars.replica, mars.replica.state.loop());
 

@@ -72,27 +72,6 @@ class RepairTest {
   }
 
   @Test
-  void aTransactionThatNeverAppliesIsGoneRoundByACopy() {
-    sea.network.damage =
-        message -> {
-          if (!is(message, FeedMessage.Segment.class)) {
-            return message;
-          }
-          FeedEnvelope old = FeedEnvelope.decode(message.bytes());
-          FeedMessage.Segment segment = (FeedMessage.Segment) FeedMessage.decode(old.body());
-          byte[] body =
-              new FeedMessage.Segment(segment.groups(), new byte[1], new byte[0]).encode();
-          byte[] bytes =
-              new FeedEnvelope("earth", old.session(), old.after(), false, body).encode();
-          return new StreamMessage(message.from(), message.to(), message.channel(), bytes);
-        };
-    earth.edit("earth");
-    sea.awaitEqual("earth", earth, mars);
-    sea.run(60_000);
-    assertThat(mars.alarms()).isEmpty();
-  }
-
-  @Test
   void aZoneThatNeverComesRaisesAnAlarmWhereItIsMissed() {
     earth.add("more.earth", 5);
     cutShort(message -> is(message, FeedMessage.CopyEnds.class), 12);

@@ -1,0 +1,121 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Keeps the zones in step with the suffixes when a suffix changes hands. A replica goes as soon as
+ * its origin has lost the suffix. An own zone is <em>ceded</em>: it stays until an operator removes
+ * it, as it may hold changes that the new origin lacks. The state loop owns it.
+ */
+final class Moves {
+  /** Our own zones under another island's suffix. This follows from the zones and their claims. */
+  final NavigableSet<Name> ceded = new TreeSet<>();
+
+  /** The ceded zones that were replaced or removed in this log entry. */
+  private final SortedSet<Name> vacated = new TreeSet<>();
+
+  private final Context context;
+  private final Registry registry;
+
+  Moves(Context context, Registry registry) {
+    this.context = context;
+    this.registry = registry;
+    findCeded();
+  }
+
+  private void findCeded() {
+    Zones zones = context.editor().snapshot();
+    ceded.clear();
+    for (Zone zone : zones.all()) {
+      if (zone.info().origin().equals(context.island()) && isDisowned(zones, zone)) {
+        ceded.add(zone.apex());
+      }
+    }
+  }
+
+  private static boolean isDisowned(Zones zones, Zone zone) {
+    Claim claim = zones.claim(zone.apex());
+    return claim != null && !claim.island().equals(zone.info().origin());
+  }
+
+  /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */
+  void reassign(Replicas replicas, Serving serving) {
+    findCeded();
+    for (boolean gaining : new boolean[] {false, true}) {
+      for (Feed feed : registry.all()) {
+        if (!feed.own
+            && feed.catalog.all().stream()
+                .anyMatch(listing -> isMisplaced(replicas, feed, listing, gaining))) {
+          feed.endSession();
+          replicas.placeAll(feed);
+        }
+      }
+    }
+    if (context.replica().format() > 2) {
+      dropUnlisted(replicas);
+      // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
+      for (Feed feed : registry.all()) {
+        List<Listing> listings = feed.catalog.all();
+        feed.served().stream()
+            .filter(subscriber -> !subscriber.state.opening)
+            .forEach(
+                subscriber ->
+                    listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
+      }
+    }
+  }
+
+  /** A reply can bring a partial replica before any list has named it. */
+  private void dropUnlisted(Replicas replicas) {
+    Zones zones = context.editor().snapshot();
+    for (Zone zone : zones.all()) {
+      Feed feed = registry.find(zone.info().origin());
+      if (feed != null && !feed.own && isDisowned(zones, zone)) {
+        replicas.remove(feed, zone.apex());
+      }
+    }
+  }
+
+  private boolean isMisplaced(Replicas replicas, Feed feed, Listing listing, boolean gaining) {
+    boolean entitled = replicas.isEntitled(feed, listing.apex());
+    Zone zone = context.zone(listing.apex());
+    boolean present = zone != null && zone.info().origin().equals(feed.origin);
+    return entitled == gaining
+        && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
+  }
+
+  void replaced(Name apex) {
+    if (ceded.contains(apex)) {
+      vacated.add(apex);
+    }
+  }
+
+  /**
+   * Gives the place of each ceded zone that has gone to the new origin's zone, if that is listed.
+   */
+  void finishEntry(Replicas replicas) {
+    while (!vacated.isEmpty()) {
+      Name apex = vacated.removeFirst();
+      String owner = registry.topology().owner(apex);
+      if (context.zone(apex) != null) {
+        continue;
+      }
+      ceded.remove(apex);
+      Feed feed = owner == null || context.replica().format() < 3 ? null : registry.find(owner);
+      Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
+      if (feed != null && listing != null) {
+        replicas.place(feed, listing);
+        if (feed.wants(apex)) {
+          feed.endSession();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package interisland.replication.feed;
+
+import interisland.dns.ZonePattern;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * What a subscriber asks of its upstream when it opens a session. A segment cannot be applied in
+ * part, so the upstream must be told of every zone that would make one fail. It is only for
+ * commands.
+ */
+final class Opening {
+  private final Feed feed;
+  private final Feed.State state;
+
+  /** The zones of which no transaction may be sent. */
+  private final SortedSet<Long> unwanted = new TreeSet<>();
+
+  private Opening(Feed feed) {
+    this.feed = feed;
+    state = feed.state;
+  }
+
+  /** The messages that open the session which has just begun on our side. */
+  static List<Control.Open> of(Context context, Feed feed) {
+    Opening opening = new Opening(feed);
+    if (context.replica().format() > 2 && feed.state.adoptedEpoch <= feed.epoch()) {
+      feed.catalog.all().stream()
+          .filter(listing -> feed.declines(listing) || feed.isStopped(listing.id()))
+          .forEach(listing -> opening.unwanted.add(listing.id()));
+    }
+    // An origin before format 3 cannot pause a zone, and takes a position past its head for a fork.
+    feed.state.narrowed =
+        !opening.unwanted.isEmpty()
+            && feed.origin.equals(feed.state.upstream)
+            && context.post().format(feed.origin) < 3;
+    return opening.messages();
+  }
+
+  private List<Control.Open> messages() {
+    if (state.adoptedEpoch > feed.epoch()) {
+      return List.of(
+          new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of(), false));
+    }
+    List<ZonePattern> patterns = patterns(feed);
+    List<Control.Position> positions = positions();
+    List<Control.Open> messages = new ArrayList<>();
+    for (int start = 0; start == 0 || start < positions.size(); start += Control.MAX_POSITIONS) {
+      int end = Math.min(positions.size(), start + Control.MAX_POSITIONS);
+      messages.add(
+          new Control.Open(
+              patterns,
+              feed.epoch(),
+              state.beat.number(),
+              state.beat.root(),
+              positions.subList(start, end),
+              end < positions.size()));
+    }
+    return messages;
+  }
+
+  /**
+   * A zone with a position is sent whatever the patterns, so narrowed ones name only the others.
+   */
+  static List<ZonePattern> patterns(Feed feed) {
+    Feed.State state = feed.state;
+    if (!state.narrowed) {
+      return state.wanted;
+    }
+    return feed.catalog.all().stream()
+        .filter(listing -> listing.shape().whole() && feed.takes(listing.apex()))
+        .filter(listing -> feed.held(listing.id()) == null || state.refills.contains(listing.id()))
+        .map(listing -> new ZonePattern(listing.apex()))
+        .limit(Choice.MAX_PATTERNS)
+        .toList();
+  }
+
+  private List<Control.Position> positions() {
+    List<Control.Position> positions = new ArrayList<>();
+    for (long id : feed.holdings.keys()) {
+      Zone zone = feed.held(id);
+      if (zone != null && !(state.refills.contains(id) && state.forked.contains(id))) {
+        positions.add(
+            new Control.Position(
+                id, zone.head().sequence(), Control.Position.check(id, zone.head()), mode(id)));
+      }
+    }
+    unwanted.stream()
+        .filter(id -> !feed.isStopped(id))
+        .forEach(
+            id ->
+                positions.add(new Control.Position(id, Catalog.MAX_NUMBER, 0, Control.Mode.PAUSE)));
+    positions.removeIf(position -> state.narrowed && unwanted.contains(position.id()));
+    return positions;
+  }
+
+  private Control.Mode mode(long id) {
+    if (state.refills.contains(id)) {
+      return Control.Mode.REFILL;
+    }
+    if (feed.isStopped(id)) {
+      return Control.Mode.PAUSE;
+    }
+    return state.failed.containsKey(id) ? Control.Mode.APART : Control.Mode.FOLLOW;
+  }
+}

@@ -1,0 +1,275 @@
+package interisland.replication.feed;
+
+import static interisland.ticket.Island.desk;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.origin.update.Transaction;
+import interisland.origin.update.UpdateSubject;
+import interisland.origin.update.Updater;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.ticket.Requester;
+import interisland.ticket.TicketIssuer;
+import interisland.ticket.Tickets;
+import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+/**
+ * The zone farm.earth. moves from Earth to Luna, while whoever may update it does. Mars holds it
+ * whole from a hub, and Vesta holds one name of it. Each island hears of the new suffix at its own
+ * time.
+ */
+class MoveTest {
+  private static final String FARM = "farm.earth.";
+  private static final Name HOST = Name.of("host1." + FARM);
+  private static final String[] ALL = {"earth.", "*.earth."};
+
+  /** Earth passes on Luna's feed, though it has a zone of its own at that apex. */
+  private static final String[] THROUGH_EARTH = {
+    "earth-luna", "earth-hub", "hub-mars", "hub-vesta"
+  };
+
+  private static final String[] THROUGH_HUB = {"earth-hub", "luna-hub", "hub-mars", "hub-vesta"};
+
+  enum Step {
+    EARTH_HEARS,
+    LUNA_HEARS,
+    HUB_HEARS,
+    OUTPOSTS_HEAR,
+    LUNA_ADDS,
+    EARTH_REMOVES
+  }
+
+  /** Luna can add the zone only once it has the suffix. */
+  private static Stream<List<Step>> orders(List<Step> done) {
+    if (done.size() == Step.values().length) {
+      return Stream.of(done);
+    }
+    return Stream.of(Step.values())
+        .filter(
+            step ->
+                !done.contains(step) && (step != Step.LUNA_ADDS || done.contains(Step.LUNA_HEARS)))
+        .flatMap(step -> orders(Stream.concat(done.stream(), Stream.of(step)).toList()));
+  }
+
+  @Test
+  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere() {
+    for (String[] links : List.of(THROUGH_EARTH, THROUGH_HUB)) {
+      orders(List.of())
+          .forEach(
+              order ->
+                  assertThatCode(() -> new Move(links, 3, 3).take(order).finish())
+                      .as("%s over %s", order, List.of(links))
+                      .doesNotThrowAnyException());
+    }
+  }
+
+  @Test
+  void theOldOriginServesItsZoneUnchangedAndSaysSoUntilItIsRemoved() {
+    Move move = new Move(THROUGH_EARTH, 3, 3);
+    move.take(
+        List.of(
+            Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
+    move.earth.restart();
+    move.sea.run(2000);
+
+    assertThat(move.update(move.earth, FARM)).hasMessageContaining("has moved to the island luna");
+    assertThat(move.earth.alarms()).singleElement().asString().startsWith("zone-moved luna");
+    assertThat(move.answer(move.earth).zones().getFirst().zone().info().origin())
+        .isEqualTo("earth");
+    move.take(List.of(Step.EARTH_REMOVES)).finish();
+  }
+
+  @Test
+  void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
+    Move move = new Move(THROUGH_HUB, 3, 3);
+    move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
+
+    for (Island island : List.of(move.mars, move.vesta, move.hub, move.luna, move.earth)) {
+      island.order(new DirectoryCommand.Replace(move.sea.federation));
+      move.goOn();
+    }
+
+    assertThat(move.update(move.earth, FARM)).isNull();
+    move.settleOn(move.earth, move.luna);
+  }
+
+  @Test
+  void anOriginInFormat2ThatGoesOnUpdatingItHoldsUpNoOtherZone() {
+    Move move = new Move(THROUGH_HUB, 2, 3);
+    move.take(
+        List.of(
+            Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
+    move.earth.add("new.earth.", 3);
+    move.goOn();
+
+    assertThat(move.update(move.earth, FARM)).isNull();
+    assertThat(move.mars.shows("new.earth.", move.earth.zone("new.earth.").head())).isTrue();
+    assertThat(move.earth.alarms()).noneMatch(alarm -> alarm.startsWith("rolled-back"));
+
+    move.take(List.of(Step.EARTH_REMOVES));
+    assertThat(move.earth.zone(FARM)).as("format 2 has passed it over").isNull();
+    move.earth.upgrade();
+    move.finish();
+  }
+
+  @Test
+  void subscribersInFormat2AreNotSentAZoneThatHasMovedAway() {
+    new Move(THROUGH_HUB, 3, 2)
+        .take(
+            List.of(
+                Step.EARTH_HEARS,
+                Step.LUNA_HEARS,
+                Step.HUB_HEARS,
+                Step.OUTPOSTS_HEAR,
+                Step.LUNA_ADDS,
+                Step.EARTH_REMOVES))
+        .finish();
+  }
+
+  private static final class Move {
+    final Archipelago sea;
+    final Island earth;
+    final Island luna;
+    final Island hub;
+    final Island mars;
+    final Island vesta;
+    private final Map<Island, Updater> updaters = new HashMap<>();
+    private final Map<Island, Integer> shown = new HashMap<>();
+    private final Tickets tickets;
+    private final TicketIssuer desk;
+    private int turns;
+
+    Move(String[] links, int earthsFormat, int othersFormat) {
+      sea = new Archipelago(links);
+      earth = sea.found("earth", earthsFormat, ALL);
+      luna = sea.found("luna", othersFormat, ALL);
+      hub = sea.found("hub", othersFormat);
+      mars = sea.found("mars", othersFormat, ALL);
+      vesta = sea.found("vesta", othersFormat);
+      for (Island origin : List.of(earth, luna)) {
+        IslandState state = origin.replica.state;
+        origin.addPartials();
+        updaters.put(
+            origin,
+            new Updater(
+                state.add(new UpdateSubject(state, origin.ledger, _ -> false)), origin.replica));
+      }
+      tickets =
+          vesta.replica.state.add(
+              new Tickets(vesta.replica.state, vesta.ledger, vesta.addPartials()));
+      tickets.found(new byte[32], 10);
+      desk = desk(tickets, vesta.replica, vesta.replica.state.loop());
+      earth.add(FARM, 3);
+      sea.awaitEqual(FARM, earth, luna, mars);
+      goOn();
+      assertThat(answer(vesta).status()).isEqualTo(Answer.Status.OK);
+    }
+
+    Move take(List<Step> steps) {
+      for (Step step : steps) {
+        switch (step) {
+          case EARTH_HEARS -> hear(earth);
+          case LUNA_HEARS -> hear(luna);
+          case HUB_HEARS -> hear(hub);
+          case OUTPOSTS_HEAR -> List.of(mars, vesta).forEach(this::hear);
+          case LUNA_ADDS -> luna.replica.entry(() -> luna.create(FARM, 5, 1000));
+          case EARTH_REMOVES -> earth.replica.entry(() -> earth.remove(Name.of(FARM)));
+        }
+        goOn();
+      }
+      return this;
+    }
+
+    private void hear(Island island) {
+      List<Party> parties = new ArrayList<>(sea.federation.parties());
+      parties.replaceAll(
+          party ->
+              party.name().equals("luna")
+                  ? new Party(
+                      "luna",
+                      party.number(),
+                      party.kind(),
+                      List.of(Name.of("luna"), Name.of(FARM)),
+                      party.keys())
+                  : party);
+      island.order(
+          new DirectoryCommand.Replace(new Federation(parties, sea.federation.contacts())));
+    }
+
+    /** Earth's other zone keeps flowing, no message is rejected, and no serial goes back. */
+    void goOn() {
+      sea.run(600);
+      updaters.keySet().stream()
+          .sorted(Comparator.comparing(island -> island.name))
+          .forEach(origin -> update(origin, FARM));
+      assertThat(update(earth, "earth.")).isNull();
+      if (answer(vesta).status() == Answer.Status.MISS) {
+        Requester host = new Requester(InetAddress.getLoopbackAddress(), "host " + turns);
+        vesta.replica.await(desk.issue(host, HOST, Type.A, false));
+      }
+      sea.run(1000);
+      assertThat(mars.shows("earth.", earth.zone("earth.").head())).as("earth. flows").isTrue();
+      for (Island island : sea.islands.values()) {
+        if (island.replica.state.format() > 2) {
+          assertThat(island.alarms()).noneMatch(alarm -> alarm.startsWith("feed-rejected"));
+        }
+        for (Answer.Source source : answer(island).zones()) {
+          if (source.zone().apex().equals(Name.of(FARM))) {
+            assertThat(source.serial()).isGreaterThanOrEqualTo(shown.getOrDefault(island, 0));
+            shown.put(island, source.serial());
+          }
+        }
+      }
+    }
+
+    @Nullable Refusal update(Island origin, String apex) {
+      Rr added = RecordText.parse("n" + ++turns + "." + apex + " 60 IN A 10.0.0.1");
+      var change = List.of(new Transaction(Name.of(apex), List.of(), List.of(added)));
+      return origin.replica.await(requireNonNull(updaters.get(origin)).apply(change)).refusal();
+    }
+
+    Answer answer(Island island) {
+      return Lookup.answer(island.zones(), HOST, Type.A, sea.now());
+    }
+
+    void finish() {
+      settleOn(luna, earth);
+    }
+
+    void settleOn(Island origin, Island other) {
+      goOn();
+      sea.awaitEqual(FARM, origin, other, hub, mars);
+      BooleanSupplier current =
+          () ->
+              answer(vesta).status() == Answer.Status.OK
+                  && vesta.zone(FARM).soa().equals(origin.zone(FARM).soa());
+      assertThat(sea.scheduler.runUntil(current, 120_000)).as("vesta follows").isTrue();
+      assertThat(tickets.open()).isZero();
+      sea.run(1000);
+      for (Island island : sea.islands.values()) {
+        assertThat(island.alarms()).allMatch(alarm -> alarm.startsWith("foreign-zone"));
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
+import interisland.federation.Federation;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.zone.Head;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No serial is skipped without an operator's order (P4). */
+class StoppedZoneTest {
+  private static final String BAD = "bad.earth.";
+  private static final Name APEX = Name.of(BAD);
+
+  /** The number of that zone in Earth's list. */
+  private static final long ID = 2;
+
+  private final Archipelago sea = new Archipelago("earth-hub", "hub-mars");
+  private Island earth;
+  private Island hub;
+  private Island mars;
+  private Head before;
+
+  private void fill(int earthsFormat, int hubsFormat) {
+    earth = sea.found("earth", earthsFormat);
+    hub = sea.found("hub", hubsFormat);
+    mars = sea.found("mars", "earth.", "*.earth.");
+    earth.add(BAD, 3);
+    earth.edit(BAD);
+    sea.awaitEqual(BAD, earth, hub, mars);
+    sea.run(10_000);
+    before = mars.zone(BAD).head();
+  }
+
+  /** Every segment for this island that has a transaction of the bad zone fails there. */
+  private void spoilFor(String island) {
+    sea.network.damage =
+        message -> {
+          FeedEnvelope old =
+              message.channel() == Transport.Channel.DELTA
+                  ? FeedEnvelope.decode(message.bytes())
+                  : null;
+          if (old == null
+              || !message.to().equals(island)
+              || !(FeedMessage.decode(old.body()) instanceof FeedMessage.Segment segment)
+              || FeedMessage.items(segment.groups()).noneMatch(run -> run.id() == ID)) {
+            return message;
+          }
+          byte[] body =
+              new FeedMessage.Segment(segment.groups(), new byte[1], new byte[0]).encode();
+          byte[] bytes =
+              new FeedEnvelope("earth", old.session(), old.after(), false, body).encode();
+          return new StreamMessage(message.from(), message.to(), message.channel(), bytes);
+        };
+  }
+
+  /** More than is kept once every subscriber has it. */
+  private void writeLongHistory() {
+    for (int i = 0; i < 9; i++) {
+      earth.edit(BAD, 10, 400, 250);
+    }
+  }
+
+  private void stopAt(Island island) {
+    spoilFor(island.name);
+    sea.network.open = (_, _) -> false;
+    earth.edit("earth.");
+    earth.edit(BAD);
+    sea.network.open = (_, _) -> true;
+    sea.run(200_000);
+    island.restart();
+    earth.restart();
+    earth.edit("earth.");
+    earth.edit(BAD);
+    sea.awaitEqual("earth.", earth, hub, mars);
+    sea.run(100_000);
+
+    assertThat(island.shows(BAD, before)).isTrue();
+    assertThat(island.ageMs(BAD)).isGreaterThan(290_000);
+    assertThat(island.alarms())
+        .singleElement()
+        .asString()
+        .startsWith("zone-stopped earth: 1 zone(s), among them " + BAD)
+        .contains("interisland refill " + BAD);
+    assertThat(earth.alarms()).isEmpty();
+  }
+
+  /** Counts the full copies that replace a zone from now on. */
+  private static List<Name> copiesAt(Island island) {
+    List<Name> replaced = new ArrayList<>();
+    island.ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head head, Ledger.Owners owners) {}
+
+          @Override
+          public void replaced(Name apex) {
+            replaced.add(apex);
+          }
+        });
+    return replaced;
+  }
+
+  @Test
+  void aTransactionThatNeverAppliesStopsItsZoneAloneUntilARefillIsOrdered() {
+    fill(3, 3);
+    stopAt(mars);
+
+    mars.order(new FeedCommand.Refill(APEX));
+
+    sea.awaitEqual(BAD, earth, mars);
+    sea.run(2000);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void aRetryGoesOnFromTheSameSerialHoweverLongTheZoneStood() {
+    fill(3, 3);
+    List<Name> copies = copiesAt(mars);
+    assertThatThrownBy(() -> hub.order(new FeedCommand.Retry(APEX)))
+        .hasMessageContaining("has not stopped");
+    stopAt(hub);
+    hub.order(new FeedCommand.Retry(APEX));
+    sea.run(100_000);
+    assertThat(hub.alarms()).singleElement().asString().startsWith("zone-stopped");
+    writeLongHistory();
+    sea.run(60_000);
+
+    sea.network.damage = message -> message;
+    hub.order(new FeedCommand.Retry(APEX));
+
+    sea.awaitEqual(BAD, earth, hub, mars);
+    assertThat(copies).isEmpty();
+  }
+
+  @Test
+  void anOriginInFormat2GoesOnWithItsOtherZonesToo() {
+    fill(2, 3);
+    spoilFor("hub");
+    earth.edit(BAD);
+    sea.run(200_000);
+    earth.edit("earth.");
+    earth.add("new.earth.", 3);
+
+    sea.awaitEqual("earth.", earth, mars);
+    sea.awaitEqual("new.earth.", earth, mars);
+    assertThat(hub.shows(BAD, before)).isTrue();
+    assertThat(hub.alarms()).singleElement().asString().startsWith("zone-stopped");
+    assertThat(earth.alarms()).isEmpty();
+    hub.order(new FeedCommand.Refill(APEX));
+    sea.awaitEqual(BAD, earth, hub);
+  }
+
+  @Test
+  void anIslandThatIsStillInFormat2RefillsAsItsOlderMembersDo() {
+    fill(3, 2);
+    spoilFor("hub");
+    earth.edit(BAD);
+
+    sea.awaitEqual(BAD, earth, hub);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theHistoryThatALostHubKeptIsKeptByTheOrigin(boolean removed) {
+    fill(3, 3);
+    List<Name> copies = copiesAt(mars);
+    sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
+    writeLongHistory();
+    sea.awaitEqual(BAD, earth, hub);
+    hub.order(new FeedCommand.Refill(Name.of("earth.")));
+    sea.run(60_000);
+
+    if (removed) {
+      Federation direct = Archipelago.federation("earth-mars");
+      sea.islands.remove("hub");
+      sea.replan(
+          new Federation(
+              sea.federation.parties().stream()
+                  .filter(party -> !party.name().equals("hub"))
+                  .toList(),
+              direct.contacts()));
+    } else {
+      sea.found("hub", "*.earth.");
+    }
+    sea.run(60_000);
+    earth.restart();
+    earth.edit(BAD);
+    sea.run(60_000);
+    sea.network.open = (_, _) -> true;
+
+    sea.awaitEqual(BAD, earth, mars);
+    assertThat(copies).isEmpty();
+    sea.run(60_000);
+    assertThat(earth.feeds.status().subscribers()).allMatch(each -> each.backlogBytes() == 0);
+    assertThat(earth.ledger.oldestSequence(APEX)).isGreaterThan(before.sequence());
+  }
+}
