@@ -130,6 +130,7 @@ class MoveTest {
     move.take(List.of(Step.EARTH_REMOVES));
     assertThat(move.earth.zone(FARM)).as("format 2 has passed it over").isNull();
     move.earth.upgrade();
+    move.sea.run(40_000); // its session had been rejected, and waits to be opened again
     move.finish();
   }
 
