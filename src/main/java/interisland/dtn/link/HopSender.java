@@ -56,6 +56,10 @@ final class HopSender implements OutboundSession.Outcomes {
   private final Redundancy redundancy = new Redundancy();
   private final SpareSchedule schedule = new SpareSchedule();
   private final OutboundSession current;
+
+  /** Carries the packets of a {@link Timing#isDeep deep} backlog, which no repair covers. */
+  private final OutboundSession uncoded;
+
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private @Nullable OutboundSession inherited;
   private int inheritedRepairs;
@@ -68,6 +72,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long resent;
   private boolean silent;
   private boolean behind;
+  private boolean lastWasUncoded;
 
   HopSender(
       String neighbour,
@@ -80,7 +85,9 @@ final class HopSender implements OutboundSession.Outcomes {
     this.backlog = backlog;
     this.progress = progress;
     this.current = new OutboundSession(neighbour, session, this);
-    sessions.put(session, current);
+    this.uncoded = new OutboundSession(neighbour, session + 1, this);
+    sessions.put(current.session, current);
+    sessions.put(uncoded.session, uncoded);
   }
 
   /** Takes on the flights of earlier senders, and finishes the repair of the latest. */
@@ -108,13 +115,20 @@ final class HopSender implements OutboundSession.Outcomes {
     for (OutboundSession session : sessions.values()) {
       unanswered |= session.expire(timing, now, answeredAt, busy);
     }
-    sessions.values().removeIf(old -> old.session != current.session && old.unconfirmed() == 0);
+    sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
       setSilent(true);
     }
     schedule.forgetBefore(unconfirmed());
-    behind = !lanes.isEmpty() && current.isBehindBy(MAX_BEHIND, timing, now);
+    behind =
+        !lanes.isEmpty()
+            && (current.isBehindBy(MAX_BEHIND, timing, now)
+                || uncoded.isBehindBy(MAX_BEHIND, timing, now));
     return unanswered;
+  }
+
+  private boolean isOurs(OutboundSession session) {
+    return session.equals(current) || session.equals(uncoded);
   }
 
   /**
@@ -154,7 +168,12 @@ final class HopSender implements OutboundSession.Outcomes {
     if (redundancy.takeRepair() && covered > 0 && !quiet) {
       return current.encoder.repair();
     }
-    boolean ending = !shortHop && isEnding(window, now);
+    // To the coded packets, a link that carries only uncoded ones is idle.
+    Frame tail = lastWasUncoded && covered > 0 ? tail(false, false, now) : null;
+    if (tail != null) {
+      return tail;
+    }
+    boolean ending = !shortHop && !lastWasUncoded && isEnding(window, now);
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
     Frame source = ending || inheritedFirst ? null : source(timing, now);
     if (source != null) {
@@ -234,6 +253,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   void closeFlight() {
     current.closeFlight();
+    uncoded.closeFlight();
   }
 
   void clockStepped(long forwardMs) {
@@ -294,6 +314,12 @@ final class HopSender implements OutboundSession.Outcomes {
       if (packet != null) {
         taken++;
         schedule.sent(1);
+        lastWasUncoded = timing.isDeep(backlog.count(lane), packet.length, now);
+        if (lastWasUncoded) {
+          Frame source = uncoded.send(lane, index.getAsLong(), packet, now);
+          uncoded.encoder.retireBelow(Ranges.LIMIT);
+          return source;
+        }
         redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
         return current.send(lane, index.getAsLong(), packet, now);
       }

@@ -26,6 +26,12 @@ final class Timing {
   /** Time for more than a hundred reports on a thin return link. */
   private static final int PACKETS_BACK = 48;
 
+  /** A backlog is deep if it lasts for so many waits for a report. */
+  private static final int WAITS_IN_DEEP = 2;
+
+  /** A shorter backlog is not worth a look at the plan. */
+  private static final int FEWEST_IN_DEEP = 64;
+
   private static final long RECHECK_MS = 60_000;
 
   private final Topology topology;
@@ -34,6 +40,9 @@ final class Timing {
   private Optional<Window> window = Optional.empty();
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
+
+  /** The least that a deep backlog has, or -1 if that is not worked out for this window. */
+  private long deepBytes = -1;
 
   Timing(Topology topology, String neighbour, MissionClock clock) {
     this.topology = topology;
@@ -47,6 +56,7 @@ final class Timing {
         || now - checkedAt > RECHECK_MS
         || window.filter(last -> now >= last.endMs()).isPresent()) {
       checkedAt = now;
+      deepBytes = -1;
       Optional<Route> there = topology.between(topology.self(), neighbour, now);
       window = there.flatMap(topology::firstWindow);
       roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
@@ -61,6 +71,40 @@ final class Timing {
 
   boolean isShort() {
     return roundTrip < SHORT_HOP_MS;
+  }
+
+  /**
+   * Whether a long hop will still be sending these packets well after a loss now has been found.
+   * Sending that packet again then delays the end by one packet, and coding would by several.
+   */
+  boolean isDeep(long packets, int bytesEach, long now) {
+    if (packets < FEWEST_IN_DEEP || isShort() || window.isEmpty()) {
+      return false;
+    }
+    if (deepBytes < 0) {
+      String to = window.get().to();
+      deepBytes =
+          answer(now)
+              .map(due -> capacity(to, now, now + WAITS_IN_DEEP * (due.overdue() - now)))
+              .orElse(Long.MAX_VALUE);
+    }
+    return packets * bytesEach > deepBytes;
+  }
+
+  /** The bytes that the plan lets us send to a party in a period. */
+  private long capacity(String to, long from, long until) {
+    long bytes = 0;
+    for (long at = from; ; ) {
+      Window next = topology.routes().plan().currentOrNext(topology.self(), to, at).orElse(null);
+      if (next == null || next.startMs() >= until) {
+        return bytes;
+      }
+      bytes += next.bytesLeft(Math.max(at, next.startMs()));
+      if (next.endMs() >= until) {
+        return bytes - next.bytesLeft(until);
+      }
+      at = next.endMs();
+    }
   }
 
   /** Empty if the plan has no way there and back. */
