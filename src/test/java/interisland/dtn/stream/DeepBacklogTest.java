@@ -31,7 +31,6 @@ class DeepBacklogTest {
 
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == MESSAGES, HOUR)).isTrue();
     double least = MESSAGES * FRAGMENTS * StreamState.PIECE_BYTES / (1 - loss);
-    System.out.println(
     assertThat(space.direction("r", "b").bytes / least).isLessThan(1.2);
   }
 
