@@ -67,6 +67,10 @@ final class HopSender implements OutboundSession.Outcomes {
   private long contactStart = Long.MIN_VALUE;
   private long taken;
   private long spares;
+
+  /** How many packets have left since no reply was waiting. */
+  private long replyRun;
+
   private long answeredAt;
   private long probedAt;
   private long resent;
@@ -294,16 +298,36 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private @Nullable Frame source(Timing timing, long now) {
     while (!lanes.isEmpty() && (!behind || isAwaited())) {
-      int priority = lanes.getFirst().priority();
-      long equals = lanes.stream().takeWhile(lane -> lane.priority() == priority).count();
-      CustodyQueue lane = lanes.get((int) (taken / TURN % equals));
+      int priority = nextPriority();
+      List<CustodyQueue> equals =
+          lanes.stream().filter(lane -> lane.priority() == priority).toList();
+      CustodyQueue lane = equals.get((int) (taken / TURN % equals.size()));
+      boolean repliesWait = lanes.getFirst().priority() == Packet.REPLY_PRIORITY;
       Frame source = take(lane, timing, now);
       if (source != null) {
+        replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
         return source;
       }
       lanes.remove(lane);
     }
+    replyRun = 0;
     return null;
+  }
+
+  /**
+   * The changes of a partial replica are replies too, and may never end. So after a turn of their
+   * own, replies leave every second packet to the bulk that waits behind them.
+   */
+  private int nextPriority() {
+    int first = lanes.getFirst().priority();
+    boolean yields = first == Packet.REPLY_PRIORITY && replyRun >= TURN && replyRun % 2 == 0;
+    return yields && !behind
+        ? lanes.stream()
+            .mapToInt(CustodyQueue::priority)
+            .filter(each -> each > first)
+            .findFirst()
+            .orElse(first)
+        : first;
   }
 
   /** Null if the lane is empty. */

@@ -21,6 +21,8 @@ public record Packet(
   /** Up to this priority, packets are mostly acknowledgements, for which nobody waits. */
   static final int ROUTINE_PRIORITY = 1;
 
+  static final int REPLY_PRIORITY = 4;
+
   /** From this priority on, packets come in bulk and give way. */
   public static final int BULK_PRIORITY = 5;
 

@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.base.codec.ByteReader;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dtn.stream.Transport;
@@ -38,6 +39,10 @@ final class Answering {
   }
 
   void read(String from, byte[] bytes) {
+    if (replica.format() > 2 && new ByteReader(bytes).u8() == Receipt.TAG) {
+      subscriptions.subscriber(from).written.received(Receipt.read(bytes));
+      return;
+    }
     NameRequest.StreamMessage message = NameRequest.readMessage(bytes);
     NameSubscriber subscriber = subscriptions.subscriber(from);
     message.requests().forEach(subscriber.asked::add);

@@ -2,48 +2,39 @@ package interisland.replication.partial;
 
 import interisland.cluster.state.Replica;
 import interisland.dtn.stream.Transport;
+import java.util.OptionalLong;
 
 /**
- * How much of the link one subscriber's changes may take. Replies go before deltas, so changes that
- * never end would starve every whole zone. From a sweep until a while after it they keep the queue
- * short, and leave waiting deltas half of the link. It belongs to a leader's state loop.
+ * When one subscriber's changes may be written. At the origin, a name's later change replaces its
+ * earlier one, but anywhere further on both would wait, ahead of every other zone's. So changes
+ * stay here while anything is queued on their way: at our link, at a relay, or at the subscriber.
+ * It is for a leader's state loop.
  */
-final class LinkShare {
-  private static final long AFTER_SWEEP_NANOS = 30_000_000_000L;
-
-  /** The link's room is about four seconds, so a quarter of it in this time is half of the link. */
-  private static final long TURN_NANOS = 2_000_000_000L;
-
+record LinkShare(Replica replica, Transport post) {
+  /** The link's room is about four seconds. Changes leave half of it to deltas. */
   private static final int PARTS = 4;
 
-  private final Replica replica;
-  private final Transport post;
-  private long sweptAt;
-  private long tookAt;
+  private static final long RECEIPT_MARGIN_MS = 2000;
+  private static final long RECEIPT_MARGIN_REAL_MS = 1000;
 
-  LinkShare(Replica replica, Transport post) {
-    this.replica = replica;
-    this.post = post;
-    sweptAt = replica.loop().nanos() - AFTER_SWEEP_NANOS;
-    tookAt = sweptAt;
+  /** The bytes that a reply of changes may have now. */
+  int room(NameSubscriber subscriber) {
+    String island = subscriber.island;
+    long part = post.room(island, Transport.Channel.CONTROL) / PARTS;
+    boolean clear =
+        post.room(island, Transport.Channel.REPLY) > part * (PARTS - 1)
+            && !post.isBackedUp(island, Transport.Channel.REPLY)
+            && !(subscriber.hasBacklog() && isReceiptOverdue(subscriber));
+    return clear ? Math.clamp(part, 1, ReplyWriter.MAX_BYTES) : 0;
   }
 
-  /** The bytes that a reply of changes may have now, which the caller is taken to use. */
-  int take(NameSubscriber subscriber) {
-    long now = replica.loop().nanos();
-    sweptAt = subscriber.sweep() == null ? sweptAt : now;
-    long room = post.room(subscriber.island, Transport.Channel.REPLY);
-    if (room > 0 && post.isBackedUp(subscriber.island, Transport.Channel.REPLY)) {
-      // Here a name's later change replaces its earlier one. At a relay both would wait.
-      return 0;
-    }
-    if (now - sweptAt < AFTER_SWEEP_NANOS) {
-      long part = post.room(subscriber.island, Transport.Channel.CONTROL) / PARTS;
-      boolean deltasWait = post.room(subscriber.island, Transport.Channel.DELTA) < room;
-      boolean due = room > part * (PARTS - 1) && (!deltasWait || now - tookAt >= TURN_NANOS);
-      room = due ? Math.max(1, part) : 0;
-    }
-    tookAt = room > 0 ? now : tookAt;
-    return Math.clamp(room, 0, ReplyWriter.MAX_BYTES);
+  private boolean isReceiptOverdue(NameSubscriber subscriber) {
+    RequestCounts written = subscriber.written;
+    OptionalLong due =
+        written.awaited == 0
+            ? OptionalLong.empty()
+            : post.roundTrip(subscriber.island, written.awaitedSince);
+    long margin = Math.max(RECEIPT_MARGIN_MS, replica.clock().during(RECEIPT_MARGIN_REAL_MS));
+    return due.isPresent() && replica.clock().now() > due.getAsLong() + margin;
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.base.store.StoredQueue;
 import interisland.dns.Name;
 import java.util.Collections;
 import java.util.Map;
@@ -19,13 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class NameSubscriber {
   final String island;
   final TurnQueue asked;
-  final StoredQueue marked;
+  final Marks marks;
 
   /** Requests for a zone that was being swept. */
   final TurnQueue heldUp;
-
-  /** Marks of a zone that was being swept, or has many. They go last, and never during a sweep. */
-  final StoredQueue heldUpMarks;
 
   final RequestCounts written;
 
@@ -45,12 +41,12 @@ final class NameSubscriber {
     this.island = island;
     asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN, PartialTable.ASKED);
     heldUp = new TurnQueue(store, island, PartialTable.HELD_UP, null);
-    heldUpMarks = new StoredQueue(store, PartialTable.HELD_UP_MARKS.key(island).toBytes());
+
     written = new RequestCounts(store, PartialTable.WRITTEN.key(island).toBytes());
     byte[] swept = store.get(PartialTable.SWEEPS.key(island).toBytes());
     sweep = swept == null ? null : Sweep.read(swept);
     leavingFrom = store.get(PartialTable.LEAVING.key(island).toBytes());
-    marked = new StoredQueue(store, PartialTable.MARKED.key(island).toBytes());
+    marks = new Marks(store, island);
     byte[] prefix = PartialTable.SERVED.key(island).toBytes();
     Page.walk(
         store,
@@ -108,7 +104,16 @@ final class NameSubscriber {
   }
 
   boolean hasMarks() {
-    return !marked.isEmpty() || (sweep == null && !heldUpMarks.isEmpty());
+    return marks.hasNext(swept());
+  }
+
+  /** Whether it has more changes to come than a message or two will carry. */
+  boolean hasBacklog() {
+    return sweep != null || marks.hasBacklog();
+  }
+
+  private @Nullable Name swept() {
+    return sweep == null ? null : sweep.apex;
   }
 
   /** The queue whose request is the next that can be served. */
@@ -116,9 +121,8 @@ final class NameSubscriber {
     return sweep == null && heldUp.nextLevel() <= asked.nextLevel() ? heldUp : asked;
   }
 
-  byte @Nullable [] takeMark() {
-    StoredQueue queue = marked.isEmpty() && sweep == null ? heldUpMarks : marked;
-    return queue.isEmpty() ? null : queue.take();
+  byte @Nullable [] takeMark(boolean zonesTurn) {
+    return marks.take(swept(), zonesTurn);
   }
 
   Map<Name, Served> zones() {
@@ -168,10 +172,9 @@ final class NameSubscriber {
     setSweep(null);
     written.clear();
     heldUp.clear();
-    heldUpMarks.clear();
     unchecked.clear();
     asked.clear();
-    marked.clear();
+    marks.clear();
     due.clear();
     zones.clear();
     store.deletePrefix(PartialTable.SERVED.key(island).toBytes());

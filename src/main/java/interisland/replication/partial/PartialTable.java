@@ -71,7 +71,9 @@ enum PartialTable {
   /** Asking: a queue, for each origin, of {@link LateReply late replies} that await their turn. */
   LATE,
   /** Asking: origin, to when it first replied after the upgrade, or 0, until losses are sought. */
-  UPGRADED;
+  UPGRADED,
+  /** Origin: a queue of marked subscriptions for each island and zone; see {@link Marks}. */
+  ZONE_MARKS;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -393,6 +393,8 @@ public final class Partials implements StateModule<PartialCommand> {
   public void upgrade(int format) {
     if (format == 2) {
       asking.upgrade();
+    } else if (format == 3) {
+      subscriptions.markAll();
     }
   }
 

@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message on the REPLY channel.
@@ -16,6 +17,7 @@ import java.util.List;
  * @param homeless requested names that the origin cannot serve
  * @param number counts the replies to this island; 0 in format 1
  * @param late how many {@link LateReply late replies} the digests in its seals include
+ * @param extras null before format 3
  */
 record Reply(
     long epoch,
@@ -24,18 +26,20 @@ record Reply(
     List<ReplySection> sections,
     List<Name> homeless,
     long number,
-    long late) {
-  private static final int NUMBERED_FORMAT = 2;
+    long late,
+    @Nullable Extras extras) {
+  /** What format 3 adds. */
+  record Extras(boolean wantsReceipt) {}
 
   /** A reply that gets its numbers when it is sent. */
   Reply(long epoch, long time, boolean current, List<ReplySection> sections, List<Name> homeless) {
-    this(epoch, time, current, sections, homeless, 0, 0);
+    this(epoch, time, current, sections, homeless, 0, 0, null);
   }
 
   static Reply read(byte[] message) {
     ByteReader in = new ByteReader(message);
     int format = in.u8();
-    if (format != 1 && format != NUMBERED_FORMAT) {
+    if (format < 1 || format > 3) {
       throw new MalformedException("a reply is in an unknown format");
     }
     return new Reply(
@@ -45,7 +49,8 @@ record Reply(
         ReplySection.readList(in, () -> ReplySection.read(in)),
         ReplySection.readList(in, () -> Name.fromWire(in.sized())),
         format == 1 ? 0 : in.varint(),
-        format == 1 ? 0 : in.varint());
+        format == 1 ? 0 : in.varint(),
+        format < 3 ? null : new Extras(in.u8() != 0));
   }
 
   boolean suitsFormat1() {
@@ -61,18 +66,22 @@ record Reply(
   }
 
   /** Sends it, in halves if it is too long for one message. No one item is. */
-  void send(Transport post, NameSubscriber to) {
+  void send(Transport post, NameSubscriber to, boolean heartbeat) {
     RequestCounts written = to.written;
-    boolean numbered = post.format(to.island) > 1;
+    int format = post.format(to.island);
+    // A heartbeat asks again, in case the awaited reply was discarded.
+    boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
+    Extras more = format > 2 ? new Extras(wantsReceipt) : null;
+    long next = format > 1 ? written.replies + 1 : 0;
     byte[] message =
-        (numbered
-                ? new Reply(
-                    epoch, time, current, sections, homeless, written.replies + 1, written.late)
-                : this)
-            .toBytes();
+        new Reply(epoch, time, current, sections, homeless, next, written.late, more).toBytes();
     if (message.length <= Transport.MAX_MESSAGE_BYTES) {
       post.send(to.island, Transport.Channel.REPLY, message);
-      if (numbered) {
+      if (format > 2 && wantsReceipt && written.awaited == 0) {
+        written.awaited = next;
+        written.awaitedSince = time;
+      }
+      if (format > 1) {
         written.replies++;
         written.save();
       }
@@ -90,14 +99,15 @@ record Reply(
                   whole.apex(), false, items.subList(half, items.size()), whole.end()));
     }
     int half = parts.size() / 2;
-    new Reply(epoch, time, false, parts.subList(0, half), List.of()).send(post, to);
-    new Reply(epoch, time, current, parts.subList(half, parts.size()), homeless).send(post, to);
+    new Reply(epoch, time, false, parts.subList(0, half), List.of()).send(post, to, false);
+    new Reply(epoch, time, current, parts.subList(half, parts.size()), homeless)
+        .send(post, to, heartbeat);
   }
 
   byte[] toBytes() {
     ByteWriter out =
         new ByteWriter()
-            .u8(number == 0 ? 1 : NUMBERED_FORMAT)
+            .u8(number == 0 ? 1 : extras == null ? 2 : 3)
             .varint(epoch)
             .varint(time)
             .u8(current ? 1 : 0);
@@ -105,6 +115,12 @@ record Reply(
     sections.forEach(section -> section.write(out));
     out.varint(homeless.size());
     homeless.forEach(name -> out.sized(name.wire()));
-    return (number == 0 ? out : out.varint(number).varint(late)).toBytes();
+    if (number != 0) {
+      out.varint(number).varint(late);
+    }
+    if (extras != null) {
+      out.u8(extras.wantsReceipt ? 1 : 0);
+    }
+    return out.toBytes();
   }
 }

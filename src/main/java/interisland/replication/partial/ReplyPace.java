@@ -57,7 +57,7 @@ final class ReplyPace {
     }
     long room = post.room(subscriber.island, Transport.Channel.REPLY);
     if (room > 0 && subscriber.hasMarks()) {
-      int shared = share.take(subscriber);
+      int shared = share.room(subscriber);
       room = shared > 0 ? shared : asked || (rested && heartbeat) ? Math.min(room, SMALL_BYTES) : 0;
     }
     if (room <= 0) {

@@ -47,6 +47,7 @@ final class ReplyReader {
   private record Early(Name apex, long epoch, long sequence, Name name, long arrivedAt) {}
 
   private final Replica replica;
+  private final Transport post;
   private final ZoneLists lists;
   private final Holdings holdings;
   private final Floors floors;
@@ -63,6 +64,7 @@ final class ReplyReader {
       Holdings holdings,
       Partials.Listener listener) {
     this.replica = replica;
+    this.post = post;
     this.lists = lists;
     this.holdings = holdings;
     floors = new Floors(replica.store());
@@ -79,6 +81,9 @@ final class ReplyReader {
 
   void read(Origin origin, byte[] message) {
     Reply reply = Reply.read(message);
+    if (replica.format() < 3 && reply.extras() != null) {
+      throw new MalformedException("a reply is in an unknown format");
+    }
     if (replica.format() == 1 && !reply.suitsFormat1()) {
       throw new MalformedException("a reply has a record that older members cannot read");
     }
@@ -199,6 +204,9 @@ final class ReplyReader {
     if (reply.number() != 0) {
       origin.applied.replies = reply.number();
       origin.applied.save();
+    }
+    if (reply.extras() != null && reply.extras().wantsReceipt()) {
+      post.send(origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
     }
   }
 

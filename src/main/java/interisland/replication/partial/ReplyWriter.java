@@ -86,15 +86,15 @@ final class ReplyWriter {
   /** Sends a reply of about this size at most, unless it would say nothing. */
   void write(int maxBytes, boolean heartbeat) {
     // Changes leave a quarter of the message to requests, so a busy zone holds up no other.
-    while (work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4) {
-      byte[] entry = subscriber.takeMark();
+    for (int taken = 0; work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4; taken++) {
+      byte[] entry = subscriber.takeMark((subscriber.written.replies + taken) % 2 == 0);
       if (entry == null) {
         break;
       }
       work++;
       Name apex = Name.fromWire(entry);
       if (subscriber.isSweeping(apex)) {
-        subscriber.heldUpMarks.add(entry);
+        subscriber.marks.addApart(entry, replica.format());
       } else {
         revisit(subscription(apex, Name.fromWire(entry, apex.length())));
       }
@@ -129,9 +129,11 @@ final class ReplyWriter {
     boolean current = isCurrent();
     RequestCounts written = subscriber.written;
     written.late += late.isEmpty() ? 0 : 1;
-    if (!sections.isEmpty() || !homeless.isEmpty() || (heartbeat && current)) {
+    if (!sections.isEmpty()
+        || !homeless.isEmpty()
+        || (heartbeat && (current || written.awaited != 0))) {
       new Reply(replica.epoch(), replica.time(), current, sections, homeless)
-          .send(post, subscriber);
+          .send(post, subscriber, heartbeat);
     }
     if (!late.isEmpty()) {
       List<ReplySection> parts = new ArrayList<>();
@@ -238,7 +240,7 @@ final class ReplyWriter {
     for (Zone zone : homes) {
       if (zone.apex().equals(subscription.apex())) {
         subscriber.change(zone.apex(), served -> served.marked--);
-        State unmarked = new State(state.sent(), state.owed(), false, state.servers());
+        State unmarked = new State(state.sent(), state.owed(), false, state.others());
         tell(subscription, zone, unmarked, Cause.CHANGE, null, 0);
         if (homes.size() > 1) {
           // The name may just have become the apex of a new zone.
@@ -265,7 +267,7 @@ final class ReplyWriter {
     boolean owed = asked || (before != null && before.owed());
     boolean marked = before != null && before.marked();
     byte[] sent = before == null ? NOTHING : before.sent();
-    Verdict verdict = zone.verdict(name);
+    Verdict verdict = subscriptions.verdictToTell(zone, name);
     if (verdict == null) {
       State awaiting = new State(NOTHING, owed, marked, List.of());
       replace(subscription, before, awaiting);
@@ -283,7 +285,9 @@ final class ReplyWriter {
     byte[] hash = ReplySection.hash(encoded);
     boolean told =
         counted ? canTell(verdict, encoded, format) : encoded.length <= MAX_VERDICT_BYTES;
-    State after = new State(hash, false, marked, told ? servers(subscription, verdict) : List.of());
+    List<Name> others =
+        told ? Watches.dependencies(zone, name, verdict, replica.format()) : List.of();
+    State after = new State(hash, false, marked, others);
     replace(subscription, before, after);
     if (!told) {
       end(subscription, after);
@@ -386,7 +390,7 @@ final class ReplyWriter {
   /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */
   private @Nullable Zone resolving(Zone zone, Name name) {
     Zone root = format > 1 && !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
-    Verdict verdict = root == null ? null : zone.verdict(name);
+    Verdict verdict = root == null ? null : subscriptions.verdictToTell(zone, name);
     return verdict != null
             && verdict.kind() == Verdict.Kind.DELEGATED
             && !LocalZones.covers(Name.ROOT, name)
@@ -404,17 +408,6 @@ final class ReplyWriter {
 
   private @Nullable Zone own(@Nullable Zone zone) {
     return zone != null && subscriptions.isOffered(zone) ? zone : null;
-  }
-
-  private static List<Name> servers(Subscription subscription, Verdict verdict) {
-    if (verdict.kind() != Verdict.Kind.DELEGATED) {
-      return List.of();
-    }
-    return verdict.records().stream()
-        .filter(record -> record.type() == Type.NS)
-        .map(record -> Name.fromWire(record.data()))
-        .filter(name -> name.isWithin(subscription.apex()) && !name.equals(subscription.name()))
-        .toList();
   }
 
   private static @Nullable Name target(Name name, Verdict verdict) {

@@ -17,6 +17,11 @@ final class RequestCounts {
   /** At the origin: see {@link LateReply#heard}. */
   long heard;
 
+  /** At the origin: the reply whose {@link Receipt} is awaited, or 0, and when it was written. */
+  long awaited;
+
+  long awaitedSince;
+
   RequestCounts(Store store, byte[] key) {
     this.store = store;
     this.key = key;
@@ -26,17 +31,33 @@ final class RequestCounts {
       replies = in.varint();
       late = in.varint();
       heard = in.varint();
+      if (in.remaining() > 0) {
+        awaited = in.varint();
+        awaitedSince = in.varint();
+      }
+    }
+  }
+
+  void received(Receipt receipt) {
+    if (receipt.number() >= awaited) {
+      awaited = 0;
+      save();
     }
   }
 
   void save() {
-    store.put(key, new ByteWriter().varint(replies).varint(late).varint(heard).toBytes());
+    ByteWriter out = new ByteWriter().varint(replies).varint(late).varint(heard);
+    if (awaited != 0) {
+      out.varint(awaited).varint(awaitedSince);
+    }
+    store.put(key, out.toBytes());
   }
 
   void clear() {
     replies = 0;
     late = 0;
     heard = 0;
+    awaited = 0;
     store.delete(key);
   }
 }

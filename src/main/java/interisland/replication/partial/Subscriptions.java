@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.base.store.StoredQueue;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -13,6 +12,7 @@ import interisland.replication.partial.Watches.Range;
 import interisland.replication.partial.Watches.State;
 import interisland.replication.partial.Watches.Subscription;
 import interisland.zone.Head;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import java.util.Arrays;
@@ -36,11 +36,10 @@ final class Subscriptions implements Ledger.Listener {
   /** How many watches one commit or one command marks; the rest wait as ranges. */
   private static final int MARKS_AT_ONCE = 500;
 
+  private static final int ZONES_AT_ONCE = 100;
+
   /** After a commit of more names, every subscription to the zone is looked at, in slices. */
   private static final int MANY_OWNERS = 10_000;
-
-  /** A zone's marks past this many wait behind other zones', so that a busy one ages no other. */
-  private static final int FEW_MARKS = 300;
 
   private static final byte[] UNMARKED = PartialTable.UNMARKED.key().toBytes();
 
@@ -184,6 +183,22 @@ final class Subscriptions implements Ledger.Listener {
     }
   }
 
+  /** On entering format 3: a look at each subscription lets it watch its wildcard. */
+  void markAll() {
+    marksLeft = 0;
+    watched.forEach(
+        (apex, entry) -> {
+          if (entry.zone != null && entry.zone.whole()) {
+            mark(Watches.within(apex, apex));
+          }
+        });
+  }
+
+  /** What other islands may be told of a name in an own zone. */
+  @Nullable Verdict verdictToTell(Zone zone, Name name) {
+    return zone.verdict(name);
+  }
+
   /** Whether it is our own zone, and other islands may know of it. */
   boolean isOffered(Zone zone) {
     return zone.info().origin().equals(replica.island()) && !lists.isHidden(zone.apex());
@@ -204,7 +219,7 @@ final class Subscriptions implements Ledger.Listener {
   }
 
   /** The watches whose verdicts may differ because this owner's records do. */
-  private static Range reach(Zone before, Zone after, Name owner) {
+  private Range reach(Zone before, Zone after, Name owner) {
     Name apex = after.apex();
     Name top = owner;
     boolean subtree = coversSubtree(before, owner) || coversSubtree(after, owner);
@@ -215,7 +230,8 @@ final class Subscriptions implements Ledger.Listener {
       top = name;
       subtree = true;
     }
-    if (top.isWildcard() && !top.equals(apex)) {
+    // Before format 3, the names that a wildcard answers for do not watch it.
+    if (replica.format() < 3 && top.isWildcard() && !top.equals(apex)) {
       return Watches.within(apex, top.parent());
     }
     return subtree ? Watches.within(apex, top) : Watches.at(apex, top);
@@ -255,21 +271,33 @@ final class Subscriptions implements Ledger.Listener {
     State state = requireNonNull(watches.get(subscription));
     if (!state.marked()) {
       watches.replace(
-          subscription, state, new State(state.sent(), state.owed(), true, state.servers()));
-      ByteWriter entry = new ByteWriter().raw(subscription.apex().wire());
-      boolean many =
-          replica.format() > 1 && subscriber.served(subscription.apex()).marked >= FEW_MARKS;
-      StoredQueue queue = many ? subscriber.heldUpMarks : subscriber.marked;
-      queue.add(entry.raw(subscription.name().wire()).toBytes());
+          subscription, state, new State(state.sent(), state.owed(), true, state.others()));
+      Name apex = subscription.apex();
+      byte[] entry = new ByteWriter().raw(apex.wire()).raw(subscription.name().wire()).toBytes();
+      if (replica.format() > 1 && subscriber.served(apex).marked >= Marks.FEW) {
+        subscriber.marks.addApart(entry, replica.format());
+      } else {
+        subscriber.marks.add(entry);
+      }
       subscriber.change(subscription.apex(), served -> served.marked++);
     }
   }
 
   /** Marks some more of the ranges that were too long for their commits. */
   void markMore() {
-    marksLeft = MARKS_AT_ONCE;
+    if (replica.format() < 3) {
+      markMore(UNMARKED, MARKS_AT_ONCE);
+      return;
+    }
+    // Each zone has its share, since a busy one's ranges never end.
+    List<Name> zones = unmarkedZones.stream().limit(ZONES_AT_ONCE).toList();
+    zones.forEach(apex -> markMore(unmarked(apex).toBytes(), MARKS_AT_ONCE / zones.size()));
+  }
+
+  private void markMore(byte[] prefix, int count) {
+    marksLeft = count;
     Set<Name> looked = new TreeSet<>();
-    for (Page.Row row : Page.read(store, UNMARKED, Store.after(UNMARKED), MARKS_AT_ONCE).rows()) {
+    for (Page.Row row : Page.read(store, prefix, Store.after(prefix), count).rows()) {
       if (marksLeft == 0) {
         break;
       }

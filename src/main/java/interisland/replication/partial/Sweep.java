@@ -88,7 +88,8 @@ final class Sweep {
   }
 
   /** The leader's next command. It changes nothing. */
-  PartialCommand next(Replica replica, Watches watches, String island, int maxBytes, int format) {
+  PartialCommand next(
+      Replica replica, Subscriptions subscriptions, String island, int maxBytes, int format) {
     if (version == null) {
       return new PartialCommand.BeginSweep(island, apex);
     }
@@ -105,12 +106,14 @@ final class Sweep {
       Subscription subscription = Watches.subscription(row);
       if (row.value().length > 0 && subscription.island().equals(island)) {
         Name name = subscription.name();
-        Verdict verdict = version.verdict(name);
+        Verdict verdict = subscriptions.verdictToTell(version, name);
         byte[] encoded = ReplySection.encode(apex, name, verdict);
         work += ReplyWriter.work(verdict, encoded);
         boolean told = verdict != null && ReplyWriter.canTell(verdict, encoded, format);
         byte[] hash = told ? ReplySection.hash(encoded) : State.NOTHING;
-        if (afresh || !Arrays.equals(hash, requireNonNull(watches.get(subscription)).sent())) {
+        if (afresh
+            || !Arrays.equals(
+                hash, requireNonNull(subscriptions.watches.get(subscription)).sent())) {
           items.add(new Item(name, told ? verdict : null, false));
           bytes += told ? encoded.length : name.length();
         }
@@ -154,7 +157,7 @@ final class Sweep {
               : ReplySection.hash(ReplySection.encode(apex, item.name(), item.verdict()));
       served.told(afresh ? State.NOTHING : state.sent(), hash);
       if (!Arrays.equals(hash, state.sent())) {
-        State after = new State(hash, state.owed(), state.marked(), state.servers());
+        State after = new State(hash, state.owed(), state.marked(), state.others());
         subscriptions.watches.replace(subscription, state, after);
         subscriptions.mark(subscription);
       }
@@ -165,7 +168,7 @@ final class Sweep {
       ReplySection told = new ReplySection(apex, served.fresh, section.items(), seal);
       served.fresh = false;
       new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of())
-          .send(post, subscriber);
+          .send(post, subscriber, false);
     }
     subscriber.change(apex, _ -> {});
     byte[] next = step.next();

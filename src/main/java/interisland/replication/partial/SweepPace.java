@@ -52,10 +52,8 @@ final class SweepPace {
     }
     if (sweep != null) {
       lookedAt = now;
-      int maxBytes = share.take(subscriber);
-      return maxBytes == 0
-          ? null
-          : sweep.next(replica, subscriptions.watches, island, maxBytes, format);
+      int maxBytes = share.room(subscriber);
+      return maxBytes == 0 ? null : sweep.next(replica, subscriptions, island, maxBytes, format);
     }
     // Replies may have taken all of their own room, but a link that is closed starves nothing.
     if (post.room(island, Transport.Channel.CONTROL) <= 0) {

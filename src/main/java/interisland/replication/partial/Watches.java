@@ -6,14 +6,18 @@ import interisland.base.store.Page;
 import interisland.base.store.Page.Row;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * An origin's subscriptions, indexed by the names that they depend on. A row's key is the apex, the
  * watched name's tree key, a zero, the island and the subscribed name, so one range covers a
  * subtree for every island. A subscription watches its own name, in a row that holds its state, and
- * the name servers of its delegation, in empty rows. The state loop owns it.
+ * its {@link #dependencies}, in empty rows. The state loop owns it.
  */
 final class Watches {
   /** A name that an island holds, or awaits, in one zone. */
@@ -25,9 +29,9 @@ final class Watches {
    * @param sent a hash of the verdict that was last sent; empty if the island holds none
    * @param owed a request awaits a verdict that is not yet known
    * @param marked it is in its island's queue, as its verdict may have changed
-   * @param servers the other names that it watches
+   * @param others the other names that it watches
    */
-  record State(byte[] sent, boolean owed, boolean marked, List<Name> servers) {
+  record State(byte[] sent, boolean owed, boolean marked, List<Name> others) {
     static final byte[] NOTHING = new byte[0];
   }
 
@@ -49,6 +53,34 @@ final class Watches {
 
   static Range within(Name apex, Name name) {
     return under(prefix(apex, name).toBytes());
+  }
+
+  /**
+   * The other names whose records decide a verdict, but for those above the name: the servers of
+   * its delegation, or the wildcard that answers for it or would if it existed.
+   */
+  static List<Name> dependencies(Zone zone, Name name, Verdict verdict, int format) {
+    Stream<Name> names =
+        switch (verdict.kind()) {
+          case DELEGATED ->
+              verdict.records().stream()
+                  .filter(record -> record.type() == Type.NS)
+                  .map(record -> Name.fromWire(record.data()));
+          case EXISTS, ABSENT ->
+              format > 2 && zone.whole() && !zone.exists(name)
+                  ? Stream.of(wildcardFor(zone, name))
+                  : Stream.empty();
+          case REDIRECTED -> Stream.empty();
+        };
+    return names.filter(other -> other.isWithin(zone.apex()) && !other.equals(name)).toList();
+  }
+
+  private static Name wildcardFor(Zone zone, Name absent) {
+    Name encloser = absent.parent();
+    while (!zone.exists(encloser)) {
+      encloser = encloser.parent();
+    }
+    return Name.fromWire(new ByteWriter().u8(1).u8('*').raw(encloser.wire()).toBytes());
   }
 
   static Subscription subscription(Row row) {
@@ -77,11 +109,11 @@ final class Watches {
 
   /** Moves a subscription from one state to another, where null is none. */
   void replace(Subscription subscription, @Nullable State before, @Nullable State after) {
-    List<Name> was = before == null ? List.of() : before.servers;
-    List<Name> now = after == null ? List.of() : after.servers;
+    List<Name> was = before == null ? List.of() : before.others;
+    List<Name> now = after == null ? List.of() : after.others;
     if (!was.equals(now)) {
-      was.forEach(server -> store.delete(key(subscription, server)));
-      now.forEach(server -> store.put(key(subscription, server), new byte[0]));
+      was.forEach(other -> store.delete(key(subscription, other)));
+      now.forEach(other -> store.put(key(subscription, other), new byte[0]));
     }
     byte[] key = key(subscription, subscription.name);
     if (after == null) {
@@ -90,7 +122,7 @@ final class Watches {
     }
     ByteWriter out = new ByteWriter().sized(after.sent);
     out.u8(after.owed ? 1 : 0).u8(after.marked ? 1 : 0).varint(now.size());
-    now.forEach(server -> out.sized(server.wire()));
+    now.forEach(other -> out.sized(other.wire()));
     store.put(key, out.toBytes());
   }
 

@@ -107,6 +107,25 @@ class CatchUpTest {
   }
 
   @Test
+  void aDeltaPassesABacklogOfRepliesAtARelay() {
+    Space space =
+        new Space(9, 1)
+            .link("earth", "orbiter", Conjunction.DAILY, 2_000_000, 500, Noise.NONE)
+            .link("orbiter", "mars", Conjunction.DAILY, 256_000, 500, Noise.NONE)
+            .islands("earth", "mars")
+            .relays("orbiter")
+            .publish();
+    Island earth = new Island(space, "earth", 1, 1);
+    Island mars = new Island(space, "mars", 1, 1);
+    Orbiter orbiter = new Orbiter(space, "orbiter");
+    earth.write("mars", Channel.REPLY, 20, 100_000);
+    space.run(OPENS + 15 * SECOND);
+    earth.write("mars", Channel.DELTA, 1, 20_000);
+    assertThat(space.runUntil(() -> mars.read("earth", Channel.DELTA) == 1, 4 * SECOND)).isTrue();
+    assertThat(orbiter.relay.packets()).as("replies that still wait").isGreaterThan(500);
+  }
+
+  @Test
   void aReplyOvertakesTheBacklog() {
     Conjunction run = new Conjunction(5, Noise.NONE, Noise.NONE, 1);
     run.space.run(OPENS + 10 * SECOND);

@@ -31,9 +31,6 @@ public final class MemoryTransport implements Transport {
     /** What the BULK channel takes longer. */
     public long bulkDelayMs;
 
-    /** Whether deltas fill their own room. */
-    public boolean deltasWait;
-
     /** Which messages never arrive. */
     public Predicate<StreamMessage> lost = _ -> false;
 
@@ -43,7 +40,7 @@ public final class MemoryTransport implements Transport {
     /** What becomes of each message that is sent. */
     public UnaryOperator<StreamMessage> damage = message -> message;
 
-    /** What islands have said that they read, where it is not 2. */
+    /** What islands have said that they read, where it is not the latest format. */
     public final Map<String, Integer> formats = new HashMap<>();
 
     /** Messages that are sent from now on lie at a relay until this time. */
@@ -116,7 +113,8 @@ public final class MemoryTransport implements Transport {
 
   @Override
   public int format(String island) {
-    return Math.min(replica.state.format(), network.formats.getOrDefault(island, 2));
+    return Math.min(
+        replica.state.format(), network.formats.getOrDefault(island, Integer.MAX_VALUE));
   }
 
   @Override
@@ -147,7 +145,6 @@ public final class MemoryTransport implements Transport {
   @Override
   public long room(String to, Channel channel) {
     if (!network.open.test(replica.state.island(), to)
-        || (network.deltasWait && channel == Channel.DELTA)
         || busyUntilNanos > replica.state.loop().nanos() + 500_000_000) {
       return 0;
     }

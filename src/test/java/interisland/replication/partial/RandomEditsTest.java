@@ -56,9 +56,14 @@ class RandomEditsTest {
     }
 
     void run() throws IOException {
+      int upgradeAt = seed % 3 == 0 ? 200 : -1;
+      earth.replica.useFormat(upgradeAt < 0 ? 3 : 2);
       earth.create(APEX);
       versions.put(1, earth.zone(APEX));
       for (int step = 0; step < 400; step++) {
+        if (step == upgradeAt) {
+          earth.replica.upgrade();
+        }
         Island asker = askers.get(random.nextInt(2));
         int choice = random.nextInt(100);
         if (choice < 40) {
@@ -86,6 +91,7 @@ class RandomEditsTest {
       assertThat(world.network.sent)
           .as("no replica needed repair, seed %d", seed)
           .filteredOn(message -> message.channel() == Transport.Channel.REQUEST)
+          .filteredOn(message -> (message.bytes()[0] & 0x80) == 0)
           .flatMap(message -> NameRequest.readMessage(message.bytes()).requests())
           .noneMatch(request -> request.kind() == NameRequest.Kind.RESEND);
       for (Island asker : askers) {

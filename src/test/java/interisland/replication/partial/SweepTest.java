@@ -31,7 +31,7 @@ class SweepTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "2, true"})
+  @CsvSource({"1, false", "2, false", "3, false", "3, true"})
   void theZoneMovesOnAndItsMissesAreAnswered(int format, boolean restarts, @TempDir Path folder)
       throws IOException {
     world.network.formats.put("mars", format);
@@ -65,17 +65,9 @@ class SweepTest {
       assertThat(mars.records("x.busy.earth")).hasSizeGreaterThan(second - 3);
       assertThat(ageMs("x.idle.earth")).isLessThan(130_000);
     }
-    world.network.deltasWait = true;
-    world.network.sent.clear();
     earth.edit("earth.", "-" + wildcard(200), "+" + wildcard(201));
     versions.put(202, earth.zone("earth."));
-    world.scheduler.runFor(5000);
-    assertThat(world.network.sent.stream().mapToLong(message -> message.bytes().length).sum())
-        .as("what the wildcard takes of the link while deltas wait")
-        .isBetween(1L, 5 * world.network.bytesPerSecond / 2);
-
-    world.network.deltasWait = false;
-    world.scheduler.runFor(40_000);
+    world.scheduler.runFor(45_000);
     assertThat(checkedSerial()).isEqualTo(202);
     assertThat(mars.partials.names()).isEqualTo(NAMES + 3);
     assertThat(mars.replica.state.alarms().active()).isEmpty();

@@ -1,0 +1,112 @@
+package interisland.replication.partial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.ticket.Island;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** What a wildcard over many held names costs its origin, its subscriber and other zones. */
+class BusyZoneTest {
+  private final Island.World world = new Island.World();
+  private final Island earth = new Island(world, "earth");
+  private final Island mars = new Island(world, "mars");
+
+  private static String wildcard(String apex, int version) {
+    return "*." + apex + " 60 IN A 10.0.0." + version;
+  }
+
+  private void edit(String apex, int version) {
+    earth.edit(apex, "-" + wildcard(apex, version), "+" + wildcard(apex, version + 1));
+  }
+
+  private void hold(String prefix, int count, String apex) {
+    mars.replica.entry(
+        () ->
+            IntStream.range(0, count)
+                .forEach(i -> mars.partials.want(Name.of(prefix + i + "." + apex), Type.A, false)));
+    world.settle();
+  }
+
+  private void assertCurrent(String apex) {
+    assertThat(mars.zone(apex).soa()).isEqualTo(earth.zone(apex).soa());
+    assertThat(mars.zone(apex).names())
+        .allMatch(name -> mars.zone(apex).verdict(name).equals(earth.zone(apex).verdict(name)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWildcardMarksOnlyTheNamesThatItAnswersFor(boolean upgraded) {
+    earth.replica.useFormat(upgraded ? 2 : 3);
+    earth.create(
+        "earth.",
+        IntStream.range(0, 5000)
+            .mapToObj(i -> "host" + i + ".earth. 60 IN A 10.1.1.1")
+            .toArray(String[]::new));
+    hold("host", 5000, "earth.");
+    hold("absent", 30, "earth.");
+    hold("below", 2000, "host1.earth.");
+    if (upgraded) {
+      earth.replica.upgrade();
+      world.settle();
+    }
+
+    for (Runnable change :
+        new Runnable[] {
+          () -> earth.edit("earth.", "+" + wildcard("earth.", 0)),
+          () -> edit("earth.", 0),
+          () -> earth.edit("earth.", "-" + wildcard("earth.", 1))
+        }) {
+      long before = earth.replica.state.position();
+      change.run();
+      world.settle();
+      assertThat(earth.replica.state.position() - before).as("log entries").isLessThan(5);
+      assertCurrent("earth.");
+    }
+  }
+
+  @Test
+  void manyChangesOfAQuietZonePassABusyOne(@TempDir Path folder) throws IOException {
+    earth.create("cdn.earth.", wildcard("cdn.earth.", 0));
+    earth.create("archive.earth.", wildcard("archive.earth.", 0));
+    hold("h", 5000, "cdn.earth.");
+    hold("h", 1000, "archive.earth.");
+    world.network.bytesPerSecond = 10_000;
+    for (int second = 0; second < 22; second++) {
+      edit("cdn.earth.", second);
+      if (second == 10) {
+        edit("archive.earth.", 0);
+        earth.replica.restart(Files.createTempDirectory(folder, "c"));
+      }
+      world.scheduler.runFor(1000);
+    }
+    assertCurrent("archive.earth.");
+  }
+
+  @Test
+  void changesWaitAtTheOriginWhileItsSubscriberIsBehind() {
+    earth.create("cdn.earth.", wildcard("cdn.earth.", 0));
+    hold("h", 1000, "cdn.earth.");
+    mars.replica.appliedByMajority = -100;
+    long sentEarly = 0;
+    for (int second = 0; second < 30; second++) {
+      edit("cdn.earth.", second);
+      world.scheduler.runFor(1000);
+      sentEarly = second == 4 ? world.messages(Transport.Channel.REPLY) : sentEarly;
+    }
+    assertThat(world.messages(Transport.Channel.REPLY)).isEqualTo(sentEarly);
+
+    mars.replica.appliedByMajority = Long.MAX_VALUE;
+    world.scheduler.runFor(5000);
+    assertCurrent("cdn.earth.");
+  }
+}
