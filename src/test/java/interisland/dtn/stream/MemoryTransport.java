@@ -40,7 +40,7 @@ public final class MemoryTransport implements Transport {
     /** What becomes of each message that is sent. */
     public UnaryOperator<StreamMessage> damage = message -> message;
 
-    /** What islands have said that they read, where it is not the latest format. */
+    /** What islands have said that they read, where it is not their own format. */
     public final Map<String, Integer> formats = new HashMap<>();
 
     /** Messages that are sent from now on lie at a relay until this time. */
@@ -113,8 +113,9 @@ public final class MemoryTransport implements Transport {
 
   @Override
   public int format(String island) {
-    return Math.min(
-        replica.state.format(), network.formats.getOrDefault(island, Integer.MAX_VALUE));
+    MemoryTransport other = network.posts.get(island);
+    int own = replica.state.format();
+    return Math.min(own, network.formats.getOrDefault(island, other == null ? own : other.replica.state.format()));
   }
 
   @Override
