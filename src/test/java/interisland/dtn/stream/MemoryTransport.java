@@ -115,7 +115,9 @@ public final class MemoryTransport implements Transport {
   public int format(String island) {
     MemoryTransport other = network.posts.get(island);
     int own = replica.state.format();
-    return Math.min(own, network.formats.getOrDefault(island, other == null ? own : other.replica.state.format()));
+    return Math.min(
+        own,
+        network.formats.getOrDefault(island, other == null ? own : other.replica.state.format()));
   }
 
   @Override

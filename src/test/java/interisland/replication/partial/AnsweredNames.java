@@ -15,6 +15,9 @@ public final class AnsweredNames {
   }
 
   public static List<Name> askedIn(byte[] message) {
+    if ((message[0] & 0xff) == Receipt.TAG) {
+      return List.of();
+    }
     return NameRequest.readMessage(message).requests().stream()
         .filter(request -> request.kind() == NameRequest.Kind.ASK)
         .map(NameRequest::name)
