@@ -25,7 +25,6 @@ public final class DatagramBatch {
   private static final long VECTOR_COUNT = 24;
   private static final long CONTROL = 32;
   private static final long CONTROL_LENGTH = 40;
-  private static final long FLAGS = 48;
   private static final long RECEIVED = 56;
 
   // A slot: a struct iovec, an envelope, then the datagram.
@@ -90,11 +89,6 @@ public final class DatagramBatch {
 
   public boolean isFull() {
     return size == capacity;
-  }
-
-  /** Whether the datagram was larger than its slot, which holds only its start. */
-  public boolean isCut(int slot) {
-    return (headers.get(JAVA_INT, slot * HEADER_BYTES + FLAGS) & Linux.MSG_TRUNC) != 0;
   }
 
   /** Copies a datagram to the start of an array, and returns its length. */

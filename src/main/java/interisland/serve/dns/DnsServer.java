@@ -5,23 +5,28 @@ import interisland.cluster.fence.FencePort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /** DNS over UDP and TCP on one port. */
 public final class DnsServer implements AutoCloseable {
   private final TcpListener listener;
   private final InetSocketAddress address;
   private final SharedPort udp;
+  private final Thread largeRequests;
   private final WorkerScaler crew = new WorkerScaler(System.nanoTime());
 
-  private DnsServer(TcpListener listener, InetAddress address, int workers) throws IOException {
+  private DnsServer(
+      TcpListener listener, InetAddress address, int workers, RequestDispatcher dispatcher)
+      throws IOException {
     this.listener = listener;
     this.address = new InetSocketAddress(address, listener.port());
     try {
-      this.udp = SharedPort.bind(this.address, workers);
+      this.udp = SharedPort.bind(this.address, workers, UdpWorker.MAX_DATAGRAM_BYTES);
     } catch (IOException e) {
       listener.close();
       throw e;
     }
+    largeRequests = LargeRequests.start(udp.large(), dispatcher);
   }
 
   /**
@@ -45,7 +50,8 @@ public final class DnsServer implements AutoCloseable {
         new DnsServer(
             new TcpListener(address, workers, answerer, port, limits),
             address.getAddress(),
-            workers);
+            workers,
+            answerer);
     try {
       Shedding shedding = new Shedding(server.udp.socket());
       while (server.crew.threads.size() < workers) {
@@ -64,6 +70,7 @@ public final class DnsServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    udp.large().closeAfter(List.of(largeRequests));
     udp.closeAfter(crew.threads);
     listener.close();
   }

@@ -12,25 +12,19 @@ import interisland.cluster.fence.FencePort;
 import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.fence.Rounds;
 import interisland.cluster.state.View;
-import interisland.dns.access.SignedRequests;
 import interisland.zone.lookup.Query;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.xbill.DNS.Flags;
-import org.xbill.DNS.Header;
 
 /**
  * A thread that serves the UDP port: it receives queries in batches, runs the fence's rounds for
@@ -38,7 +32,7 @@ import org.xbill.DNS.Header;
  * to the {@link RequestDispatcher}, which replies later.
  */
 final class UdpWorker {
-  /** A larger request is told to use TCP. */
+  /** A larger request goes to {@link LargeRequests}. */
   static final int MAX_DATAGRAM_BYTES = 2048;
 
   private static final int BATCH_SLOTS = 256;
@@ -194,10 +188,8 @@ final class UdpWorker {
       Query.Kind kind = query.parse(message, 0, length, false);
       if (kind == Query.Kind.IGNORE) {
         answerer.counters().add(Counters.Event.IGNORED, 1);
-      } else if (batch.isCut(slot)) {
-        askForTcp(batch, slot);
       } else if (kind != Query.Kind.PLAIN) {
-        answerer.handle(batch.copy(slot), new LateReplies(socket, batch.envelope(slot)));
+        answerer.handle(batch.copy(slot), new UdpReplies(socket, batch.envelope(slot)));
       } else if (answerer.access.mayLookUp(batch.senderHigh(slot), batch.senderLow(slot))) {
         slots[lookups++] = slot;
       } else {
@@ -224,7 +216,7 @@ final class UdpWorker {
 
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
   private void miss(DatagramBatch batch, int slot, Query query) {
-    LateReplies replies = new LateReplies(socket, batch.envelope(slot));
+    UdpReplies replies = new UdpReplies(socket, batch.envelope(slot));
     CompletableFuture<byte[]> reply = answerer.misses.answer(query, replies.client(), respondent);
     if (reply == null) {
       reply(batch, slot);
@@ -254,48 +246,7 @@ final class UdpWorker {
     batch.reply(slot, respondent.responder.bytes(), respondent.responder.length());
   }
 
-  private void askForTcp(DatagramBatch batch, int slot) {
-    answerer.counters().add(Counters.Event.ERROR, 1);
-    Header header = new Header(ByteBuffer.wrap(message).getChar());
-    header.setOpcode(message[2] >> 3 & 0xf);
-    header.setFlag(Flags.QR);
-    header.setFlag(Flags.TC);
-    batch.reply(slot, header.toWire(), Header.LENGTH);
-  }
-
   private static DatagramBatch newBatch() {
     return new DatagramBatch(BATCH_SLOTS, MAX_DATAGRAM_BYTES);
-  }
-
-  private record LateReplies(UdpSocket socket, ReturnAddress envelope, @Nullable Executor flusher)
-      implements SignedRequests.Replies {
-    LateReplies(UdpSocket socket, ReturnAddress envelope) {
-      this(socket, envelope, null);
-    }
-
-    @Override
-    public SignedRequests.Replies gatheredOn(Executor loop) {
-      return new LateReplies(socket, envelope, loop);
-    }
-
-    @Override
-    public InetAddress client() {
-      return envelope.remote().getAddress();
-    }
-
-    @Override
-    public boolean overTcp() {
-      return false;
-    }
-
-    @Override
-    public CompletableFuture<?> send(byte[] message) {
-      if (flusher == null) {
-        socket.send(envelope, message);
-      } else if (socket.queue(envelope, message)) {
-        flusher.execute(socket::flush);
-      }
-      return CompletableFuture.completedFuture(message);
-    }
   }
 }

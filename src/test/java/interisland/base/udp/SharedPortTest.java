@@ -16,7 +16,7 @@ class SharedPortTest {
   @Test
   void everyRequestReachesTheOneSocketAndEachOutletRepliesFromItsPort() throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    SharedPort port = SharedPort.bind(anyPort, 2);
+    SharedPort port = SharedPort.bind(anyPort, 2, 1);
     DatagramBatch batch = new DatagramBatch(1, 1);
     for (int i = 0; i < CLIENTS; i++) {
       UdpSocket client = UdpSocket.bind(anyPort, false);

@@ -31,8 +31,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.xbill.DNS.Flags;
+import org.xbill.DNS.EDNSOption;
+import org.xbill.DNS.GenericEDNSOption;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
@@ -183,7 +185,7 @@ class DnsServerTest {
   }
 
   @Test
-  void junkStopsNoWorkerAndAnOversizedRequestIsSentToTcp() throws Exception {
+  void junkStopsNoWorkerAndARequestOfAnySizeIsAnswered() throws Exception {
     try (SocketIsland island = new SocketIsland(1);
         DatagramSocket junk = DnsClient.udp(island.nodes.getFirst().address())) {
       InetSocketAddress address = island.nodes.getFirst().address();
@@ -196,7 +198,16 @@ class DnsServerTest {
           assertThat(serial(overUdp(address, SOA))).isEqualTo(1);
         }
       }
-      assertThat(overUdp(address, Arrays.copyOf(SOA, 5000)).getHeader().getFlag(Flags.TC)).isTrue();
+      for (int size : List.of(2047, 2048, 2049, 5000, 65_507)) {
+        Message padded = new Message(SOA);
+        padded.removeAllRecords(Section.ADDITIONAL);
+        // An OPT record takes 11 bytes, and an option 4 more.
+        byte[] padding = new byte[size - padded.toWire().length - 15];
+        padded.addRecord(
+            new OPTRecord(1232, 0, 0, 0, new GenericEDNSOption(EDNSOption.Code.PADDING, padding)),
+            Section.ADDITIONAL);
+        assertThat(serial(overUdp(address, padded.toWire()))).isEqualTo(1);
+      }
     }
   }
 
