@@ -11,12 +11,17 @@ import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.MetaData;
 import org.eclipse.jetty.http2.server.AbstractHTTP2ServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -30,6 +35,7 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,9 +99,7 @@ public final class ApiServer implements AutoCloseable {
     config.addCustomizer(new SecureRequestCustomizer(false));
     HttpConnectionFactory http1 = new HttpConnectionFactory(config);
     AbstractHTTP2ServerConnectionFactory http2 =
-        tls.isEmpty()
-            ? new HTTP2CServerConnectionFactory(config)
-            : new HTTP2ServerConnectionFactory(config);
+        tls.isEmpty() ? new PlainHttp2(config) : new HTTP2ServerConnectionFactory(config);
     http2.setInitialSessionRecvWindow(WINDOW_BYTES);
     http2.setInitialStreamRecvWindow(WINDOW_BYTES);
     if (tls.isEmpty()) {
@@ -108,6 +112,21 @@ public final class ApiServer implements AutoCloseable {
     return new ConnectionFactory[] {
       new SslConnectionFactory(context, alpn.getProtocol()), alpn, http2, http1
     };
+  }
+
+  /** Jetty would take up an offer of HTTP/2 that comes with a chunked body, and drop the body. */
+  private static final class PlainHttp2 extends HTTP2CServerConnectionFactory {
+    PlainHttp2(HttpConfiguration config) {
+      super(config);
+    }
+
+    @Override
+    public @Nullable Connection upgradeConnection(
+        Connector connector, EndPoint socket, MetaData.Request request, HttpFields.Mutable reply) {
+      return request.getHttpFields().contains(HttpHeader.TRANSFER_ENCODING)
+          ? null
+          : super.upgradeConnection(connector, socket, request, reply);
+    }
   }
 
   public InetSocketAddress address() {

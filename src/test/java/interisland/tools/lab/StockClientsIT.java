@@ -5,12 +5,20 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIG;
+import org.xbill.DNS.Type;
+import org.xbill.DNS.Update;
 import tools.jackson.databind.JsonNode;
 
 /** The main job, through dig, nsupdate, curl and our own commands, on one running lab. */
@@ -114,6 +122,49 @@ class StockClientsIT {
               .map(JsonNode::asString)
               .containsExactly("curl.earth. 60 IN TXT \"two\"");
         });
+  }
+
+  @Test
+  void aStreamedBodyWithAnOfferOfHttp2IsApplied() throws IOException {
+    String line = "{\"zone\":\"earth.\",\"add\":[\"streamed.earth. 60 IN A 10.7.7.7\"]}";
+    String token = "Authorization: Bearer " + lab.endpoints().token();
+    String url = lab.endpoints().node("earth-1").http() + "/v1/updates";
+    assertThat(
+            Shell.feed(
+                    line,
+                    "curl",
+                    "-qs",
+                    "--noproxy",
+                    "*",
+                    "--http2",
+                    "-XPOST",
+                    "-T-",
+                    "-H",
+                    token,
+                    url)
+                .ok())
+        .contains("\"applied\":1");
+    assertThat(lab.dig("earth-1", "streamed.earth.", "+short")).isEqualTo("10.7.7.7\n");
+  }
+
+  @Test
+  void anUpdateAsLargeAsADatagramIsAppliedOverUdp() throws IOException {
+    Update update = new Update(Name.fromString("tharsis."));
+    for (int i = 0; i < 240; i++) {
+      update.add(Name.fromString("large.tharsis."), Type.TXT, 60, i + "x".repeat(240));
+    }
+    String[] key = lab.endpoints().tsig().split(":", -1);
+    new TSIG(key[0], key[1], key[2]).apply(update, null);
+    byte[] request = update.toWire();
+    DatagramPacket reply = new DatagramPacket(new byte[512], 512);
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(lab.endpoints().node("tharsis-2").dnsAddress());
+      socket.setSoTimeout(30_000);
+      socket.send(new DatagramPacket(request, request.length));
+      socket.receive(reply);
+    }
+    assertThat(new Message(reply.getData()).getRcode()).isEqualTo(Rcode.NOERROR);
+    assertThat(lab.dig("tharsis-1", "large.tharsis.", "TXT", "+tcp", "+short")).hasLineCount(240);
   }
 
   @Test
