@@ -106,7 +106,12 @@ final class Fetcher {
               Verdict held = zone.zone().verdict(name);
               String cause =
                   failure != null ? DnsClient.explain(failure) : fault(finding, held, failures);
-              return cause == null ? succeed(name, now, held, finding) : fail(name, now, cause);
+              if (cause != null) {
+                return fail(name, now, cause);
+              }
+              return finding.stale()
+                  ? takeStale(name, now, held, finding)
+                  : succeed(name, now, held, finding);
             },
             replica.loop())
         .thenCompose(next -> next);
@@ -146,6 +151,22 @@ final class Fetcher {
     return finding.verdict().equals(held) && entry.isSound()
         ? CompletableFuture.completedFuture(next)
         : commit(new OutsideCommand.Resolved(zone.apex, name, finding.verdict()), next);
+  }
+
+  /**
+   * An expired answer is better than none, but confirms nothing, so the name ages as if the
+   * resolver had failed. Many resolvers give one while they refresh, so only a second counts as
+   * trouble.
+   */
+  private CompletableFuture<Agenda.Next> takeStale(
+      Name name, Entry entry, @Nullable Verdict held, Inquiry.Finding finding) {
+    if (held == null) {
+      // A node's commands apply in the order proposed.
+      var _ = replica.propose(new OutsideCommand.Resolved(zone.apex, name, finding.verdict()));
+    }
+    return held == null || entry.failingSince() == 0
+        ? commit(new OutsideCommand.Failed(zone.apex, name), retry())
+        : fail(name, entry, "it has only an expired answer");
   }
 
   private CompletableFuture<Agenda.Next> fail(Name name, Entry entry, String cause) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -26,8 +27,9 @@ import org.xbill.DNS.Type;
 
 /**
  * Makes one name's verdict out of a resolver's replies, a type at a time. The reply for A settles
- * whether the name is absent or an alias. Otherwise the verdict lists the types that got a sound
- * reply, so that no other is ever denied. Any thread may call.
+ * whether the name is an alias. Some servers deny a whole name for a type that it lacks (RFC 4074),
+ * so it is absent only if no other type has records either. Otherwise the verdict lists the types
+ * that got a sound reply, so that no other is ever denied. Any thread may call.
  */
 record Inquiry(DnsClient client, WayOut way, Name name) {
   /** A type whose records would take a name past this is left unknown. */
@@ -40,11 +42,12 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
    *
    * @param ttlS the least TTL among the replies
    * @param failures why each type that is not known is not
+   * @param stale whether the resolver said that some reply had expired
    */
-  record Finding(Verdict verdict, long ttlS, SortedMap<Integer, String> failures) {}
+  record Finding(Verdict verdict, long ttlS, SortedMap<Integer, String> failures, boolean stale) {}
 
   /** One reply. */
-  private record Part(boolean absent, List<Rr> records, long ttlS) {
+  private record Part(boolean absent, List<Rr> records, long ttlS, boolean stale) {
     boolean isAlias() {
       return !records.isEmpty() && records.getFirst().type() == Type.CNAME;
     }
@@ -55,11 +58,10 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
     return ask(Type.A)
         .thenCompose(
             first -> {
-              if (first.absent || first.isAlias()) {
-                Verdict.Kind kind = first.absent ? Verdict.Kind.ABSENT : Verdict.Kind.EXISTS;
+              if (first.isAlias()) {
+                Verdict alias = new Verdict(Verdict.Kind.EXISTS, first.records, List.of());
                 return CompletableFuture.completedFuture(
-                    new Finding(
-                        new Verdict(kind, first.records, List.of()), first.ttlS, new TreeMap<>()));
+                    new Finding(alias, first.ttlS, new TreeMap<>(), first.stale));
               }
               Map<Integer, CompletableFuture<Part>> parts = new LinkedHashMap<>();
               for (int type : way.types()) {
@@ -67,16 +69,17 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
                     type, type == Type.A ? CompletableFuture.completedFuture(first) : ask(type));
               }
               return CompletableFuture.allOf(parts.values().toArray(CompletableFuture[]::new))
-                  .handle((_, _) -> join(parts));
+                  .handle((_, _) -> join(first.absent, parts));
             });
   }
 
-  private Finding join(Map<Integer, CompletableFuture<Part>> parts) {
+  private Finding join(boolean denied, Map<Integer, CompletableFuture<Part>> parts) {
     List<Rr> records = new ArrayList<>();
     SortedSet<Integer> known = new TreeSet<>(List.of(Type.CNAME));
     SortedMap<Integer, String> failures = new TreeMap<>();
     long ttlS = WayOut.MAX_TTL_S;
     int bytes = 0;
+    boolean stale = false;
     for (var entry : parts.entrySet()) {
       int type = entry.getKey();
       if (entry.getValue().isCompletedExceptionally()) {
@@ -88,7 +91,6 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
           part.records.stream()
               .mapToInt(record -> record.data().length + RECORD_OVERHEAD_BYTES)
               .sum();
-      // Some servers deny a whole name for a type that it lacks (RFC 4074), so that is no data.
       if (part.isAlias()) {
         failures.put(type, "its replies about the name disagree");
       } else if (bytes + size > MAX_VERDICT_BYTES) {
@@ -97,12 +99,17 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
         known.add(type);
         records.addAll(part.records);
         bytes += size;
+        stale |= part.stale;
         ttlS = Math.min(ttlS, part.ttlS);
       }
     }
+    if (denied && records.isEmpty() && failures.isEmpty()) {
+      return new Finding(
+          new Verdict(Verdict.Kind.ABSENT, records, List.of()), ttlS, failures, stale);
+    }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);
-    return new Finding(new Verdict(Verdict.Kind.EXISTS, records, List.of()), ttlS, failures);
+    return new Finding(new Verdict(Verdict.Kind.EXISTS, records, List.of()), ttlS, failures, stale);
   }
 
   private CompletableFuture<Part> ask(int type) {
@@ -135,7 +142,7 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
     boolean refers = false;
     for (org.xbill.DNS.Record record : reply.getSection(Section.AUTHORITY)) {
       if (record instanceof SOARecord soa) {
-        return new Part(absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()));
+        return new Part(absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale);
       }
       refers |= record.getType() == Type.NS;
     }
@@ -143,7 +150,7 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
       throw unsound("it gave a referral");
     }
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
-    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S);
+    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale);
   }
 
   /** A resolver's TTLs count down, and would make every refresh a change, so all get the floor. */
@@ -160,6 +167,18 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
         ttlS = Math.min(ttlS, record.getTTL());
       }
     }
-    return new Part(false, List.copyOf(records), ttlS);
+    return new Part(false, List.copyOf(records), ttlS, isStale(reply));
+  }
+
+  /** Whether the resolver answered from its cache because it could not do better (RFC 8767). */
+  private static boolean isStale(Message reply) {
+    return reply.getOPT() != null
+        && reply.getOPT().getOptions().stream()
+            .anyMatch(
+                option ->
+                    option instanceof ExtendedErrorCodeOption error
+                        && (error.getErrorCode() == ExtendedErrorCodeOption.STALE_ANSWER
+                            || error.getErrorCode()
+                                == ExtendedErrorCodeOption.STALE_NXDOMAIN_ANSWER));
   }
 }

@@ -26,8 +26,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
@@ -160,6 +162,52 @@ class OutsideTest {
     assertThat(status("other.earth.", Type.A)).isEqualTo(Status.OK);
     assertThat(status("other.earth.", Type.AAAA)).isEqualTo(Status.NODATA);
     assertThat(status("none.earth.", Type.AAAA)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void aNameThatIsDeniedForAStillGivesItsOtherTypes() {
+    publish("mail.earth. 5 IN MX 1 mail.test.");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (reply.getSection(Section.ANSWER).isEmpty() && reply.getRcode() == Rcode.NOERROR) {
+            reply.getHeader().setRcode(Rcode.NXDOMAIN);
+          }
+          return List.of(reply);
+        };
+    broken.add("unsure.earth.MX");
+    fetch(mars, "mail.earth.", "unsure.earth.");
+    assertThat(status("mail.earth.", Type.MX)).isEqualTo(Status.OK);
+    assertThat(status("mail.earth.", Type.A)).isEqualTo(Status.NODATA);
+    assertThat(status("unsure.earth.", Type.MX)).isEqualTo(Status.UNKNOWN_TYPE);
+  }
+
+  @Test
+  void aResolversStaleAnswersAreServedButAgeTheZone() {
+    fetch(mars, "www.earth.");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          int code =
+              reply.getRcode() == Rcode.NXDOMAIN
+                  ? ExtendedErrorCodeOption.STALE_NXDOMAIN_ANSWER
+                  : ExtendedErrorCodeOption.STALE_ANSWER;
+          reply.addRecord(
+              new OPTRecord(1232, 0, 0, 0, new ExtendedErrorCodeOption(code)), Section.ADDITIONAL);
+          return List.of(reply);
+        };
+    fetch(mars, "other.earth.", "none.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(List.of("www.earth.", "other.earth."))
+        .allMatch(name -> mars.records(name).size() == 1);
+    assertThat(status("none.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+    assertThat(mars.lookUp("www.earth.").stale()).isTrue();
+    assertThat(alarms()).containsExactly("resolver-failing");
+
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(200_000);
+    assertThat(mars.lookUp("www.earth.").stale()).isFalse();
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
