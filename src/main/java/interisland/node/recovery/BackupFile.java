@@ -1,7 +1,9 @@
 package interisland.node.recovery;
 
 import interisland.base.codec.Json;
+import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
+import interisland.cluster.raft.StreamedCheckpoint;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -75,7 +77,14 @@ public final class BackupFile {
 
   /** Reads all of a backup, and refuses one that is damaged or incomplete. */
   public static Label check(Path backup) throws IOException {
-    return read(backup, _ -> OutputStream.nullOutputStream());
+    StreamedCheckpoint checkpoint = new StreamedCheckpoint();
+    Label label = read(backup, checkpoint::open);
+    try {
+      checkpoint.verify();
+    } catch (MalformedException e) {
+      throw damaged(backup, e);
+    }
+    return label;
   }
 
   /** Writes the checkpoint's files into a folder. */
@@ -113,9 +122,12 @@ public final class BackupFile {
       }
       return label;
     } catch (ZipException | EOFException | JacksonException | IllegalArgumentException e) {
-      throw new Refusal(
-          Refusal.Reason.INVALID, backup + " is damaged or incomplete: " + e.getMessage());
+      throw damaged(backup, e);
     }
+  }
+
+  private static Refusal damaged(Path backup, Exception cause) {
+    return Refusal.invalid(backup + " is damaged or incomplete: " + cause.getMessage());
   }
 
   private static Label readLabel(Path backup, ZipInputStream zip) throws IOException {

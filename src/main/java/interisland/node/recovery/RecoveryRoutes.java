@@ -2,6 +2,7 @@ package interisland.node.recovery;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.raft.ClusterNode;
+import interisland.cluster.raft.Founding;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.PinnedCheckpoint;
 import interisland.cluster.raft.ReplicatedLog;
@@ -100,6 +101,7 @@ public final class RecoveryRoutes implements RouteGroup {
       IslandState state = gateway.island().state();
       long now = state.clock().now();
       try (PinnedCheckpoint pinned = pin()) {
+        requireSound(pinned);
         BackupFile.Label label =
             BackupFile.label(
                 state.island(), state.epoch(), pinned.position(), now, pinned.folder());
@@ -108,6 +110,18 @@ public final class RecoveryRoutes implements RouteGroup {
       }
     } finally {
       backups.release();
+    }
+  }
+
+  /** Checkpoints share their large files, so one may have lain unread on the disk for months. */
+  private static void requireSound(PinnedCheckpoint pinned) {
+    try {
+      var _ = Founding.verify(pinned.folder());
+    } catch (Refusal damage) {
+      LOG.error("no backup is taken: {}", damage.getMessage());
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          damage.getMessage() + "; take the backup from another gateway");
     }
   }
 

@@ -24,6 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,6 +134,28 @@ class StoredFormatsTest {
       }
     }
     assertThat(refused).isGreaterThan(whole.length / 17);
+  }
+
+  @ParameterizedTest
+  @MethodSource("interisland.node.gateway.Samples#all")
+  void aSoundArchiveOfADamagedCheckpointFailsItsCheck(Path sample) throws IOException {
+    Samples.unpack(sample, folder);
+    Path bad = folder.resolve("bad");
+    for (String file : BackupFile.check(folder.resolve("backup")).files().keySet()) {
+      try (ZipInputStream in = new ZipInputStream(Files.newInputStream(folder.resolve("backup")));
+          ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(bad))) {
+        for (ZipEntry entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
+          byte[] bytes = in.readAllBytes();
+          if (entry.getName().equals("checkpoint/" + file)) {
+            bytes = bytes.length == 0 ? new byte[1] : bytes;
+            bytes[bytes.length / 2] ^= 1;
+          }
+          out.putNextEntry(new ZipEntry(entry.getName()));
+          out.write(bytes);
+        }
+      }
+      assertThatThrownBy(() -> BackupFile.check(bad)).as(file).hasMessageContaining("damaged");
+    }
   }
 
   private static void check(Island island, List<String> added) {
