@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The result of a lookup.
  *
- * @param records the answer, aliases first; none for a miss
+ * @param records the answer, aliases first; for a miss, the aliases that led to it
  * @param authority the SOA of a negative answer, or the NS set of a referral
  * @param zones each zone that the answer was read from, in the order of the chain
  * @param chain the name asked for, then each name that an alias led to
@@ -39,6 +39,11 @@ public record Answer(
   /** The name at which the chain ended: for a miss, the one that is not held. */
   public Name last() {
     return chain.getLast();
+  }
+
+  /** Whether the name that was asked for is held, but an alias leads to one that is not. */
+  public boolean missesTarget() {
+    return status == Status.MISS && chain.size() > 1;
   }
 
   /** Whether the chain ended in a zone that an island other than this one could confirm. */

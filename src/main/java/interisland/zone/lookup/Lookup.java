@@ -28,12 +28,12 @@ public final class Lookup {
    */
   public static Answer answer(
       Zones zones, Name name, int type, long now, LongConsumer used, IntConsumer sized) {
-    return answer(new Walk(used, false), zones, name, type, now, sized);
+    return answer(new Walk(used), zones, name, type, now, sized);
   }
 
   /** The answer that every member of an island in this format finds, as a command needs. */
   public static Answer inFormat(int format, Zones zones, Name name, int type, long now) {
-    return answer(new Walk(_ -> {}, format == 1), zones, name, type, now, _ -> {});
+    return answer(new Walk(_ -> {}, format), zones, name, type, now, _ -> {});
   }
 
   private static Answer answer(
@@ -42,10 +42,8 @@ public final class Lookup {
     Answer.Status status = walk.run(zones, type, true, true, now);
     List<Rr> records = new ArrayList<>();
     List<Rr> authority = new ArrayList<>();
-    if (status != Answer.Status.MISS) {
-      walk.answers(into(records, sized));
-      walk.authority(into(authority, sized));
-    }
+    walk.answers(into(records, sized));
+    walk.authority(into(authority, sized));
     List<Answer.Source> sources = new ArrayList<>();
     for (Zone zone : walk.zonesRead()) {
       int serial = Serials.of(Walk.soa(zone));

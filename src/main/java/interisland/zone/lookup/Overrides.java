@@ -4,6 +4,7 @@ import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -18,6 +19,7 @@ import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -32,6 +34,38 @@ public final class Overrides {
   private static final Set<Integer> STRUCTURAL = Set.of(Type.SOA, Type.NS, Type.DS, Type.DNAME);
 
   private Overrides() {}
+
+  /**
+   * The zone of the overrides, or null if there are none. Earlier formats let an island's zone take
+   * its apex, and such a zone is an ordinary one.
+   */
+  static @Nullable Zone zone(Zones zones) {
+    Zone zone = zones.get(APEX);
+    return zone != null && zone.info().origin().equals(LocalZones.ORIGIN) ? zone : null;
+  }
+
+  /** Refuses an override while an island's zone is where the overrides belong. */
+  public static void requireRoom(Zones zones) {
+    Zone zone = zones.get(APEX);
+    if (zone != null && zone(zones) == null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "overrides are kept in %s, and %s has a zone of that name: remove it there first"
+              .formatted(APEX, zone.info().origin()));
+    }
+  }
+
+  /**
+   * The SOA for the denial of a type at an overridden name. A resolver rejects one from beside the
+   * name, so it is that of the zone around it, or else is made up at the name itself.
+   */
+  static Rr denial(Zones zones, Name name) {
+    Zone around = zones.enclosing(name);
+    Rr soa = around == null || around.info().withheld() ? null : around.soa();
+    return soa == null
+        ? LocalZones.soa(name, TTL_S)
+        : new Rr(soa.owner(), Type.SOA, Math.min(soa.ttl(), TTL_S), soa.data());
+  }
 
   /** Refuses records that could not stand in for a name's. */
   public static void check(Name name, List<Rr> records) {
@@ -75,7 +109,7 @@ public final class Overrides {
 
   /** Raises the serial, to the time in seconds if that is higher, so a restore never lowers it. */
   public static void advance(ZoneEditor editor, long now) {
-    Zone zone = editor.snapshot().get(APEX);
+    Zone zone = zone(editor.snapshot());
     if (zone != null) {
       long sequence = Math.max(zone.head().sequence() + 1, now / 1000);
       Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), (int) sequence);
@@ -85,7 +119,7 @@ public final class Overrides {
 
   /** Every overriding record, sorted. */
   public static List<Rr> all(Zones zones) {
-    Zone zone = zones.get(APEX);
+    Zone zone = zone(zones);
     List<Rr> records = new ArrayList<>();
     for (Name key : zone == null ? List.<Name>of() : zone.names()) {
       ByteWriter wire = new ByteWriter().raw(key.wire(), 0, key.length() - APEX.length()).u8(0);

@@ -53,7 +53,7 @@ public final class Responder {
 
   /** Reports the hash of each name that is found in a partial replica. */
   public Responder(LongConsumer used) {
-    walk = new Walk(used, false);
+    walk = new Walk(used);
     out = new ResponseWriter(walk.questionName());
   }
 

@@ -29,7 +29,7 @@ final class Walk {
   static final int STALE_TTL = 30;
 
   private final LongConsumer used;
-  private final boolean inFormat1;
+  private final int format;
   private final ChainStep first = new ChainStep();
   private final List<Zone> zonesRead = new ArrayList<>();
   private final byte[] scratch = new byte[Name.MAX_BYTES];
@@ -40,12 +40,20 @@ final class Walk {
   /** The zone whose SOA ends the answer section, if one does. */
   private @Nullable Zone answeredSoa;
 
+  /** The SOA that denies a type at an overridden name, if the chain ended so. */
+  private @Nullable Rr overriddenDenial;
+
   private long staleAgeMs;
   private int maxReplyBytes;
 
-  /** Commands of format 1 must find what older members do, who know no local zones. */
-  Walk(LongConsumer used, boolean inFormat1) {
-    this.inFormat1 = inFormat1;
+  /** A walk for clients. */
+  Walk(LongConsumer used) {
+    this(used, Integer.MAX_VALUE);
+  }
+
+  /** A command must find what the oldest member of an island in this format does. */
+  Walk(LongConsumer used, int format) {
+    this.format = format;
     this.used = used;
   }
 
@@ -73,7 +81,7 @@ final class Walk {
   Status run(Zones zones, int type, boolean acrossZones, boolean everySet, long now) {
     count = 1;
     staleAgeMs = -1;
-    Zone overrides = zones.get(Overrides.APEX);
+    Zone overrides = format > 2 ? Overrides.zone(zones) : zones.get(Overrides.APEX);
     Status ended = null;
     while (ended == null) {
       ChainStep link = last();
@@ -85,11 +93,14 @@ final class Walk {
       } else if (overridden) {
         note(requireNonNull(zone), link);
         ended = select(link, type, everySet);
+        if (ended == Status.NODATA) {
+          overriddenDenial = Overrides.denial(zones, link.toName());
+        }
       } else if (zone != null && zone.equals(overrides)) {
         ended = count == 1 ? Status.REFUSED : Status.OK;
       } else if (zone != null) {
         ended = read(zone, link, type, everySet);
-        if (ended == Status.REFERRAL && acrossZones && !inFormat1) {
+        if (ended == Status.REFERRAL && acrossZones && format > 1) {
           ended = resolveBelowCut(zones, zone, link, type, everySet);
         }
       } else if (isUnlisted(zones, link)) {
@@ -114,6 +125,7 @@ final class Walk {
     }
     zonesRead.clear();
     answeredSoa = null;
+    overriddenDenial = null;
   }
 
   boolean isStale() {
@@ -143,7 +155,8 @@ final class Walk {
   }
 
   void answers(RecordSink sink) {
-    for (int i = 0; i < (status == Status.REFERRAL ? count - 1 : count); i++) {
+    int answered = status == Status.REFERRAL || status == Status.MISS ? count - 1 : count;
+    for (int i = 0; i < answered; i++) {
       ChainStep link = links[i];
       if (!link.repeats) {
         link.emit(sink, maxTtl());
@@ -163,7 +176,7 @@ final class Walk {
     if (status == Status.REFERRAL) {
       last().emit(sink, maxTtl());
     } else if (isNegative()) {
-      Rr soa = soa(requireNonNull(last().zone));
+      Rr soa = denial();
       int minimum = Wire.u32(soa.data(), soa.data().length - Integer.BYTES);
       int ttl = Math.min(soa.ttl(), maxTtl());
       sink.accept(soa, Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl);
@@ -172,12 +185,16 @@ final class Walk {
 
   /** Gives the SOA of each zone read that no other section holds. */
   void versions(RecordSink sink) {
-    Zone stated = isNegative() ? last().zone : answeredSoa;
+    Name stated = isNegative() ? denial().owner() : answeredSoa == null ? null : answeredSoa.apex();
     for (int i = 0; i < zonesRead.size(); i++) {
-      if (!zonesRead.get(i).equals(stated)) {
+      if (!zonesRead.get(i).apex().equals(stated)) {
         emit(soa(zonesRead.get(i)), sink);
       }
     }
+  }
+
+  private Rr denial() {
+    return overriddenDenial != null ? overriddenDenial : soa(requireNonNull(last().zone));
   }
 
   /**
@@ -218,7 +235,7 @@ final class Walk {
    */
   private @Nullable Zone zoneFor(Zones zones, ChainStep link, int type) {
     Zone zone = zones.enclosing(link.name, 0, link.length);
-    Zone local = inFormat1 ? null : LocalZones.inPlaceOf(zone, zones, link.name, link.length);
+    Zone local = format == 1 ? null : LocalZones.inPlaceOf(zone, zones, link.name, link.length);
     if (local != null) {
       return local;
     }

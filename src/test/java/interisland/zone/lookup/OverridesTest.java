@@ -1,0 +1,53 @@
+package interisland.zone.lookup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.zone.file.RecordText;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+
+class OverridesTest {
+  private final Rig rig = new Rig();
+
+  private void override(String name) {
+    Overrides.set(
+        rig.tables, Name.of(name), List.of(RecordText.parse(name + " 60 IN A 10.3.0.1")), Rig.NOW);
+  }
+
+  @Test
+  void anotherTypeIsDeniedWithAnSoaThatAResolverAccepts() {
+    rig.zone("earth.", 7, "time AAAA fd00::1\nclock CNAME time\n");
+    override("time.earth.");
+    override("time.venus.");
+    for (String name : List.of("time.earth.", "clock.earth.")) {
+      Message reply = rig.ask(name, "AAAA");
+      assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
+      assertThat(Rig.section(reply, Section.AUTHORITY))
+          .containsExactly("earth. 60 IN SOA ns.earth. admin.earth. 7 1 1 1 300");
+      assertThat(Rig.section(reply, Section.ADDITIONAL))
+          .singleElement()
+          .asString()
+          .startsWith("override.invalid. 60 IN SOA");
+    }
+    assertThat(Rig.section(rig.ask("time.venus.", "AAAA"), Section.AUTHORITY))
+        .singleElement()
+        .asString()
+        .startsWith("time.venus. 60 IN SOA");
+  }
+
+  @Test
+  void anIslandsZoneAtTheOverridesApexChangesNoOtherName() {
+    rig.zone("earth.", 1, "www A 10.0.0.1\n");
+    rig.zone(Overrides.APEX.toString(), 1, "www.earth A 10.66.66.66\n");
+    assertThat(Rig.section(rig.ask("www.earth.", "A"), Section.ANSWER))
+        .containsExactly("www.earth. 600 IN A 10.0.0.1");
+    assertThat(Overrides.all(rig.tables.snapshot())).isEmpty();
+    assertThatThrownBy(() -> Overrides.requireRoom(rig.tables.snapshot()))
+        .hasMessageContaining("earth has a zone of that name");
+  }
+}
