@@ -864,6 +864,9 @@ components:
         name: {type: string}
         type: {type: string}
         seq: {type: integer}
+        awaiting: {type: string, description: "In a ticket whose alias has moved: the target that is on its way."}
+        expected_at: {type: [string, "null"]}
+        link_silent: {type: boolean}
     ZoneRead:
       type: object
       properties:

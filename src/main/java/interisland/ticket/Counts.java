@@ -7,13 +7,11 @@ import interisland.base.store.Store;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
  * What is counted for each address and inbox. A sweep forgets those that have not changed since the
- * last one. An inbox that begins after that may be a forgotten one, so its numbers go on from
- * wherever its first reader says that they had got. The state loop owns it.
+ * last one. The state loop owns it.
  */
 final class Counts {
   static final long SWEEP_PAUSE_MS = Duration.ofDays(180).toMillis();
@@ -23,16 +21,18 @@ final class Counts {
   private static final byte[] FIRST = TicketTable.ISSUED.key().toBytes();
   private static final byte[] END = Store.after(TicketTable.INBOX_SIZES.key().toBytes());
 
+  final InboxNumbers numbers;
+
   private final Store store;
   private final Tallies issued;
   private final Tallies inboxSizes;
   private final Tallies answeredToSecrets;
   private long sweptAt;
   private byte[] cursor = FIRST;
-  private long highestForgotten;
 
   Counts(Store store, long salt) {
     this.store = store;
+    numbers = new InboxNumbers(store);
     issued = new Tallies(store, TicketTable.ISSUED, salt);
     inboxSizes = new Tallies(store, TicketTable.INBOX_SIZES, salt);
     answeredToSecrets = new Tallies(store, TicketTable.ANSWERED_TO_SECRETS, salt);
@@ -41,7 +41,7 @@ final class Counts {
       ByteReader in = new ByteReader(sweep);
       sweptAt = in.varint();
       cursor = in.sized();
-      highestForgotten = in.varint();
+      numbers.highestForgotten = in.varint();
     }
   }
 
@@ -63,7 +63,7 @@ final class Counts {
     return issued.get(address);
   }
 
-  /** The last place in an inbox. Its seq is that much above the inbox's {@link #base}. */
+  /** The last place in an inbox. {@link #numbers} gives its seq. */
   long inboxSize(byte[] inbox) {
     return inboxSizes.get(inbox);
   }
@@ -78,29 +78,8 @@ final class Counts {
       answeredToSecrets.addOne(application.address());
     }
     long place = inboxSizes.addOne(application.inbox());
-    if (place == 1 && highestForgotten > 0) {
-      store.put(baseKey(application.inbox()), new byte[0]);
-    }
+    numbers.filled(application.inbox(), place);
     return place;
-  }
-
-  /** The seq before an inbox's first place; empty while that is up to its first reader. */
-  OptionalLong base(byte[] inbox) {
-    byte[] base = highestForgotten == 0 ? null : store.get(baseKey(inbox));
-    return base == null
-        ? OptionalLong.of(0)
-        : base.length == 0 ? OptionalLong.empty() : OptionalLong.of(new ByteReader(base).varint());
-  }
-
-  /** Whether a reader could have had this seq from an inbox that is now forgotten. */
-  boolean mayResumeFrom(long seq) {
-    return seq >= 0 && seq <= highestForgotten;
-  }
-
-  void resume(byte[] inbox, long seq) {
-    if (base(inbox).isEmpty() && mayResumeFrom(seq)) {
-      store.put(baseKey(inbox), new ByteWriter().varint(seq).toBytes());
-    }
   }
 
   boolean isSweepDue(long elapsed) {
@@ -128,16 +107,12 @@ final class Counts {
     cursor = next == null ? FIRST : next;
     sweptAt = next == null ? elapsed : sweptAt;
     store.put(
-        SWEEP, new ByteWriter().varint(sweptAt).sized(cursor).varint(highestForgotten).toBytes());
+        SWEEP,
+        new ByteWriter().varint(sweptAt).sized(cursor).varint(numbers.highestForgotten).toBytes());
   }
 
   private void forgetInbox(byte[] inbox) {
-    highestForgotten = Math.max(highestForgotten, base(inbox).orElse(0) + inboxSize(inbox));
+    numbers.forget(inbox, inboxSize(inbox));
     inboxSizes.forget(inbox);
-    store.delete(baseKey(inbox));
-  }
-
-  private static byte[] baseKey(byte[] inbox) {
-    return TicketTable.INBOX_BASES.key().raw(inbox).toBytes();
   }
 }

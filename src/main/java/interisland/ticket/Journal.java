@@ -430,6 +430,17 @@ public final class Journal {
     review();
   }
 
+  /** The batches that are not known to be in the log. Any thread may call. */
+  CompletableFuture<List<JournalBatch>> batches() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            issuers.values().stream()
+                .flatMap(issuer -> issuer.held.values().stream())
+                .map(held -> held.batch)
+                .toList(),
+        loop);
+  }
+
   /** Ends once every batch that this node holds now is in the log. Any thread may call. */
   CompletableFuture<?> hurry() {
     CompletableFuture<Void> done = new CompletableFuture<>();

@@ -54,7 +54,7 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Looks at some of the counts of addresses and inboxes, to forget the idle ones. */
   record Sweep() implements TicketCommand {}
 
-  /** Has an inbox that may once have been forgotten go on from its first reader's seq. */
+  /** Has an inbox whose numbers may have been lost go on from its first reader's seq. */
   record Resume(byte[] inbox, long seq) implements TicketCommand {}
 
   /** Sets how many tickets one address may have pending. */

@@ -1,5 +1,7 @@
 package interisland.ticket;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Replica;
 import interisland.cluster.state.Views;
@@ -8,7 +10,6 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -29,6 +30,16 @@ public final class TicketReader {
   public record Slip(String id, Question question, long seq, boolean homeless) {
     /** It is answered, in an inbox whose numbers are up to its first reader. */
     public static final long UNNUMBERED = -1;
+
+    /**
+     * Whether this lookup of its question is shown as its answer. If an alias has moved since it
+     * was answered, that is the chain as far as it is held. Only a first name that is no longer
+     * held leaves nothing to show.
+     */
+    public boolean isAnsweredBy(Answer answer) {
+      return seq != 0
+          && (answer.status() != Answer.Status.MISS || homeless || answer.missesTarget());
+    }
   }
 
   /** Tickets, and zones that hold whatever answered them. */
@@ -51,7 +62,44 @@ public final class TicketReader {
   public CompletableFuture<Collected> ticket(String id) {
     return catchUp()
         .thenComposeAsync(
-            _ -> tickets.book().find(id) == null ? await(id) : show(id), replica.loop());
+            _ ->
+                (tickets.book().find(id) == null ? await(id) : show(id))
+                    .exceptionallyComposeAsync(failure -> withoutLog(id, failure), replica.loop()),
+            replica.loop());
+  }
+
+  /** A node whose log takes nothing, as on a full disk, still shows a ticket that it holds. */
+  private CompletableFuture<Collected> withoutLog(String id, Throwable failure) {
+    if (!(Failures.cause(failure) instanceof Refusal refusal)
+        || refusal.reason() == Refusal.Reason.NOT_FOUND) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return tickets
+        .journaled()
+        .thenComposeAsync(
+            batches -> {
+              Ticket stored = tickets.book().find(id);
+              return withZones(
+                  List.of(stored == null ? journaled(id, batches, refusal) : slip(stored)));
+            },
+            replica.loop());
+  }
+
+  private Slip journaled(String id, List<JournalBatch> batches, Refusal why) {
+    TicketIds ids = tickets.book().ids;
+    Era era = tickets.terms().era();
+    for (JournalBatch batch : ids.mayBeOf(era, id) ? batches : List.<JournalBatch>of()) {
+      for (ByteReader in = new ByteReader(batch.applications()); in.remaining() > 0; ) {
+        TicketRequest request = TicketRequest.read(in);
+        String derived = ids.derive(ids.fingerprint(request), era);
+        if (derived.equalsIgnoreCase(id)) {
+          return new Slip(derived, request.question(), 0, false);
+        }
+      }
+    }
+    throw new Refusal(
+        Refusal.Reason.UNAVAILABLE,
+        why.getMessage() + ", so this gateway may lack the newest tickets; ask another");
   }
 
   /** The ticket may be in the log or this node's journal, or rarely in the others' alone. */
@@ -100,16 +148,14 @@ public final class TicketReader {
 
   private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {
     Counts counts = tickets.book().counts;
-    OptionalLong base = counts.base(inbox);
-    if (base.isEmpty() && counts.mayResumeFrom(after)) {
+    InboxNumbers.Start start = counts.numbers.start(inbox, counts.inboxSize(inbox), after);
+    if (start.resumes()) {
       return replica
           .propose(new TicketCommand.Resume(inbox, after))
           .thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
     }
-    List<Ticket> page =
-        base.isEmpty()
-            ? List.of()
-            : tickets.book().inbox(inbox, Math.max(0, after - base.getAsLong()), MAX_PAGE);
+    int limit = (int) Math.min(MAX_PAGE, start.through() - start.after());
+    List<Ticket> page = tickets.book().inbox(inbox, start.after(), limit);
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
     return page.isEmpty() && leftMs > 0
         ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
@@ -117,19 +163,22 @@ public final class TicketReader {
   }
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {
-    TicketIds ids = tickets.book().ids;
-    OptionalLong base =
-        page.isEmpty() || !page.getFirst().answered()
-            ? OptionalLong.of(0)
-            : tickets.book().counts.base(page.getFirst().application().inbox());
-    List<Slip> slips =
-        page.stream()
-            .map(
-                each -> {
-                  long seq = base.isEmpty() ? Slip.UNNUMBERED : base.getAsLong() + each.seq();
-                  return new Slip(ids.id(each), each.question(), seq, each.homeless());
-                })
-            .toList();
+    return withZones(page.stream().map(this::slip).toList());
+  }
+
+  private Slip slip(Ticket ticket) {
+    TicketStore book = tickets.book();
+    long seq =
+        ticket.answered()
+            ? book.counts
+                .numbers
+                .seq(ticket.application().inbox(), ticket.seq())
+                .orElse(Slip.UNNUMBERED)
+            : 0;
+    return new Slip(book.ids.id(ticket), ticket.question(), seq, ticket.homeless());
+  }
+
+  private CompletableFuture<Collected> withZones(List<Slip> slips) {
     return views
         .readAtLeast(views.latest().position())
         .thenApply(view -> new Collected(slips, view.zones()));

@@ -151,7 +151,7 @@ final class TicketStore {
 
   /** The answered tickets of an inbox that follow a place. */
   List<Ticket> inbox(byte[] inbox, long after, int limit) {
-    if (counts.inboxSize(inbox) <= after) {
+    if (limit == 0) {
       return List.of();
     }
     byte[] from = inbox(inbox).u64(after + 1).toBytes();

@@ -36,10 +36,12 @@ enum TicketTable {
   RENEWALS,
   /** How far the sweep of idle counts has got. */
   SWEEP,
-  /** Inbox, to the seq before its first place, or to nothing until it is first read. */
+  /** Inbox, to how its places are numbered; see {@link InboxNumbers}. */
   INBOX_BASES,
   /** The present {@link Era}. */
-  ERA;
+  ERA,
+  /** The epoch that began with the last restore. */
+  RESTORED;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

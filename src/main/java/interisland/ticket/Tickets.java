@@ -63,9 +63,11 @@ public final class Tickets implements StateModule<TicketCommand> {
   final Repeats repeats;
   final Turnover turnover;
   private final Audit audit;
+  private final Refetcher refetcher;
   private final LeaderTask chore;
   private @Nullable Loaded loaded;
   private @Nullable Journal journal;
+  private @Nullable Supplier<View> built;
   private volatile byte @Nullable [] nodeSecret;
   private volatile boolean usedOwnSecret = true;
   private volatile @Nullable Terms terms;
@@ -81,6 +83,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     repeats = new Repeats(replica);
     turnover = new Turnover(this);
     audit = new Audit(replica, partials);
+    refetcher = new Refetcher(replica, partials);
     chore = new LeaderTask(replica, this::due);
     Arrivals arrivals = new Arrivals();
     partials.listen(arrivals);
@@ -91,6 +94,11 @@ public final class Tickets implements StateModule<TicketCommand> {
   public void found(byte[] islandSecret, long perAddress) {
     save(new Settings(derive(islandSecret), perAddress, DEFAULT_NAME_LIMIT));
     reload();
+  }
+
+  /** At a restore, once the new epoch has begun. Readers may have had answers that it lacks. */
+  public void restored() {
+    book().counts.numbers.restored(replica.epoch());
   }
 
   /** From now on, nobody without this secret can work out the IDs that this node gives out anew. */
@@ -125,6 +133,7 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   void attach(Journal own, Supplier<View> built) {
     journal = own;
+    this.built = built;
     turnover.watch(built);
   }
 
@@ -142,6 +151,12 @@ public final class Tickets implements StateModule<TicketCommand> {
     return own == null
         ? replica.log().barrier()
         : own.hurry().thenCompose(_ -> replica.log().barrier());
+  }
+
+  /** What this node's journal holds, which may not be in the log. Any thread may call. */
+  CompletableFuture<List<JournalBatch>> journaled() {
+    Journal own = journal;
+    return own == null ? CompletableFuture.completedFuture(List.of()) : own.batches();
   }
 
   /** Ends once every ticket that was shown before the call is in the log. Any thread may call. */
@@ -246,7 +261,8 @@ public final class Tickets implements StateModule<TicketCommand> {
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
       case TicketCommand.Expire _ -> expire();
       case TicketCommand.Sweep _ -> sweep();
-      case TicketCommand.Resume resume -> book().counts.resume(resume.inbox(), resume.seq());
+      case TicketCommand.Resume resume ->
+          book().counts.numbers.resume(resume.inbox(), resume.seq());
       case TicketCommand.SetLimit limit -> setLimits(limit.perAddress(), nameLimit);
       case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }
@@ -432,6 +448,9 @@ public final class Tickets implements StateModule<TicketCommand> {
       if (!stuck.isEmpty()) {
         replica.propose(new TicketCommand.Wake(stuck));
       }
+      if (built != null) {
+        refetcher.step(book(), built.get().position());
+      }
     }
   }
 
@@ -460,6 +479,9 @@ public final class Tickets implements StateModule<TicketCommand> {
     public void zoneChanged(Name apex) {
       if (loaded != null) {
         loaded.resolution.wakeWithin(apex);
+        if (issued > open) {
+          refetcher.zoneReplaced(apex);
+        }
       }
     }
 

@@ -116,11 +116,15 @@ public final class IslandState implements ReplicatedMachine, Replica {
             });
   }
 
-  /** Begins an epoch, before any log runs: the subjects may then be changed as if by a command. */
+  /**
+   * Begins an epoch in the newest format, before any log runs. The subjects may then be changed as
+   * if by a command.
+   */
   public void found(long newEpoch, long missionTime) {
     epoch = newEpoch;
     time = missionTime;
     position = 0;
+    raiseFormat(NEWEST_FORMAT);
     view = new View(0, List.of(), zones.snapshot());
   }
 

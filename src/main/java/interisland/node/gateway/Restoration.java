@@ -133,6 +133,7 @@ public record Restoration(
               made.post().restored();
               made.feeds().restored();
               made.partials().restored();
+              made.tickets().restored();
               made.outside().restored(leap);
               new Endings(state, made.ledger()).leap(leap);
               state.finishEntry();
@@ -185,7 +186,7 @@ public record Restoration(
   }
 
   private byte[] digest(IslandState state) {
-    ByteWriter input = new ByteWriter().text(island).u64(epoch);
+    ByteWriter input = new ByteWriter().text(island).u64(epoch).u8(state.format());
     ownZones(state).forEach(zone -> input.sized(zone.head().chain()));
     return Sha256.of(input.toBytes());
   }

@@ -13,7 +13,16 @@ final class AnswerJson {
   private AnswerJson() {}
 
   static ObjectNode pending(ObjectNode body, String ticket, Expectation expected) {
-    body.put("status", "pending").put("ticket", ticket);
+    return expected(body.put("status", "pending").put("ticket", ticket), expected);
+  }
+
+  /** An answer that ends at an alias whose target is on its way. */
+  static ObjectNode aliases(ObjectNode body, Answer answer, Expectation expected) {
+    records(body, Answer.Status.OK, answer).put("awaiting", answer.last().toString());
+    return expected(body, expected);
+  }
+
+  private static ObjectNode expected(ObjectNode body, Expectation expected) {
     body.put("expected_at", expected.at().isEmpty() ? null : expected.text());
     return expected.linkSilent() ? body.put("link_silent", true) : body;
   }
@@ -30,6 +39,10 @@ final class AnswerJson {
                       ? " cannot be fetched from its origin"
                       : " is in no island's zone"));
     }
+    return records(body, status, answer);
+  }
+
+  private static ObjectNode records(ObjectNode body, Answer.Status status, Answer answer) {
     Answer.Source first = answer.zones().getFirst();
     long ageMs = answer.zones().stream().mapToLong(Answer.Source::ageMs).max().orElseThrow();
     body.put("status", status.name().toLowerCase(Locale.ROOT));

@@ -113,15 +113,17 @@ public final class LookupRoutes implements RouteGroup {
     Question question = slip.question();
     body.put("ticket", slip.id()).put("name", question.name().toString());
     body.put("type", Rdata.typeName(question.type()));
-    if (slip.seq() != 0) {
-      Answer answer = answer(call, zones, question);
-      if (answer.status() != Answer.Status.MISS || slip.homeless()) {
-        AnswerJson.fill(body, answer);
-        return true;
-      }
+    Answer answer = slip.seq() == 0 ? null : answer(call, zones, question);
+    if (answer == null || !slip.isAnsweredBy(answer)) {
+      AnswerJson.pending(body, slip.id(), Call.await(counter.expectedAt(slip)));
+      return false;
     }
-    AnswerJson.pending(body, slip.id(), Call.await(counter.expectedAt(slip)));
-    return false;
+    if (answer.missesTarget() && !slip.homeless()) {
+      AnswerJson.aliases(body, answer, Call.await(counter.expectedAt(slip)));
+    } else {
+      AnswerJson.fill(body, answer);
+    }
+    return true;
   }
 
   private Answer answer(Call call, Zones zones, Question question) {

@@ -27,6 +27,10 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   public final IslandState state;
   public boolean diskNearlyFull;
+
+  /** While set, the log refuses everything. */
+  public boolean diskFull;
+
   private final Scheduler scheduler;
 
   /** While set, as without a majority, commands get no answer. */
@@ -96,6 +100,11 @@ public final class LocalReplica implements ReplicatedLog, Views {
   @Override
   public CompletableFuture<Object> propose(byte[] command) {
     CompletableFuture<Object> result = new CompletableFuture<>();
+    if (diskFull) {
+      Refusal full = new Refusal(Refusal.Reason.DISK_FULL, "the disk is full");
+      state.loop().schedule(1, () -> result.completeExceptionally(full));
+      return result;
+    }
     if (stalled) {
       return result;
     }
@@ -119,7 +128,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   @Override
   public CompletableFuture<Long> barrier() {
-    return CompletableFuture.supplyAsync(() -> position, state.loop());
+    return diskFull
+        ? propose(new byte[0]).thenApply(_ -> position)
+        : CompletableFuture.supplyAsync(() -> position, state.loop());
   }
 
   @Override

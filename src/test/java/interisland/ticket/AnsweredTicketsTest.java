@@ -1,0 +1,147 @@
+package interisland.ticket;
+
+import static interisland.ticket.Island.host;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.replication.partial.HeldNames;
+import interisland.replication.partial.PartialCommand;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** What was answered stays answered, and reaches its reader, whatever changes afterwards. */
+class AnsweredTicketsTest {
+  private final Island.World world = new Island.World();
+  private final Island earth = new Island(world, "earth");
+  private final Island mars = new Island(world, "mars");
+  private int asked;
+
+  AnsweredTicketsTest() {
+    earth.create("earth.", "a.earth. 60 IN A 10.0.0.1", "b.earth. 60 IN A 10.0.0.2");
+    mars.create("mars.", "www.mars. 60 IN CNAME a.earth.");
+  }
+
+  private void moveAlias(String from, String to) {
+    mars.edit("mars.", "-www.mars. 60 IN CNAME " + from, "+www.mars. 60 IN CNAME " + to);
+  }
+
+  @Test
+  void theNewTargetOfAnAliasIsFetchedThoughNobodyReadsTheTicket() {
+    mars.ask("www.mars.");
+    world.settle();
+    moveAlias("a.earth.", "b.earth.");
+    world.settle();
+    assertThat(mars.records("www.mars.")).contains("b.earth. 60 IN A 10.0.0.2");
+  }
+
+  @Test
+  void theNamesOfAZoneThatIsNoLongerWholeAreFetchedButDroppedOnesAreNot() {
+    world.link(false);
+    mars.ask("a.earth.");
+    mars.copy(earth, "earth.");
+    world.link(true);
+    world.settle();
+    mars.replica.entry(() -> mars.ledger.remove(Name.of("earth.")));
+    world.settle();
+    assertThat(mars.records("a.earth.")).hasSize(1);
+
+    var held = new HeldNames(mars.replica.state, Name.ROOT, false).read(null).names();
+    mars.replica.await(
+        mars.replica.state.propose(
+            new PartialCommand.Drop(held.stream().map(HeldNames.Held::name).toList())));
+    world.settle();
+    mars.edit("mars.", "+h.mars. 60 IN A 10.4.0.1");
+    world.settle();
+    assertThat(mars.records("a.earth.")).isEmpty();
+  }
+
+  @Test
+  void aTargetThatItsOriginLacksIsAskedForOnce() {
+    new Island(world, "luna");
+    mars.ask("www.mars.");
+    world.settle();
+    moveAlias("a.earth.", "nowhere.luna.");
+    for (int i = 0; i < 5; i++) {
+      world.settle();
+      mars.edit("mars.", "+h" + i + ".mars. 60 IN A 10.4.0.1");
+    }
+    assertThat(mars.partials.requestsSent()).isEqualTo(2);
+  }
+
+  @Test
+  void anAliasThatMovesInABlackoutIsShownAsFarAsItIsHeld() {
+    String id = mars.ask("www.mars.");
+    world.settle();
+    world.link(false);
+    moveAlias("a.earth.", "b.earth.");
+    world.settle();
+    assertThat(mars.slip(id).isAnsweredBy(mars.lookUp("www.mars."))).isTrue();
+    assertThat(mars.records("www.mars.")).containsExactly("www.mars. 60 IN CNAME b.earth.");
+  }
+
+  @Test
+  void aGatewayWhoseLogIsFullStillShowsItsPendingTickets() {
+    world.link(false);
+    String stored = mars.ask("a.earth.");
+    world.settle();
+    var issuing = mars.desk.issue(host(1), Name.of("b.earth."), Type.A, false);
+    mars.replica.diskFull = true;
+    String journaled = mars.replica.await(issuing).id();
+    assertThat(mars.slip(stored).seq()).isZero();
+    assertThat(mars.slip(journaled).question().name()).isEqualTo(Name.of("b.earth."));
+    assertThat(mars.tickets.issued()).as("the second is in the journal alone").isOne();
+  }
+
+  private void answer(int count) {
+    for (int i = 0; i < count; i++) {
+      mars.ask("n" + ++asked + ".earth.");
+      world.settle();
+    }
+  }
+
+  private void restore(long epoch) {
+    mars.replica.entry(() -> mars.tickets.book().counts.numbers.restored(epoch));
+  }
+
+  private List<String> read(long after) {
+    return mars.replica.await(mars.counter.inbox(host(1), after, 0)).slips().stream()
+        .map(slip -> slip.seq() + " " + slip.question().name())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aReaderThatWasPastTheBackupGetsEveryAnswerAfterARestore(int backedUp, @TempDir Path folder) {
+    answer(backedUp);
+    restore(2);
+    assertThat(read(3)).isEmpty();
+    asked = 10;
+    answer(4);
+    mars.replica.restart(folder);
+    assertThat(read(3))
+        .containsExactly("4 n11.earth.", "5 n12.earth.", "6 n13.earth.", "7 n14.earth.");
+    assertThat(read(6)).containsExactly("7 n14.earth.");
+    assertThat(read(0)).hasSize(backedUp + 4);
+
+    restore(3);
+    assertThat(read(9)).isEmpty();
+    answer(1);
+    assertThat(read(9)).containsExactly("10 n15.earth.");
+  }
+
+  @Test
+  void aReaderFromTheStartSeesNoGapAndOneThatWasFurtherIsToldOfTheRestore() {
+    answer(2);
+    restore(2);
+    answer(1);
+    assertThat(read(0)).containsExactly("1 n1.earth.", "2 n2.earth.");
+    assertThat(read(2)).containsExactly("3 n3.earth.");
+    assertThatThrownBy(() -> read(20)).hasMessageContaining("restored");
+  }
+}
