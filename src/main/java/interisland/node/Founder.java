@@ -37,6 +37,7 @@ public final class Founder {
     try (RocksDisk disk = disk(config)) {
       genesis.found(disk, Curves.REAL, List.of());
     }
+    SettingsWatch.formed(config);
     return genesis.epoch();
   }
 
@@ -70,6 +71,7 @@ public final class Founder {
                     Founding.foundLike(disk, first);
                   }
                 }
+                SettingsWatch.formed(config);
               }
             });
   }

@@ -86,6 +86,9 @@ public final class GatewayProcess {
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
     gateway.start();
+    SettingsWatch settings = new SettingsWatch(gateway.island(), config);
+    var _ =
+        gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().post()::receive);
@@ -109,6 +112,7 @@ public final class GatewayProcess {
                 gateway.useSecret(changed.islandSecret());
                 own.access().use(changed.access());
                 wire.capSpare(next.spareShare());
+                settings.use(next);
                 linkLoop.execute(() -> wire.use(next.neighbours()));
               });
       while (true) {

@@ -1,19 +1,18 @@
 package interisland.node.config;
 
-import interisland.base.codec.Cbor;
 import interisland.base.health.Alarms;
+import interisland.base.health.Alarms.Alarm;
+import interisland.base.health.Conditions;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +28,8 @@ public final class ConfigWatch {
 
   private final Alarms alarms;
   private final Consumer<NodeConfig> taker;
+  private final Map<String, Object> started;
+  private final Conditions restarts;
   private NodeConfig config;
   private List<Object> seen = List.of();
 
@@ -40,6 +41,8 @@ public final class ConfigWatch {
     this.config = config;
     this.alarms = alarms;
     this.taker = taker;
+    started = readAtStart(config);
+    restarts = new Conditions(alarms, 1);
   }
 
   public void poll() {
@@ -55,12 +58,20 @@ public final class ConfigWatch {
           || next.gateway().isPresent() != config.gateway().isPresent()) {
         throw new Refusal(Refusal.Reason.CONFLICT, "a running node cannot change its party");
       }
-      List<String> ignored = ignored(config, next);
+      List<Alarm> ignored =
+          readAtStart(next).entrySet().stream()
+              .filter(entry -> !entry.getValue().equals(started.get(entry.getKey())))
+              .map(entry -> ignored(entry.getKey(), entry.getKey() + " takes a restart"))
+              .toList();
+      boolean whole =
+          !first
+              && ignored.isEmpty()
+              && (next.gateway().isEmpty() || Setting.allOf(next).equals(Setting.allOf(config)));
       config = next;
       taker.accept(next);
       alarms.clear(ALARM, config.node());
-      ignored.forEach(edit -> LOG.warn("{}: an edit is ignored: {}", config.file(), edit));
-      if (!first && ignored.isEmpty()) {
+      restarts.set(ignored);
+      if (whole) {
         LOG.info("took on the changed files of {}", config.file());
       }
     } catch (Refusal | UncheckedIOException e) {
@@ -68,58 +79,30 @@ public final class ConfigWatch {
     }
   }
 
-  /** The edits that a running node cannot take from its files, each with the way to make it. */
-  static List<String> ignored(NodeConfig old, NodeConfig next) {
-    List<String> edits = new ArrayList<>();
-    String restart = " takes a restart";
-    note(edits, old, next, NodeConfig::node, "node" + restart);
-    note(edits, old, next, NodeConfig::data, "data" + restart);
-    note(edits, old, next, NodeConfig::link, "link" + restart);
-    note(edits, old, next, NodeConfig::http, "http" + restart);
-    if (old.gateway().isEmpty()) {
-      return edits;
-    }
-    GatewayConfig was = old.gateway().get();
-    GatewayConfig now = next.gateway().orElseThrow();
-    note(edits, was, now, GatewayConfig::dns, "dns" + restart);
-    note(edits, was, now, GatewayConfig::peer, "peer" + restart);
-    note(edits, was, now, GatewayConfig::httpTls, "http_tls" + restart);
-    note(edits, was, now, GatewayConfig::workers, "workers" + restart);
-    String use = " counts only when the island is formed; use `interisland %s`";
-    note(
-        edits,
-        was,
-        now,
-        GatewayConfig::replicate,
-        "replicate" + use.formatted("subscribe` or `unsubscribe"));
-    note(edits, was, now, GatewayConfig::zones, "zones" + use.formatted("zone"));
-    note(edits, was, now, GatewayConfig::members, "members" + use.formatted("member"));
-    note(
-        edits,
-        was,
-        now,
-        GatewayConfig::ticketsPerAddress,
-        "tickets_per_address" + use.formatted("ticket-limit"));
-    note(
-        edits,
-        was,
-        now,
-        each -> each.orders().stream().map(Cbor::encode).map(ByteBuffer::wrap).toList(),
-        "hide, or a primary, secondary or resolver"
-            + use.formatted("hide`, `primary`, `secondary` or `resolver"));
-    note(
-        edits,
-        old,
-        next,
-        NodeConfig::federation,
-        "the federation file" + use.formatted("party` or `plan replace"));
-    return edits;
+  /** The alarm for an edit that has no effect. */
+  public static Alarm ignored(String subject, String remedy) {
+    return new Alarm(
+        "config-ignored", subject, "an edit is ignored: " + remedy + ", or undo the edit");
   }
 
-  private static <T> void note(List<String> edits, T old, T next, Function<T, ?> key, String text) {
-    if (!Objects.equals(key.apply(old), key.apply(next))) {
-      edits.add(text);
-    }
+  /** The values that a node reads only when it starts. */
+  private static Map<String, Object> readAtStart(NodeConfig config) {
+    Map<String, Object> values = new TreeMap<>();
+    values.put("node", config.node());
+    values.put("data", config.data());
+    values.put("link", config.link());
+    values.put("http", config.http());
+    values.put("lab_clock", config.clock().getClass());
+    config
+        .gateway()
+        .ifPresent(
+            gateway -> {
+              values.put("dns", gateway.dns());
+              values.put("peer", gateway.peer());
+              values.put("http_tls", gateway.httpTls());
+              values.put("workers", gateway.workers());
+            });
+    return values;
   }
 
   /** The change time also moves when a file is replaced, or its mode is put right. */

@@ -1,0 +1,115 @@
+package interisland.node.config;
+
+import interisland.base.codec.Cbor;
+import interisland.base.codec.Sha256;
+import interisland.cluster.state.Command;
+import interisland.dns.ZonePattern;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Secondary;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
+import interisland.replication.feed.FeedCommand;
+import interisland.ticket.Tickets;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * One item of a config that is read when an island is formed, and is the island's own from then on.
+ *
+ * @param key the config's key
+ * @param subject which of the key's items it is, in words that hold no secret
+ * @param digest stands for all its details
+ */
+public record Setting(String key, String subject, String digest) {
+  public static final String HIDE = "hide";
+
+  /** The keys whose items leave no trace that could be compared with the island's state. */
+  private static final Set<String> UNTRACED =
+      Set.of("zones", "members", "federation", "party_keys");
+
+  public static Set<Setting> allOf(NodeConfig config) {
+    GatewayConfig gateway = config.gateway().orElseThrow();
+    Set<Setting> all = new LinkedHashSet<>();
+    gateway.replicate().forEach(pattern -> all.add(replicate(pattern)));
+    all.add(
+        ticketLimit(
+            gateway
+                .ticketsPerAddress()
+                .map(Long::valueOf)
+                .orElse(Tickets.DEFAULT_LIMIT_PER_ADDRESS)));
+    for (Command<?> order : gateway.orders()) {
+      switch (order) {
+        case FeedCommand.Hide hide -> hide.patterns().forEach(pattern -> all.add(hide(pattern)));
+        case UpstreamCommand.Follow follow -> all.add(primary(follow.source()));
+        case UpstreamCommand.AddSecondary add -> all.add(secondary(add.secondary()));
+        case OutsideCommand.Open open -> all.add(resolver(open.way()));
+        default -> throw new IllegalStateException("no setting stands for " + order);
+      }
+    }
+    gateway
+        .zones()
+        .forEach(
+            zone ->
+                all.add(
+                    of("zones", zone.path().toAbsolutePath().normalize(), zone.staleAfterMs())));
+    gateway.members().forEach(member -> all.add(of("members", member.name(), member)));
+    all.add(of("federation", "file", config.federation()));
+    config.partyKeys().forEach(key -> all.add(of("party_keys", key.publicKey().text(), "")));
+    return all;
+  }
+
+  public static Setting hide(ZonePattern pattern) {
+    return of(HIDE, pattern, "");
+  }
+
+  public static Setting replicate(ZonePattern pattern) {
+    return of("replicate", pattern, "");
+  }
+
+  public static Setting ticketLimit(long limit) {
+    return of("tickets_per_address", limit, "");
+  }
+
+  public static Setting primary(Source source) {
+    return of("primaries", source.apex(), source);
+  }
+
+  public static Setting secondary(Secondary secondary) {
+    return of("secondaries", secondary.server(), secondary);
+  }
+
+  public static Setting resolver(WayOut way) {
+    return of("resolvers", way.apex(), way);
+  }
+
+  private static Setting of(String key, Object subject, Object details) {
+    return new Setting(
+        key, subject.toString(), HexFormat.of().formatHex(Sha256.of(Cbor.encode(details))));
+  }
+
+  /** Whether the island's state shows if this setting is in force. */
+  public boolean leavesTrace() {
+    return !UNTRACED.contains(key);
+  }
+
+  /** Says that an edit of it has no effect, and which orders have. */
+  public String ignored() {
+    String orders =
+        switch (key) {
+          case HIDE -> "hide` or `publish";
+          case "replicate" -> "subscribe` or `unsubscribe";
+          case "tickets_per_address" -> "ticket-limit";
+          case "primaries" -> "primary";
+          case "secondaries" -> "secondary";
+          case "resolvers" -> "resolver";
+          case "zones" -> "zone";
+          case "members" -> "member";
+          case "federation" -> "party` or `plan replace";
+          default -> "keys";
+        };
+    return "%s (%s) counts only when the island is formed; use `interisland %s`"
+        .formatted(key, subject, orders);
+  }
+}

@@ -1,0 +1,59 @@
+package interisland.node.recovery;
+
+import static interisland.tools.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** No edit of a config is ignored in silence, whether or not its node was running. */
+class ConfigEditsIT {
+  private static final String NODE = "earth-1";
+
+  private static void edit(Drill drill, String old, String text) throws IOException {
+    String config = Files.readString(drill.config(NODE));
+    assertThat(config).containsPattern(old);
+    Files.writeString(drill.config(NODE), config.replaceFirst(old, text));
+  }
+
+  @Test
+  void editsOnAStoppedNodeHideAtOnceOrRaiseAnAlarmUntilTheIslandAgrees() throws Exception {
+    try (Drill drill = Drill.up("config-edits", 1, 1)) {
+      drill.await("tharsis-1", "films.library.earth.", "ok");
+      drill.kill(NODE);
+      edit(drill, "(?m)^replicate = .*", "replicate = ['*.tharsis.']\nhide = ['library.earth.']");
+      drill.lab().restart(NODE);
+      drill.await("tharsis-1", "films.library.earth.", "referral");
+      eventually(
+          () ->
+              assertThat(drill.alarms(NODE))
+                  .contains("config-ignored", "replicate (*.tharsis.)", "replicate (tharsis.)")
+                  .doesNotContain("library"));
+
+      drill.lab().command("subscribe", "*.tharsis.", "--island=earth").ok();
+      drill.lab().command("unsubscribe", "tharsis.", "--island=earth").ok();
+      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+
+      // An order that the config does not follow is no edit, also after a restart.
+      drill.lab().command("publish", "library.earth.", "--island=earth").ok();
+      drill.kill(NODE);
+      drill.lab().restart(NODE);
+      drill.await("tharsis-1", "films.library.earth.", "ok");
+      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+
+      drill.kill(NODE);
+      Files.delete(drill.data(NODE).resolve("settings.json"));
+      drill.lab().restart(NODE);
+      drill.awaitAlarm(NODE, "hide (library.earth.)");
+      assertThat(drill.outcome("tharsis-1", "films.library.earth.")).isEqualTo("ok");
+
+      edit(drill, "(?m)^hide = .*", "workers = 7");
+      eventually(
+          () ->
+              assertThat(drill.alarms(NODE))
+                  .contains("workers takes a restart")
+                  .doesNotContain("hide"));
+    }
+  }
+}
