@@ -32,7 +32,7 @@ public record Island(
   /** Subjects are added in the order in which they must reload and finish a log entry. */
   static Island assemble(IslandState state, Curves curves) {
     Directory directory = state.add(new Directory(state, curves));
-    StoredLedger ledger = new StoredLedger(state.store(), state.zones());
+    StoredLedger ledger = new StoredLedger(state.store(), state.zones(), state::format);
     state.keep(() -> {}, ledger::reload);
     StreamTransport post =
         state.add(

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,11 +34,9 @@ final class History {
   /** A block is closed before it passes this size, so finding a head replays little. */
   static final int BLOCK_BYTES = 64 << 10;
 
-  /** What stays of a released history: this much, or about the zone's size if that is more. */
-  private static final long RECENT_BYTES = 16 << 20;
-
-  private static final long RECENT_BYTES_A_NAME = 64;
+  /** A release deletes this many blocks one by one, and from format 3 the rest as ranges. */
   private static final int MAX_BLOCKS_A_RELEASE = 2048;
+
   private static final int BLOCKS_READ_AHEAD = 256;
 
   private static final int EXTENTS = 0;
@@ -47,6 +46,8 @@ final class History {
 
   /** These only guide a sender, so it does no harm that an earlier version wrote none. */
   private static final int SURCHARGES = 4;
+
+  private static final int RETENTION = 5;
 
   /** Transactions that follow a head. */
   record Stretch(Head before, List<Step> steps) {}
@@ -72,18 +73,28 @@ final class History {
 
   private final Store store;
   private final Function<Name, Zone> zones;
+  private final IntSupplier format;
+  private final Retention retention;
 
   /** Those that have been read, so that a commit reads nothing and writes one key. */
   private final Map<Name, Extent> extents = new HashMap<>();
 
   /** The function gives the zone at the end of its history. */
-  History(Store store, Function<Name, Zone> zones) {
+  History(Store store, Function<Name, Zone> zones, IntSupplier format) {
     this.store = store;
     this.zones = zones;
+    this.format = format;
+    retention =
+        new Retention(
+            store,
+            format,
+            Keyspace.LEDGER.key(RETENTION).toBytes(),
+            Keyspace.LEDGER.key(EXTENTS).toBytes());
   }
 
   void reload() {
     extents.clear();
+    retention.reload();
   }
 
   void start(Name apex, long sequence) {
@@ -99,6 +110,9 @@ final class History {
     byte[] stored = store.get(key);
     if (stored != null) {
       Extent extent = Extent.decode(stored);
+      if (extent.bytes > 0) {
+        retention.add(-1);
+      }
       if (extent.bytes > 0 || extent.staged > 0) {
         store.deletePrefix(key(SURCHARGES, apex).toBytes());
         store.deletePrefix(key(PIECES, apex).toBytes());
@@ -126,6 +140,9 @@ final class History {
                 store.put(key(SURCHARGES, apex, heavy), new ByteWriter().varint(bytes).toBytes()));
     boolean changed = extent.staged != steps.openPieces();
     extent.staged = steps.openPieces();
+    if (extent.bytes == 0 && !steps.blocks().isEmpty()) {
+      retention.add(1);
+    }
     for (Block block : steps.blocks()) {
       boolean small = block.steps().length <= Header.MAX_STEPS_BYTES;
       if (!small) {
@@ -254,17 +271,17 @@ final class History {
   void release(Name apex, long sequence) {
     Extent extent = extent(apex);
     long kept = extent.bytes - extent.oldestBytes;
-    if (kept <= RECENT_BYTES || sequence <= extent.oldest) {
+    if (sequence <= extent.oldest || kept <= retention.share()) {
       return;
     }
-    long keepFrom =
-        extent.bytes - Math.max(RECENT_BYTES, zones.apply(apex).size() * RECENT_BYTES_A_NAME);
+    long keepFrom = extent.bytes - retention.bytesFor(zones.apply(apex).size());
     if (keepFrom <= extent.oldestBytes) {
       return;
     }
     long before = extent.oldest;
     boolean surcharged = false;
-    for (int count = 0; count < MAX_BLOCKS_A_RELEASE; count++) {
+    int count = 0;
+    for (; count < MAX_BLOCKS_A_RELEASE; count++) {
       Extent.Span block = oldestBlock(apex, extent);
       if (block == null || block.last() > sequence || block.bytesAfter() > keepFrom) {
         break;
@@ -279,11 +296,33 @@ final class History {
       extent.oldest = block.last();
       extent.oldestBytes = block.bytesAfter();
     }
+    if (count == MAX_BLOCKS_A_RELEASE && format.getAsInt() > 2) {
+      releaseRest(apex, extent, sequence, keepFrom);
+      surcharged = true;
+    }
     if (surcharged) {
       store.deleteRange(key(SURCHARGES, apex, 0), key(SURCHARGES, apex, extent.oldest + 1));
     }
     if (extent.oldest != before) {
       save(apex, extent);
+    }
+  }
+
+  /** Finds the last block that may go by bisection, since there may be millions. */
+  private void releaseRest(Name apex, Extent extent, long sequence, long keepFrom) {
+    for (long end = sequence; extent.oldest < end; ) {
+      long middle = (extent.oldest + end) >>> 1;
+      Header header = requireNonNull(following(apex, middle));
+      if (header.last() > sequence || header.bytesAfter() > keepFrom) {
+        end = middle;
+      } else {
+        extent.oldest = header.last();
+        extent.oldestBytes = header.bytesAfter();
+      }
+    }
+    extent.oldestBlocks.clear();
+    for (int table : List.of(HEADERS, BLOCKS, PIECES)) {
+      store.deleteRange(key(table, apex, 0), key(table, apex, extent.oldest + 1));
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,9 +35,15 @@ public final class StoredLedger implements Ledger {
 
   private final List<Listener> listeners = new ArrayList<>();
 
+  /** A ledger in the newest format. */
   public StoredLedger(Store store, ZoneEditor zones) {
+    this(store, zones, () -> Integer.MAX_VALUE);
+  }
+
+  /** A ledger that keeps to the island's format. */
+  public StoredLedger(Store store, ZoneEditor zones, IntSupplier format) {
     this.zones = zones;
-    this.history = new History(store, this::whole);
+    this.history = new History(store, this::whole, format);
   }
 
   /** Forgets what it has read, after the store and the zones were replaced. */
