@@ -64,7 +64,8 @@ class RetentionTest {
         ledger.reload();
       }
       long share = Retention.ISLAND_BYTES / sharers;
-      assertThat(kept(busy)).isBetween(share, share + 2200);
+      long oneStep = ledger.historyBytes(busy, zones.snapshot().get(busy).head().sequence() - 1);
+      assertThat(kept(busy)).isBetween(share, share + oneStep);
       all.subList(1024, 4096).forEach(ledger::remove);
     }
   }
