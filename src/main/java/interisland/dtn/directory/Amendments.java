@@ -10,10 +10,13 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.PublicPartyKey;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement makes of a federation. A refusal says why it cannot stand. */
@@ -41,6 +44,48 @@ final class Amendments {
       versions.put(body.subject(), version);
     }
     return new Federation(parties, contacts, versions);
+  }
+
+  /** Refuses terms that claim another party's suffix. */
+  static void requireFreeSuffixes(Federation federation, Statement.Body body) {
+    if (body instanceof Statement.Terms(String name, Party party) && party != null) {
+      for (Party other : settled(federation)) {
+        for (Name suffix : party.suffixes()) {
+          if (!other.name().equals(name) && other.suffixes().contains(suffix)) {
+            throw conflict(suffix + " is already a suffix of " + other.name());
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * The parties, with each suffix left only to the one whose terms are newest. Two authorities, or
+   * one before and after a restore, can give it to two. All then agree, in whatever order they
+   * heard.
+   */
+  static List<Party> settled(Federation stated) {
+    Comparator<Party> byAge =
+        Comparator.comparingLong(
+                (Party party) -> stated.version(Statement.Terms.of(party).subject()))
+            .thenComparingLong(Party::number);
+    Map<Name, Party> owners = new HashMap<>();
+    for (Party party : stated.parties()) {
+      party.suffixes().forEach(suffix -> owners.merge(suffix, party, BinaryOperator.maxBy(byAge)));
+    }
+    return stated.parties().stream()
+        .map(
+            party ->
+                new Party(
+                    party.name(),
+                    party.number(),
+                    party.kind(),
+                    party.suffixes().stream()
+                        .filter(each -> party.equals(owners.get(each)))
+                        .toList(),
+                    party.keys(),
+                    party.authority()))
+        .toList();
   }
 
   /** All that a federation says, with the parties' terms before their keys. */
@@ -90,11 +135,6 @@ final class Amendments {
       if (!other.name().equals(name)) {
         if (other.number() == party.number()) {
           throw conflict(party.number() + " is already the number of " + other.name());
-        }
-        for (Name suffix : suffixes) {
-          if (other.suffixes().contains(suffix)) {
-            throw conflict(suffix + " is already a suffix of " + other.name());
-          }
         }
       }
     }

@@ -125,7 +125,13 @@ public final class Directory implements StateModule<DirectoryCommand> {
   @Override
   public void reload() {
     FederationState book =
-        new FederationState(replica.island(), replica.store(), curves, replica.alarms(), () -> {});
+        new FederationState(
+            replica.island(),
+            replica.store(),
+            curves,
+            replica.alarms(),
+            () -> replica.format() > 2,
+            () -> {});
     // An island forgets its lives only in a restore, which gives it another epoch.
     Gossip gossip = new Gossip(book, notices, () -> replica.format() > 2 ? replica.epoch() : 0);
     loaded = new Rotation(book, gossip);

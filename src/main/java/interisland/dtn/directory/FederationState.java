@@ -17,9 +17,12 @@ import interisland.federation.trust.Keyring;
 import interisland.federation.trust.PartyKey;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +51,25 @@ final class FederationState {
   final Alarms alarms;
   final StatementLog log;
   private final Curves curves;
+  private final BooleanSupplier takesRivals;
   private final Runnable changed;
   private final Map<String, PartyKey> parsed = new HashMap<>();
   private volatile @Nullable Known known;
 
-  /** Loads what the store has, if anything. */
-  FederationState(String self, Store store, Curves curves, Alarms alarms, Runnable changed) {
+  /**
+   * Loads what the store has, if anything.
+   *
+   * @param takesRivals whether a statement that claims another party's suffix is taken, and {@link
+   *     Amendments#settled settled}
+   */
+  FederationState(
+      String self,
+      Store store,
+      Curves curves,
+      Alarms alarms,
+      BooleanSupplier takesRivals,
+      Runnable changed) {
+    this.takesRivals = takesRivals;
     this.self = self;
     this.store = store;
     this.curves = curves;
@@ -129,8 +145,17 @@ final class FederationState {
                   .collect(Collectors.joining(" or "))
               + ", or use --local to change only what this island knows");
     }
+    // A party that has lost a suffix to a rival must not get it back when the rival gives it up.
+    Set<Party> stated = new HashSet<>(contents().federation().parties());
+    Stream<Statement.Body> losers =
+        federation().parties().stream()
+            .filter(party -> !stated.contains(party))
+            .map(Statement.Terms::of)
+            .filter(
+                terms -> bodies.stream().noneMatch(body -> body.subject().equals(terms.subject())))
+            .map(Statement.Body.class::cast);
     List<Statement> statements =
-        bodies.stream()
+        Stream.concat(losers, bodies.stream())
             .map(
                 body ->
                     new Statement(
@@ -143,6 +168,7 @@ final class FederationState {
   void overrule(List<Statement.Body> bodies, Federation source) {
     Contents next = contents();
     for (Statement.Body body : bodies) {
+      Amendments.requireFreeSuffixes(next.federation(), body);
       next = amended(next, body, source.version(body.subject()));
     }
     save(requireSelf(next));
@@ -188,6 +214,9 @@ final class FederationState {
       }
       if (fault != null) {
         throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + subject + "' " + fault);
+      }
+      if (!takesRivals.getAsBoolean()) {
+        Amendments.requireFreeSuffixes(federation(), statement.body());
       }
       next = amended(contents(), statement.body(), statement.version());
       next = requireSelf(next);
@@ -237,6 +266,7 @@ final class FederationState {
   private void issue(List<Statement> statements, Contents before) {
     Contents next = before;
     for (Statement statement : statements) {
+      Amendments.requireFreeSuffixes(next.federation(), statement.body());
       next = amended(next, statement.body(), statement.version());
     }
     next = requireSelf(next);
@@ -290,7 +320,7 @@ final class FederationState {
     return new Known(
         contents,
         new Topology(
-            new Federation(stated.parties(), contacts, stated.versions()),
+            new Federation(Amendments.settled(stated), contacts, stated.versions()),
             routes,
             new Keyring(
                 self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids())));

@@ -57,7 +57,7 @@ public final class RelayDirectory {
     random = node.random();
     byte[] saved = store.get(ELAPSED);
     lead = saved == null ? 0 : Cbor.decode(saved, Long.class) - clock.elapsed();
-    book = new FederationState(name, store, curves, node.alarms(), this::changed);
+    book = new FederationState(name, store, curves, node.alarms(), () -> true, this::changed);
     if (!book.isFounded()) {
       remember(file, keys.getFirst());
       book.found(file, keys);

@@ -115,6 +115,38 @@ class GossipTest {
   }
 
   @Test
+  void allAgreeOnASuffixThatARestoredAuthorityGaveOutTwice() {
+    Parties parties = new Parties(4, 1, 1);
+    Name moved = Name.of("moved.");
+    parties.book(0).publish(List.of(terms(1, moved)), parties.now);
+    parties.settle();
+    parties.start("p0", parties.founded, CheapCurves.key("p0"));
+
+    parties.book(0).publish(List.of(terms(2, moved)), parties.now);
+    parties.passDays(1);
+
+    parties.assertAgreed();
+    assertThat(parties.book(3).federation().parties())
+        .filteredOn(party -> party.suffixes().contains(moved))
+        .extracting(Party::name)
+        .containsExactly("p2");
+
+    parties.book(0).publish(List.of(Statement.Terms.of(Parties.entry(2))), parties.now);
+    parties.passDays(1);
+
+    parties.assertAgreed();
+    assertThat(parties.book(3).federation().parties())
+        .noneMatch(party -> party.suffixes().contains(moved));
+    assertThat(parties.all.values()).allMatch(party -> party.book().alarms.active().isEmpty());
+  }
+
+  private static Statement.Body terms(int index, Name suffix) {
+    Party old = Parties.entry(index);
+    return Statement.Terms.of(
+        new Party(old.name(), old.number(), old.kind(), List.of(suffix), old.keys()));
+  }
+
+  @Test
   void aPartyThatHadAPlanFromAFileStillPassesItOn() {
     Parties parties = new Parties(3, 1, 1);
     List<Statement.Body> plan =

@@ -76,7 +76,8 @@ final class Parties {
   /** Founds a party on an empty store. */
   void start(String name, Federation file, PartyKey key) {
     FederationState book =
-        new FederationState(name, new MemoryStore(), CheapCurves.INSTANCE, new Alarms(), () -> {});
+        new FederationState(
+            name, new MemoryStore(), CheapCurves.INSTANCE, new Alarms(), () -> true, () -> {});
     book.found(file, List.of(key));
     Gossip gossip =
         new Gossip(
