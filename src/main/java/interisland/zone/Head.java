@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the origin's epoch when this history began; two epochs share no history
  * @param sequence counts the transactions, and never wraps
- * @param chain a hash over every transaction so far; empty in a partial replica
+ * @param chain a hash over every transaction so far; a partial replica has at most its start
  * @param digest an order-free hash of the records; empty in a partial replica
  */
 public record Head(long epoch, long sequence, byte[] chain, byte[] digest) {

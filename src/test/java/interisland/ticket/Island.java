@@ -76,6 +76,7 @@ public final class Island implements ZoneLists {
   public final TicketIssuer desk;
   public final TicketReader counter;
   public final Set<String> followed = new TreeSet<>();
+  public final Set<Name> forked = new TreeSet<>();
   public long adoptedEpoch = LocalReplica.EPOCH;
   private final String name;
 
@@ -132,6 +133,16 @@ public final class Island implements ZoneLists {
   @Override
   public boolean accepts(String origin, long epoch) {
     return epoch == adoptedEpoch;
+  }
+
+  @Override
+  public void forked(Name apex) {
+    forked.add(apex);
+  }
+
+  @Override
+  public boolean isForked(Name apex) {
+    return forked.contains(apex);
   }
 
   @Override

@@ -67,6 +67,11 @@ public final class StoredQueue {
         : ahead.element();
   }
 
+  /** The item that has this many before it. */
+  public byte[] get(long index) {
+    return requireNonNull(store.get(key(head + index)), "the queue is shorter");
+  }
+
   public void replaceFirst(byte[] item) {
     store.put(key(head), item);
     ahead.poll();

@@ -58,7 +58,7 @@ public record Restoration(
    * What a restore made.
    *
    * @param checkpoint the new cluster's first
-   * @param withheld the number of whole zones that miss until their origin or primary confirms them
+   * @param withheld the number of zones that miss until their origin or primary confirms them
    */
   public record Outcome(Path checkpoint, List<Renewed> zones, int withheld) {}
 
@@ -139,7 +139,7 @@ public record Restoration(
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()
-                  .filter(zone -> zone.whole() && zone.info().withheld())
+                  .filter(zone -> zone.info().withheld())
                   .forEach(withheld::add);
               return digest(state);
             });

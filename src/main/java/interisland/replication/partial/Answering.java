@@ -1,6 +1,7 @@
 package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.codec.MalformedException;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dtn.stream.Transport;
@@ -44,6 +45,10 @@ final class Answering {
       return;
     }
     NameRequest.StreamMessage message = NameRequest.readMessage(bytes);
+    if (replica.format() < 3
+        && message.requests().stream().anyMatch(each -> each.comparison() != null)) {
+      throw new MalformedException("a request has an unknown turn");
+    }
     NameSubscriber subscriber = subscriptions.subscriber(from);
     message.requests().forEach(subscriber.asked::add);
     if (message.time() > subscriber.written.heard) {

@@ -7,7 +7,6 @@ import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
-import interisland.replication.partial.AskingAgain.Scope;
 import interisland.zone.Zone;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,11 +27,13 @@ final class Asking {
 
   private static final String REPAIRING = "replica-repairing";
 
-  /** Paces full requests and parked replies, of which a blackout leaves thousands. */
   private final Replica replica;
 
   private final Transport post;
   private final Holdings holdings;
+  private final Partials.Listener listener;
+  private final ReplicaDrafts drafts;
+  private final Recovery recovery;
   private final ReplyReader reader;
   private final AskingAgain again;
   private final Repairs repairs;
@@ -42,11 +43,19 @@ final class Asking {
   private final Map<String, Long> quietUntil = new HashMap<>();
   private volatile long requestsSent;
 
-  Asking(Replica replica, Transport post, Holdings holdings, ReplyReader reader) {
+  Asking(
+      Replica replica,
+      Transport post,
+      ZoneLists lists,
+      Holdings holdings,
+      Partials.Listener listener) {
     this.replica = replica;
     this.post = post;
     this.holdings = holdings;
-    this.reader = reader;
+    this.listener = listener;
+    drafts = new ReplicaDrafts(replica);
+    recovery = new Recovery(replica, post, lists, drafts);
+    reader = new ReplyReader(replica, post, lists, holdings, drafts, recovery, listener);
     again = new AskingAgain(replica, post);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
     repairs = new Repairs(replica);
@@ -56,7 +65,7 @@ final class Asking {
   void reload() {
     requestsSent = Origin.requestsSent(replica.store());
     origins.clear();
-    reader.reload();
+    drafts.clear();
     Page.walk(
         replica.store(),
         PartialTable.ORIGINS.key().toBytes(),
@@ -142,35 +151,29 @@ final class Asking {
     replica.makeView();
   }
 
-  void askAllAgain() {
-    origins.values().forEach(this::askAgain);
+  void prepare(String island) {
+    reader.prepare(origin(island));
   }
 
-  /** The feeds empty a partial replica when its zone starts a new history. */
+  void restored() {
+    origins.values().forEach(recovery::restored);
+  }
+
+  void serveStale(String island, long time) {
+    if (replica.format() > 2) {
+      recovery.serveStale(island, time, listener);
+    }
+  }
+
   void refill(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (zone == null || zone.whole() || zone.size() > 0 || !holdings.anyIn(apex)) {
-      return;
-    }
-    Origin origin = origin(zone.info().origin());
-    if (post.format(origin.island) == 1) {
-      again.begin(origin, Scope.HELD, apex);
-    } else if (!repairs.has(origin, apex)) {
-      repairs.begin(origin, apex, false);
+    if (zone != null && !zone.whole() && zone.size() == 0 && holdings.anyIn(apex)) {
+      recovery.refill(origin(zone.info().origin()), apex);
     }
   }
 
-  private void askAgain(Origin origin) {
-    startOver(origin);
-    origin.late.clear();
-    origin.applied.clear();
-    again.begin(origin, Scope.HELD);
-  }
-
-  private void startOver(Origin origin) {
-    origin.startOver();
-    reader.reload();
-    again.begin(origin, Scope.OUTSTANDING);
+  void discarded(String island) {
+    recovery.discarded(origin(island));
   }
 
   Origin origin(String island) {
@@ -202,7 +205,12 @@ final class Asking {
 
   private @Nullable Command<?> nextRelease(String island) {
     Origin origin = origins.get(island);
-    return origin != null && reader.canRelease(origin) ? new PartialCommand.Release(island) : null;
+    if (origin == null || !reader.canRelease(origin)) {
+      return null;
+    }
+    return reader.isPrepared(origin)
+        ? new PartialCommand.Release(island)
+        : new PartialCommand.Prepare(island);
   }
 
   private @Nullable Command<?> nextAsk(String island) {
@@ -233,25 +241,6 @@ final class Asking {
     reader.readLate(origin(from), message);
   }
 
-  /** Nothing says what the reply held, so everything is asked for again. */
-  void repair(String island) {
-    Origin origin = origin(island);
-    reader.orphan(origin);
-    startOver(origin);
-    for (Zone zone : replica.zones().snapshot().all()) {
-      if (zone.whole() || !zone.info().origin().equals(island)) {
-        continue;
-      }
-      if (post.format(island) > 1) {
-        repairs.begin(origin, zone.apex(), true);
-      } else {
-        // That origin cannot say when the names are right again.
-        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
-        again.begin(origin, Scope.HELD, zone.apex());
-      }
-    }
-  }
-
   private final class Replies implements Transport.Reader {
     @Override
     public void read(String from, byte[] message) {
@@ -260,15 +249,14 @@ final class Asking {
 
     @Override
     public void discarded(String island) {
-      repair(island);
+      Asking.this.discarded(island);
     }
 
     @Override
     public void restarted(String island) {
       Origin origin = origins.get(island);
       if (origin != null) {
-        reader.orphan(origin);
-        askAgain(origin);
+        recovery.restarted(origin);
       }
     }
   }

@@ -8,7 +8,9 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.Origin.Wanted;
+import interisland.zone.Head;
 import interisland.zone.Zone;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Goes through an origin's names, a slice at a time, and asks for each again. For the state loop.
@@ -27,7 +29,9 @@ final class AskingAgain {
     /** Held names, unless the origin can check them. */
     UNCHECKED,
     /** Names that were held, and that a zone sent afresh lacks. */
-    LOST
+    LOST,
+    /** Not names, but the zones that are in doubt. Each is compared with its origin's history. */
+    DOUBTED
   }
 
   private record Review(Scope scope, byte[] prefix, byte[] from, long sentBy) {
@@ -67,12 +71,13 @@ final class AskingAgain {
   }
 
   void begin(Origin origin, Scope scope) {
-    boolean held = scope == Scope.HELD || scope == Scope.UNCHECKED;
-    begin(
-        origin,
-        scope,
-        held ? Holdings.PREFIX : PartialTable.OUTSTANDING.key(origin.island).toBytes(),
-        0);
+    byte[] prefix =
+        switch (scope) {
+          case HELD, UNCHECKED, LOST -> Holdings.PREFIX;
+          case OUTSTANDING, SENT -> PartialTable.OUTSTANDING.key(origin.island).toBytes();
+          case DOUBTED -> Repairs.prefix(origin);
+        };
+    begin(origin, scope, prefix, 0);
   }
 
   void begin(Origin origin, Scope scope, Name apex) {
@@ -131,6 +136,8 @@ final class AskingAgain {
       if (scope == Scope.OUTSTANDING || overdue) {
         origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
       }
+    } else if (scope == Scope.DOUBTED) {
+      compare(origin, Name.fromWire(row.key(), prefix.length), Repairs.Doubt.of(row.value()));
     } else {
       Holding holding = Holding.of(row);
       Zone zone =
@@ -141,6 +148,18 @@ final class AskingAgain {
       if (holding.origin().equals(origin.island) || prefix.length > Holdings.PREFIX.length) {
         origin.ask(holding.held().name(), Turn.LAST, false);
       }
+    }
+  }
+
+  /** It goes behind any names that are asked for again, so its answer says that all have come. */
+  private void compare(Origin origin, Name apex, Repairs.@Nullable Doubt doubt) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (doubt != null) {
+      Head held = zone == null ? ReplySection.head(0, 0) : zone.head();
+      Turn turn = doubt.afresh() ? Turn.URGENT : Turn.LAST;
+      origin.unsent.add(
+          new NameRequest(
+              NameRequest.Kind.RESEND, apex, Name.ROOT, turn, Comparison.of(held, doubt.afresh())));
     }
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Brings {@link LateReply late replies} into the partial replicas. It is for the state loop. */
 record LateReader(
     Replica replica,
+    ZoneLists lists,
     Holdings holdings,
     ReplicaDrafts drafts,
     Repairs repairs,
@@ -55,7 +56,8 @@ record LateReader(
               && !zone.whole()
               && zone.soa() != null
               && zone.info().origin().equals(origin.island)
-              && !repairs.has(origin, apex);
+              && !repairs.has(origin, apex)
+              && !lists.isForked(apex);
       long digest = zone == null || zone.size() == 0 ? 0 : drafts.digest(apex);
       for (Item item : section.items()) {
         Name name = item.name();

@@ -6,13 +6,18 @@ import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a request message. Format 1 has no {@link Kind#RESEND}, and no turn but the last.
  *
  * @param apex for {@link Kind#FORGET}, the zone whose verdict is no longer wanted; else the root
+ * @param comparison makes a {@link Kind#RESEND} a question about the zone's history, in format 3
  */
-record NameRequest(Kind kind, Name name, Name apex, Turn turn) {
+record NameRequest(Kind kind, Name name, Name apex, Turn turn, @Nullable Comparison comparison) {
+  /** Goes before a comparison, which goes before its request. */
+  private static final int COMPARISON_TAG = 0xff;
+
   private static final int TIMED_FORMAT = 2;
   private static final int KIND_BITS = 2;
   private static final int KIND_MASK = (1 << KIND_BITS) - 1;
@@ -28,17 +33,23 @@ record NameRequest(Kind kind, Name name, Name apex, Turn turn) {
     RESEND
   }
 
+  NameRequest(Kind kind, Name name, Name apex, Turn turn) {
+    this(kind, name, apex, turn, null);
+  }
+
   static NameRequest of(Kind kind, Name name, Turn turn) {
     return new NameRequest(kind, name, Name.ROOT, turn);
   }
 
   NameRequest withoutTurn() {
-    return new NameRequest(kind, name, apex, Turn.LAST);
+    return new NameRequest(kind, name, apex, Turn.LAST, comparison);
   }
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   static NameRequest read(ByteReader in) {
     int first = in.u8();
+    Comparison comparison = first == COMPARISON_TAG ? Comparison.read(in) : null;
+    first = comparison == null ? first : in.u8();
     int level = (first >> KIND_BITS) - 1;
     if (level >= Turn.LEVELS) {
       throw new MalformedException("a request has an unknown turn");
@@ -47,7 +58,7 @@ record NameRequest(Kind kind, Name name, Name apex, Turn turn) {
     Turn turn = level < 0 ? Turn.LAST : new Turn(level, in.count(Turn.HEAVIEST));
     Name name = Name.fromWire(in.sized());
     Name apex = kind == Kind.FORGET ? Name.fromWire(in.sized()) : Name.ROOT;
-    return new NameRequest(kind, name, apex, turn);
+    return new NameRequest(kind, name, apex, turn, comparison);
   }
 
   /** A request message. Its time is the asker's, and 0 in format 1. */
@@ -75,6 +86,9 @@ record NameRequest(Kind kind, Name name, Name apex, Turn turn) {
   @SuppressWarnings("EnumOrdinal") // the order is the format
   byte[] toBytes() {
     ByteWriter out = new ByteWriter();
+    if (comparison != null) {
+      comparison.write(out.u8(COMPARISON_TAG));
+    }
     if (turn.equals(Turn.LAST)) {
       out.u8(kind.ordinal());
     } else {

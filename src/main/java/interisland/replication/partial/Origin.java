@@ -170,12 +170,8 @@ final class Origin {
     return message.toBytes();
   }
 
-  byte[] stagedPrefix(Name apex) {
-    return PartialTable.STAGED.key(island).raw(apex.wire()).toBytes();
-  }
-
   StoredQueue staged(Name apex) {
-    return new StoredQueue(store, stagedPrefix(apex));
+    return new StoredQueue(store, PartialTable.STAGED.key(island).raw(apex.wire()).toBytes());
   }
 
   /** Drops all that was under way. The outstanding names must then be asked for again. */

@@ -57,6 +57,12 @@ public sealed interface PartialCommand extends Command<Boolean> {
   /** Removes more of the watches of an island that has forgotten them. */
   record Purge(String island) implements PartialCommand {}
 
+  /**
+   * Rebuilds more of the drafts that the next parked reply needs, on each node that has lost them.
+   * It changes no replicated state.
+   */
+  record Prepare(String origin) implements PartialCommand {}
+
   /** A name in a partial replica. */
   record HeldName(Name apex, Name name) {}
 }

@@ -110,6 +110,11 @@ public final class Partials implements StateModule<PartialCommand> {
           }
 
           @Override
+          public void servedStale(String origin, long time) {
+            asking.serveStale(origin, time);
+          }
+
+          @Override
           public void hidingChanged(Name apex) {
             subscriptions.hidingChanged(apex);
           }
@@ -122,13 +127,8 @@ public final class Partials implements StateModule<PartialCommand> {
     expectations = new Expectations(replica, post);
     this.lists = lists;
     holdings = new Holdings(replica.store());
-    subscriptions = new Subscriptions(replica, lists);
-    asking =
-        new Asking(
-            replica,
-            post,
-            holdings,
-            new ReplyReader(replica, post, lists, holdings, new Broadcast()));
+    subscriptions = new Subscriptions(replica, ledger, lists);
+    asking = new Asking(replica, post, lists, holdings, new Broadcast());
     answering = new Answering(replica, post, subscriptions);
     marking =
         new LeaderTask(
@@ -262,7 +262,7 @@ public final class Partials implements StateModule<PartialCommand> {
     return !zone.info().withheld() && zone.verdict(name) != null;
   }
 
-  private static @Nullable String islandOf(Zones zones, Name anchor) {
+  static @Nullable String islandOf(Zones zones, Name anchor) {
     Zone zone = zones.enclosing(anchor);
     Claim claim = zones.claim(anchor);
     return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
@@ -353,18 +353,15 @@ public final class Partials implements StateModule<PartialCommand> {
 
   /**
    * For an island restored from a backup, before its log runs: its held names may be older than
-   * some that it has shown, so it drops them and asks again. Its subscribers will ask again too.
+   * some that it has shown, so it withholds them and asks again. Its subscribers will ask again
+   * too.
    */
   public void restored() {
-    for (Zone zone : replica.zones().snapshot().all()) {
-      if (zone.apex().equals(Overrides.APEX)) {
-        Overrides.advance(replica.zones(), replica.time());
-      } else if (!zone.whole() && !zone.info().origin().equals(replica.island())) {
-        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
-      }
+    if (replica.zones().snapshot().get(Overrides.APEX) != null) {
+      Overrides.advance(replica.zones(), replica.time());
     }
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
-    asking.askAllAgain();
+    asking.restored();
     flush();
   }
 
@@ -404,6 +401,7 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.Ask ask -> asking.ask(ask.origin(), ask.maxBytes(), false);
       case PartialCommand.AskInBulk ask -> asking.ask(ask.origin(), ask.maxBytes(), true);
       case PartialCommand.Release release -> asking.release(release.origin());
+      case PartialCommand.Prepare prepare -> asking.prepare(prepare.origin());
       case PartialCommand.Review review -> review(review);
       case PartialCommand.Answer answer ->
           answering.answer(
@@ -474,7 +472,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
     @Override
     public void discarded(String from) {
-      asking.repair(from);
+      asking.discarded(from);
     }
   }
 

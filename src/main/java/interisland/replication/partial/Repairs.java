@@ -5,12 +5,33 @@ import interisland.base.store.Store;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The zones that an origin has been asked to send afresh. They take no other seal meanwhile. */
+/**
+ * The zones that take no ordinary seal for now. Either the origin has been asked to send one
+ * afresh, or it is in doubt, and takes no seal at all until the origin has answered a {@link
+ * Comparison}. A row is empty for a quiet repair, and otherwise a byte of flags.
+ */
 final class Repairs {
   private static final byte[] QUIETLY = new byte[0];
   private static final byte[] WRONG = new byte[1];
+  private static final int DOUBTED = 1;
+  private static final int AFRESH = 2;
+  private static final int SUSPECT = 4;
   private static final int NAMED_IN_ALARM = 5;
+
+  /**
+   * Why a zone awaits a comparison.
+   *
+   * @param afresh replies were lost, so its names must all be sent again
+   * @param suspect the origin has forgotten what it told us, so only a match clears it of a fork
+   */
+  record Doubt(boolean afresh, boolean suspect) {
+    static @Nullable Doubt of(byte @Nullable [] row) {
+      int flags = row == null || row.length == 0 ? 0 : row[0];
+      return flags == 0 ? null : new Doubt((flags & AFRESH) != 0, (flags & SUSPECT) != 0);
+    }
+  }
 
   private final Store store;
 
@@ -21,26 +42,49 @@ final class Repairs {
   /** {@code wrong} is false where the zone is known to lack names, which is no fault. */
   void begin(Origin origin, Name apex, boolean wrong) {
     store.put(key(origin, apex), wrong ? WRONG : QUIETLY);
-    origin.unsent.add(NameRequest.of(NameRequest.Kind.RESEND, apex, new Turn(0, 0)));
+    origin.unsent.add(NameRequest.of(NameRequest.Kind.RESEND, apex, Turn.URGENT));
   }
 
   boolean has(Origin origin, Name apex) {
     return store.get(key(origin, apex)) != null;
   }
 
+  /** Ends a repair, but not a doubt. */
   void end(Origin origin, Name apex) {
-    if (has(origin, apex)) {
+    if (has(origin, apex) && doubt(origin, apex) == null) {
+      store.delete(key(origin, apex));
+    }
+  }
+
+  @Nullable Doubt doubt(Origin origin, Name apex) {
+    return Doubt.of(store.get(key(origin, apex)));
+  }
+
+  void setDoubt(Origin origin, Name apex, Doubt doubt) {
+    int flags = DOUBTED | (doubt.afresh ? AFRESH : 0) | (doubt.suspect ? SUSPECT : 0);
+    store.put(key(origin, apex), new byte[] {(byte) flags});
+  }
+
+  /** {@code afresh} says that the origin is now sending every name again. */
+  void endDoubt(Origin origin, Name apex, boolean afresh) {
+    if (afresh) {
+      store.put(key(origin, apex), WRONG);
+    } else {
       store.delete(key(origin, apex));
     }
   }
 
   /** Some of the zones that were found to differ from their origin. */
   List<Name> wrong(Origin origin) {
-    byte[] prefix = PartialTable.REPAIRS.key(origin.island).toBytes();
+    byte[] prefix = prefix(origin);
     return Page.read(store, prefix, Store.after(prefix), NAMED_IN_ALARM).rows().stream()
-        .filter(row -> row.value().length > 0)
+        .filter(row -> row.value().length > 0 && (row.value()[0] & (DOUBTED | AFRESH)) != DOUBTED)
         .map(row -> Name.fromWire(row.key(), prefix.length))
         .toList();
+  }
+
+  static byte[] prefix(Origin origin) {
+    return PartialTable.REPAIRS.key(origin.island).toBytes();
   }
 
   private static byte[] key(Origin origin, Name apex) {

@@ -3,8 +3,10 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.Comparison.Finding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +30,37 @@ record Reply(
     long number,
     long late,
     @Nullable Extras extras) {
-  /** What format 3 adds. */
-  record Extras(boolean wantsReceipt) {}
+  private static final int WANTS_RECEIPT = 1;
+  private static final int HAS_FINDINGS = 2;
+
+  /**
+   * What format 3 adds.
+   *
+   * @param previous the {@link #hash} of the reply before it, or 0. It differs from that of the
+   *     last one received if the origin has forgotten what it wrote
+   * @param findings they take effect before the sections
+   */
+  record Extras(long previous, boolean wantsReceipt, List<Finding> findings) {
+    static Extras read(ByteReader in) {
+      long previous = Integer.toUnsignedLong(in.u32());
+      int flags = in.u8();
+      return new Extras(
+          previous,
+          (flags & WANTS_RECEIPT) != 0,
+          (flags & HAS_FINDINGS) == 0
+              ? List.of()
+              : ReplySection.readList(in, () -> Finding.read(in)));
+    }
+
+    void write(ByteWriter out) {
+      out.u32((int) previous)
+          .u8((wantsReceipt ? WANTS_RECEIPT : 0) | (findings.isEmpty() ? 0 : HAS_FINDINGS));
+      if (!findings.isEmpty()) {
+        out.varint(findings.size());
+        findings.forEach(finding -> finding.write(out));
+      }
+    }
+  }
 
   /** A reply that gets its numbers when it is sent. */
   Reply(long epoch, long time, boolean current, List<ReplySection> sections, List<Name> homeless) {
@@ -50,7 +81,12 @@ record Reply(
         ReplySection.readList(in, () -> Name.fromWire(in.sized())),
         format == 1 ? 0 : in.varint(),
         format == 1 ? 0 : in.varint(),
-        format < 3 ? null : new Extras(in.u8() != 0));
+        format < 3 ? null : Extras.read(in));
+  }
+
+  /** It has 32 bits, and is never 0. */
+  static long hash(byte[] message) {
+    return Math.max(1, ReplySection.digest(Sha256.of(message)) >>> Integer.SIZE);
   }
 
   boolean suitsFormat1() {
@@ -66,12 +102,12 @@ record Reply(
   }
 
   /** Sends it, in halves if it is too long for one message. No one item is. */
-  void send(Transport post, NameSubscriber to, boolean heartbeat) {
+  void send(Transport post, NameSubscriber to, List<Finding> findings, boolean heartbeat) {
     RequestCounts written = to.written;
     int format = post.format(to.island);
     // A heartbeat asks again, in case the awaited reply was discarded.
     boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
-    Extras more = format > 2 ? new Extras(wantsReceipt) : null;
+    Extras more = format > 2 ? new Extras(written.previous, wantsReceipt, findings) : null;
     long next = format > 1 ? written.replies + 1 : 0;
     byte[] message =
         new Reply(epoch, time, current, sections, homeless, next, written.late, more).toBytes();
@@ -83,6 +119,7 @@ record Reply(
       }
       if (format > 1) {
         written.replies++;
+        written.previous = format > 2 ? hash(message) : 0;
         written.save();
       }
       return;
@@ -99,9 +136,10 @@ record Reply(
                   whole.apex(), false, items.subList(half, items.size()), whole.end()));
     }
     int half = parts.size() / 2;
-    new Reply(epoch, time, false, parts.subList(0, half), List.of()).send(post, to, false);
+    new Reply(epoch, time, false, parts.subList(0, half), List.of())
+        .send(post, to, findings, false);
     new Reply(epoch, time, current, parts.subList(half, parts.size()), homeless)
-        .send(post, to, heartbeat);
+        .send(post, to, List.of(), heartbeat);
   }
 
   byte[] toBytes() {
@@ -119,7 +157,7 @@ record Reply(
       out.varint(number).varint(late);
     }
     if (extras != null) {
-      out.u8(extras.wantsReceipt ? 1 : 0);
+      extras.write(out);
     }
     return out.toBytes();
   }

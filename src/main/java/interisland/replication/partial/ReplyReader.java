@@ -3,7 +3,6 @@ package interisland.replication.partial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
-import interisland.base.codec.Cbor;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Page;
 import interisland.base.store.StoredQueue;
@@ -16,7 +15,6 @@ import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.replication.partial.ReplySection.Seal;
 import interisland.zone.Claim;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
@@ -31,20 +29,16 @@ import org.jspecify.annotations.Nullable;
  * state loop owns it.
  */
 final class ReplyReader {
-  private static final int EARLY_AT_ONCE = 500;
 
   /**
    * A reply with this many names is parked, as a link can bring them faster than nodes apply them.
    */
   private static final int HEAVY_ITEMS = 200;
 
+  private static final int BYTES_AN_ANSWER = 200;
+
   private static final int FEW_ITEMS = 20;
-
-  /** After this, a reply that a whole replica never caught up with is asked for again. */
-  private static final long EARLY_LIMIT_MS = 30 * Holdings.DAY_MS;
-
-  /** A reply that must not count until the whole replica of its zone has reached it. */
-  private record Early(Name apex, long epoch, long sequence, Name name, long arrivedAt) {}
+  private static final int FEW_SECTIONS = 8;
 
   private final Replica replica;
   private final Transport post;
@@ -54,7 +48,9 @@ final class ReplyReader {
   private final Repairs repairs;
   private final AskingAgain again;
   private final ReplicaDrafts drafts;
+  private final Recovery recovery;
   private final LateReader late;
+  private final EarlyReplies early;
   private final Partials.Listener listener;
 
   ReplyReader(
@@ -62,6 +58,8 @@ final class ReplyReader {
       Transport post,
       ZoneLists lists,
       Holdings holdings,
+      ReplicaDrafts drafts,
+      Recovery recovery,
       Partials.Listener listener) {
     this.replica = replica;
     this.post = post;
@@ -70,13 +68,11 @@ final class ReplyReader {
     floors = new Floors(replica.store());
     again = new AskingAgain(replica, post);
     repairs = new Repairs(replica);
-    drafts = new ReplicaDrafts(replica);
-    late = new LateReader(replica, holdings, drafts, repairs, listener);
+    this.drafts = drafts;
+    this.recovery = recovery;
+    late = new LateReader(replica, lists, holdings, drafts, repairs, listener);
+    early = new EarlyReplies(replica, holdings, listener);
     this.listener = listener;
-  }
-
-  void reload() {
-    drafts.clear();
   }
 
   void read(Origin origin, byte[] message) {
@@ -87,8 +83,9 @@ final class ReplyReader {
     if (replica.format() == 1 && !reply.suitsFormat1()) {
       throw new MalformedException("a reply has a record that older members cannot read");
     }
+    recovery.follow(origin, reply, message);
     noteSize(origin, reply.sections(), message);
-    boolean light = items(reply) < HEAVY_ITEMS;
+    boolean light = items(reply) < HEAVY_ITEMS && longRuns(origin, reply).isEmpty();
     if (light
         && origin.parked.isEmpty()
         && origin.ended.isEmpty()
@@ -122,28 +119,65 @@ final class ReplyReader {
     return !origin.ended.isEmpty()
         || canUnpark(origin)
         || late.isDue(origin)
-        || (!origin.early.isEmpty() && isOver(origin, replica.clock().elapsed()));
+        || early.isDue(origin, replica.clock().elapsed());
   }
 
   void release(Origin origin) {
-    if (!origin.ended.isEmpty()) {
-      noteMore(origin);
+    boolean together = replica.format() > 2;
+    long work = noteMore(origin, 0);
+    if (work > 0 && !together) {
       return;
     }
     late.release(origin, HEAVY_ITEMS);
-    // One at a time, light replies could come faster than they leave, and the queue never empty.
-    for (int taken = 0; taken < HEAVY_ITEMS && canUnpark(origin); ) {
-      Reply reply = Reply.read(origin.parked.take());
-      take(origin, reply);
-      taken += Math.max(1, items(reply) + reply.sections().size());
-    }
-    for (int i = 0; i < EARLY_AT_ONCE; i++) {
-      if (origin.early.isEmpty() || !isOver(origin, replica.elapsed())) {
+    // One at a time, replies could come faster than they leave, and the queue never empty.
+    while (work < HEAVY_ITEMS && canUnpark(origin)) {
+      Reply reply = Reply.read(origin.parked.first());
+      if (work > 0 && !longRuns(origin, reply).isEmpty()) {
         break;
       }
-      Early early = Cbor.decode(origin.early.take(), Early.class);
-      settle(origin, early.name, isAhead(early) ? Arrival.OTHER : Arrival.REPLY);
+      origin.parked.dropFirst();
+      take(origin, reply);
+      work +=
+          Math.max(
+              1,
+              reply.homeless().size()
+                  + reply.sections().stream().mapToLong(section -> 1 + work(section)).sum());
+      work = together ? noteMore(origin, work) : work;
     }
+    early.release(origin);
+  }
+
+  /** What a section costs, in answers. A change ends no ticket, and costs far less. */
+  private long work(ReplySection section) {
+    long asked = section.items().stream().filter(Item::asked).count();
+    return replica.format() < 3
+        ? section.items().size()
+        : asked + section.toBytes().length / BYTES_AN_ANSWER;
+  }
+
+  /** Whether this node could take the next parked reply without rebuilding a long draft. */
+  boolean isPrepared(Origin origin) {
+    return nextLongRuns(origin).stream().allMatch(apex -> drafts.isBuilt(origin, apex));
+  }
+
+  void prepare(Origin origin) {
+    nextLongRuns(origin).stream()
+        .filter(apex -> !drafts.isBuilt(origin, apex))
+        .findFirst()
+        .ifPresent(apex -> drafts.buildMore(origin, apex));
+  }
+
+  private List<Name> nextLongRuns(Origin origin) {
+    return canUnpark(origin) ? longRuns(origin, Reply.read(origin.parked.first())) : List.of();
+  }
+
+  /** The zones that this reply seals after many sections. */
+  private List<Name> longRuns(Origin origin, Reply reply) {
+    return reply.sections().stream()
+        .filter(section -> replica.format() > 2 && section.end() instanceof Seal)
+        .map(ReplySection::apex)
+        .filter(apex -> origin.staged(apex).size() > FEW_SECTIONS)
+        .toList();
   }
 
   private boolean canUnpark(Origin origin) {
@@ -152,25 +186,12 @@ final class ReplyReader {
         && lists.accepts(origin.island, Reply.epochOf(origin.parked.first()));
   }
 
-  private boolean isOver(Origin origin, long now) {
-    Early early = Cbor.decode(origin.early.first(), Early.class);
-    return !isAhead(early) || now - early.arrivedAt > EARLY_LIMIT_MS;
-  }
-
-  private boolean isAhead(Early early) {
-    Zone zone = replica.zones().snapshot().get(early.apex);
-    if (zone == null) {
-      return false;
-    }
-    Head head = zone.head();
-    return early.epoch == head.epoch()
-        ? zone.whole() && early.sequence > head.sequence()
-        : zone.whole() && early.epoch > head.epoch();
-  }
-
   private void take(Origin origin, Reply reply) {
     // An origin whose clock is ahead must not make its zones look younger than their arrival.
     long confirmedAt = Math.min(reply.time(), replica.time());
+    if (reply.extras() != null) {
+      reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
+    }
     Zones zones = replica.zones().snapshot();
     for (ReplySection section : reply.sections()) {
       Claim claim = zones.claim(section.apex());
@@ -180,12 +201,13 @@ final class ReplyReader {
           || (zone != null && !zone.info().origin().equals(origin.island))) {
         disown(origin, section);
       } else if (section.end() == null) {
+        origin.staged(section.apex()).add(section.toBytes());
         if (replica.format() > 1 && (zone == null || !zone.whole())) {
-          draft(origin, section);
+          endRepairIfFresh(origin, section);
+          drafts.buildMore(origin, section.apex());
         } else {
           drafts.remove(section.apex());
         }
-        origin.staged(section.apex()).add(section.toBytes());
       } else if (section.end() instanceof Seal seal) {
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked = reply.late() == origin.applied.late ? seal : seal.withDigest(null);
@@ -195,7 +217,7 @@ final class ReplyReader {
       }
     }
     for (Name name : reply.homeless()) {
-      settle(origin, name, Arrival.NO_ZONE);
+      settle(origin, name, hasMoved(origin, name) ? Arrival.OTHER : Arrival.NO_ZONE);
     }
     if (reply.current()) {
       confirm(origin, confirmedAt);
@@ -210,29 +232,57 @@ final class ReplyReader {
     }
   }
 
-  /** The two islands disagree on whose zone this is, so its names get no answer from there. */
+  /** The zone is not that island's here: it has moved away, or the two disagree on whose it is. */
   private void disown(Origin origin, ReplySection section) {
-    replica
-        .alarms()
-        .report(
-            "foreign-zone",
-            origin.island,
-            "it replied for zone " + section.apex() + ", which is not under its suffixes here");
+    boolean denied = replica.format() < 3;
     for (Item item : section.items()) {
+      if (replica.format() > 2 && item.verdict() != null) {
+        origin.forget(section.apex(), item.name());
+      }
       if (item.asked()) {
-        settle(origin, item.name(), Arrival.NO_ZONE);
+        boolean moved = hasMoved(origin, item.name());
+        denied |= !moved;
+        settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
       }
     }
+    // An island that has answered us before may only be telling of a zone that it used to have.
+    if (denied || origin.backlog.answered() == 0) {
+      replica
+          .alarms()
+          .report(
+              "foreign-zone",
+              origin.island,
+              "it replied for zone " + section.apex() + ", which is not under its suffixes here");
+    }
+  }
+
+  /** Whether a name that was asked of this origin would now be asked of another island. */
+  private boolean hasMoved(Origin origin, Name name) {
+    Zones zones = replica.zones().snapshot();
+    Claim claim = zones.claim(name);
+    return replica.format() > 2
+        && claim != null
+        && !claim.island().equals(origin.island)
+        && !origin.island.equals(Partials.islandOf(zones, name));
   }
 
   private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
-    ReplicaDraft draft =
-        replica.format() == 1 || (known != null && known.whole()) ? null : draft(origin, last);
-    if (draft != null && !isSound(origin, draft, last, seal)) {
-      return;
+    ReplicaDraft draft = null;
+    if (replica.format() > 1 && (known == null || !known.whole())) {
+      endRepairIfFresh(origin, last);
+      draft = drafts.with(origin, last);
+      if (recovery.refuses(origin, known, seal) || !isSound(origin, draft, apex, seal)) {
+        // The zone stays as it is and ages, and its sections stay staged.
+        origin.staged(apex).add(new ReplySection(apex, last.fresh(), last.items(), null).toBytes());
+        replica.store().delete(aheadKey(origin, apex));
+        if (known != null) {
+          recovery.stopFollowing(known);
+        }
+        return;
+      }
     }
     drafts.remove(apex);
     long own = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN ? confirmedAt : clamp(seal.confirmedAt());
@@ -278,41 +328,27 @@ final class ReplyReader {
     }
   }
 
-  private ReplicaDraft draft(Origin origin, ReplySection section) {
+  private void endRepairIfFresh(Origin origin, ReplySection section) {
     if (section.fresh()) {
       repairs.end(origin, section.apex());
     }
-    return drafts.with(origin, section);
   }
 
-  /**
-   * Whether the seal may be shown. If not, the zone stays as it is and ages, its sections stay
-   * staged, and the origin is asked to send it afresh.
-   */
-  private boolean isSound(Origin origin, ReplicaDraft draft, ReplySection last, Seal seal) {
-    Name apex = last.apex();
+  /** Whether the draft matches its seal. If not, the origin is asked to send the zone afresh. */
+  private boolean isSound(Origin origin, ReplicaDraft draft, Name apex, Seal seal) {
     boolean awaited = repairs.has(origin, apex);
     Long digest = seal.digest();
     if (digest == null ? !awaited : digest == draft.digest()) {
       repairs.end(origin, apex);
       return true;
     }
-    Zones zones = replica.zones().snapshot();
-    Zone zone = zones.get(apex);
+    Zone zone = replica.zones().snapshot().get(apex);
     boolean empty = zone == null || zone.size() == 0;
     if (!awaited) {
       repairs.begin(origin, apex, !empty);
     }
     // A replica that was emptied lacks names, but has none that could be wrong.
-    if (empty && digest != null) {
-      return true;
-    }
-    origin.staged(apex).add(new ReplySection(apex, last.fresh(), last.items(), null).toBytes());
-    replica.store().delete(aheadKey(origin, apex));
-    if (zone != null) {
-      stopFollowing(zones, zone);
-    }
-    return false;
+    return empty && digest != null;
   }
 
   /** Notes the names of a run of sections that has ended: at once, or if it is long in slices. */
@@ -326,23 +362,31 @@ final class ReplyReader {
     }
   }
 
-  private void noteMore(Origin origin) {
-    ReplySection end = ReplySection.read(new ByteReader(origin.ended.first()));
-    StoredQueue staged = origin.staged(end.apex());
-    for (int names = 0; names < HEAVY_ITEMS && !staged.isEmpty(); ) {
-      ReplySection part = ReplySection.read(new ByteReader(staged.take()));
-      note(origin, part, end.end());
-      names += Math.max(1, part.items().size());
+  /** Returns the work that the command has done, with this. */
+  private long noteMore(Origin origin, long done) {
+    long work = done;
+    while (work < HEAVY_ITEMS && !origin.ended.isEmpty()) {
+      ReplySection end = ReplySection.read(new ByteReader(origin.ended.first()));
+      StoredQueue staged = origin.staged(end.apex());
+      while (work < HEAVY_ITEMS && !staged.isEmpty()) {
+        ReplySection part = ReplySection.read(new ByteReader(staged.take()));
+        note(origin, part, end.end());
+        work += Math.max(1, work(part));
+      }
+      if (staged.isEmpty()) {
+        origin.ended.dropFirst();
+      }
+      if (replica.format() < 3) {
+        return Math.max(1, work);
+      }
     }
-    if (staged.isEmpty()) {
-      origin.ended.dropFirst();
-    }
+    return work;
   }
 
   private void note(Origin origin, ReplySection part, ReplySection.@Nullable End end) {
     Zone zone = replica.zones().snapshot().get(part.apex());
     if (end instanceof Seal seal && zone != null && zone.whole()) {
-      passOver(origin, part, seal);
+      early.passOver(origin, part, seal);
       return;
     }
     for (Item item : part.items()) {
@@ -402,26 +446,6 @@ final class ReplyReader {
     }
   }
 
-  /** The zone is held whole, so its names need no subscription, and a reply only confirms. */
-  private void passOver(Origin origin, ReplySection section, Seal seal) {
-    for (Item item : section.items()) {
-      holdings.remove(new HeldName(section.apex(), item.name()));
-      if (item.verdict() != null) {
-        origin.forget(section.apex(), item.name());
-      }
-      if (item.asked()) {
-        Early early =
-            new Early(
-                section.apex(), seal.epoch(), seal.sequence(), item.name(), replica.elapsed());
-        if (isAhead(early)) {
-          origin.early.add(Cbor.encode(early));
-        } else {
-          settle(origin, item.name(), Arrival.REPLY);
-        }
-      }
-    }
-  }
-
   private void remove(Origin origin, ReplySection last) {
     Name apex = last.apex();
     drafts.remove(apex);
@@ -463,24 +487,6 @@ final class ReplyReader {
             editor.setInfo(zone.apex(), zone.info().withConfirmedAt(ZoneInfo.WITH_REPLIES));
           }
         });
-  }
-
-  /** The origin has forgotten our names: they age from now on, until it has sent them again. */
-  void orphan(Origin origin) {
-    Zones zones = replica.zones().snapshot();
-    for (Zone zone : zones.all()) {
-      if (zone.info().origin().equals(origin.island)) {
-        stopFollowing(zones, zone);
-      }
-    }
-  }
-
-  private void stopFollowing(Zones zones, Zone zone) {
-    ZoneInfo info = zone.info();
-    if (info.confirmedAt() == ZoneInfo.WITH_REPLIES) {
-      long confirmedAt = zones.confirmedAt(ZoneInfo.replySource(info.origin()));
-      replica.zones().setInfo(zone.apex(), info.withConfirmedAt(confirmedAt));
-    }
   }
 
   private static byte[] aheadKey(Origin origin, Name apex) {

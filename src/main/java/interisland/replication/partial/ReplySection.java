@@ -1,5 +1,7 @@
 package interisland.replication.partial;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
@@ -8,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
+import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +34,7 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
   private static final int GONE = 4;
   private static final int LAST = 8;
   private static final int CHECKED = 16;
+  private static final int CHAINED = 32;
   private static final int ASKED = 0x80;
   private static final int HASH_BYTES = 16;
 
@@ -51,6 +55,7 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
    * @param confirmedAt as in the origin's own {@link ZoneInfo}
    * @param last no name is subscribed any more, so the origin stops telling of this zone
    * @param digest of the names that the replica must now hold; null in format 1
+   * @param check the {@link #check} of this version; 0 before format 3
    */
   record Seal(
       Rr soa,
@@ -59,14 +64,30 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
       long staleAfterMs,
       long confirmedAt,
       boolean last,
-      @Nullable Long digest)
+      @Nullable Long digest,
+      long check)
       implements End {
+    /** The seal of an own zone as it is, for an island that reads this format. */
+    static Seal of(Zone zone, long confirmedAt, boolean last, int format) {
+      Head head = zone.head();
+      return new Seal(
+          requireNonNull(zone.soa()),
+          head.epoch(),
+          head.sequence(),
+          zone.info().staleAfterMs(),
+          confirmedAt,
+          last,
+          null,
+          format > 2 ? ReplySection.check(head) : 0);
+    }
+
     Head head() {
-      return ReplySection.head(epoch, sequence);
+      byte[] chain = check == 0 ? new byte[0] : new ByteWriter().u64(check).toBytes();
+      return new Head(epoch, sequence, chain, new byte[0]);
     }
 
     Seal withDigest(@Nullable Long sum) {
-      return new Seal(soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum);
+      return new Seal(soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum, check);
     }
 
     boolean isBehind(Head head) {
@@ -95,7 +116,8 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
               in.varint(),
               in.u64(),
               (flags & LAST) != 0,
-              (flags & CHECKED) != 0 ? in.u64() : null);
+              (flags & CHECKED) != 0 ? in.u64() : null,
+              (flags & CHAINED) != 0 ? in.u64() : 0);
     }
     return new ReplySection(apex, (flags & FRESH) != 0, items, end);
   }
@@ -105,7 +127,11 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
         switch (end) {
           case null -> 0;
           case Gone _ -> GONE;
-          case Seal seal -> SEALED | (seal.last ? LAST : 0) | (seal.digest != null ? CHECKED : 0);
+          case Seal seal ->
+              SEALED
+                  | (seal.last ? LAST : 0)
+                  | (seal.digest != null ? CHECKED : 0)
+                  | (seal.check != 0 ? CHAINED : 0);
         };
     out.sized(apex.wire()).u8(ending | (fresh ? FRESH : 0)).varint(items.size());
     items.forEach(item -> writeItem(out, apex, item));
@@ -114,6 +140,9 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
       out.varint(seal.epoch).varint(seal.sequence).varint(seal.staleAfterMs).u64(seal.confirmedAt);
       if (seal.digest != null) {
         out.u64(seal.digest);
+      }
+      if (seal.check != 0) {
+        out.u64(seal.check);
       }
     }
   }
@@ -126,6 +155,11 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
 
   static Head head(long epoch, long sequence) {
     return new Head(epoch, sequence, new byte[0], new byte[0]);
+  }
+
+  /** The start of a head's hash chain, which is all that a partial replica keeps, or 0. */
+  static long check(Head head) {
+    return digest(head.chain());
   }
 
   /** A name's item as it is hashed. */

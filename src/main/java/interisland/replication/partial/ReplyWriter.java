@@ -5,15 +5,14 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.Comparison.Finding;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.replication.partial.Watches.State;
 import interisland.replication.partial.Watches.Subscription;
-import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
-import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,6 +42,7 @@ final class ReplyWriter {
   private static final int MAX_VERDICT_BYTES = 512 << 10;
 
   private static final int MAX_ALIAS_DEPTH = 16;
+  private static final int WORK_A_COMPARISON = 10;
   private static final int SEAL_BYTES = 128;
   private static final byte[] NOTHING = State.NOTHING;
 
@@ -61,10 +61,12 @@ final class ReplyWriter {
   private final NameSubscriber subscriber;
   private final Partials.Resolver resolver;
   private final Zones zones;
+  private final Homes finder;
   private final int format;
   private final Map<Name, List<Item>> items = new TreeMap<>();
   private final Map<Name, List<Item>> late = new TreeMap<>();
   private final List<Name> homeless = new ArrayList<>();
+  private final List<Finding> findings = new ArrayList<>();
   private int work;
   private int bytes;
 
@@ -81,6 +83,7 @@ final class ReplyWriter {
     this.subscriber = subscriber;
     this.resolver = resolver;
     zones = replica.zones().snapshot();
+    finder = new Homes(replica.island(), zones, subscriptions, format);
   }
 
   /** Sends a reply of about this size at most, unless it would say nothing. */
@@ -131,9 +134,10 @@ final class ReplyWriter {
     written.late += late.isEmpty() ? 0 : 1;
     if (!sections.isEmpty()
         || !homeless.isEmpty()
+        || !findings.isEmpty()
         || (heartbeat && (current || written.awaited != 0))) {
       new Reply(replica.epoch(), replica.time(), current, sections, homeless)
-          .send(post, subscriber, heartbeat);
+          .send(post, subscriber, findings, heartbeat);
     }
     if (!late.isEmpty()) {
       List<ReplySection> parts = new ArrayList<>();
@@ -167,17 +171,29 @@ final class ReplyWriter {
         }
       }
       case RESEND -> {
-        Name apex = request.name();
-        if (subscriber.isSweeping(apex)) {
+        if (subscriber.isSweeping(request.name())) {
           subscriber.heldUp.add(request);
-        } else if (subscriber.zones().containsKey(apex)) {
-          subscriber.change(apex, served -> served.checked = false);
         } else {
-          serveZone(apex);
+          resend(request.name(), request.comparison());
         }
       }
       case ASK -> subscribe(request.name(), true, request.turn(), 0);
       case FOLLOW -> subscribe(request.name(), false, null, 0);
+    }
+  }
+
+  /** Has the zone sealed once more, and unless a comparison says otherwise, sent afresh. */
+  private void resend(Name apex, @Nullable Comparison comparison) {
+    if (comparison != null) {
+      Comparison.Result result = comparison.with(finder.own(zones.get(apex)), subscriptions.ledger);
+      findings.add(new Finding(apex, result));
+      work += WORK_A_COMPARISON;
+    }
+    if (!subscriber.zones().containsKey(apex)) {
+      serveZone(apex);
+    } else {
+      subscriber.change(
+          apex, served -> served.checked &= comparison != null && !comparison.afresh());
     }
   }
 
@@ -190,7 +206,7 @@ final class ReplyWriter {
 
   /** The turn is null unless a host waits for the name. */
   private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
-    List<Zone> homes = homes(name);
+    List<Zone> homes = finder.of(name);
     if (asked && homes.isEmpty()) {
       refuse(name);
     }
@@ -210,7 +226,7 @@ final class ReplyWriter {
       if (state == null || asked) {
         // Below a delegation, it is the resolver's verdict that ends the wait.
         boolean answers =
-            asked && (zone.apex().isRoot() || resolving(homes.getFirst(), name) == null);
+            asked && (zone.apex().isRoot() || finder.resolving(homes.getFirst(), name) == null);
         Cause cause = zone.equals(sooner) ? Cause.COMPANION : answers ? Cause.ANSWER : Cause.CHANGE;
         tell(subscription, zone, state, cause, turn, depth);
       }
@@ -236,7 +252,7 @@ final class ReplyWriter {
     if (state == null || !state.marked()) {
       return;
     }
-    List<Zone> homes = homes(subscription.name());
+    List<Zone> homes = finder.of(subscription.name());
     for (Zone zone : homes) {
       if (zone.apex().equals(subscription.apex())) {
         subscriber.change(zone.apex(), served -> served.marked--);
@@ -320,7 +336,7 @@ final class ReplyWriter {
         && !turn.equals(Turn.LAST)
         && served.checked
         && isSettled(zone.apex())
-        && homes(name).size() == 1;
+        && finder.of(name).size() == 1;
   }
 
   private boolean isSettled(Name apex) {
@@ -369,45 +385,6 @@ final class ReplyWriter {
   private void refuse(Name name) {
     homeless.add(name);
     bytes += name.length();
-  }
-
-  /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */
-  private List<Zone> homes(Name name) {
-    List<Zone> homes = new ArrayList<>(2);
-    for (Name start : List.of(name, name.parent())) {
-      Zone zone = own(enclosing(start));
-      if (zone != null && (homes.isEmpty() || !homes.getFirst().apex().equals(zone.apex()))) {
-        homes.add(zone);
-      }
-    }
-    Zone resolver = homes.isEmpty() ? null : resolving(homes.getFirst(), name);
-    if (resolver != null && !homes.contains(resolver)) {
-      homes.add(resolver);
-    }
-    return homes;
-  }
-
-  /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */
-  private @Nullable Zone resolving(Zone zone, Name name) {
-    Zone root = format > 1 && !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
-    Verdict verdict = root == null ? null : subscriptions.verdictToTell(zone, name);
-    return verdict != null
-            && verdict.kind() == Verdict.Kind.DELEGATED
-            && !LocalZones.covers(Name.ROOT, name)
-        ? root
-        : null;
-  }
-
-  /** A hidden zone's names belong to the zone above it. */
-  private @Nullable Zone enclosing(Name name) {
-    Zone zone = zones.enclosing(name);
-    boolean hidden =
-        zone != null && zone.info().origin().equals(replica.island()) && own(zone) == null;
-    return zone != null && hidden && !zone.apex().isRoot() ? enclosing(zone.apex().parent()) : zone;
-  }
-
-  private @Nullable Zone own(@Nullable Zone zone) {
-    return zone != null && subscriptions.isOffered(zone) ? zone : null;
   }
 
   private static @Nullable Name target(Name name, Verdict verdict) {
@@ -471,25 +448,15 @@ final class ReplyWriter {
 
   /** Null for a zone that awaits its first verdict from a resolver. */
   private ReplySection.@Nullable End ending(Name apex, Served served) {
-    Zone zone = own(zones.get(apex));
+    Zone zone = finder.own(zones.get(apex));
     if (zone == null) {
       return new ReplySection.Gone();
     }
     served.staleAfterMs = zone.info().staleAfterMs();
     served.confirmedAt = zone.info().confirmedAt();
-    Rr soa = zone.soa();
-    Head head = zone.head();
-    return soa == null
+    return zone.soa() == null
         ? null
-        : served.seal(
-            new ReplySection.Seal(
-                soa,
-                head.epoch(),
-                head.sequence(),
-                served.staleAfterMs,
-                served.confirmedAt,
-                served.names == 0,
-                null));
+        : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0, format));
   }
 
   private Subscription subscription(Name apex, Name name) {

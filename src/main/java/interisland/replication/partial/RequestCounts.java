@@ -22,6 +22,9 @@ final class RequestCounts {
 
   long awaitedSince;
 
+  /** The {@link Reply#hash} of the last reply in format 3 that was written or received, or 0. */
+  long previous;
+
   RequestCounts(Store store, byte[] key) {
     this.store = store;
     this.key = key;
@@ -34,6 +37,7 @@ final class RequestCounts {
       if (in.remaining() > 0) {
         awaited = in.varint();
         awaitedSince = in.varint();
+        previous = in.u64();
       }
     }
   }
@@ -47,8 +51,8 @@ final class RequestCounts {
 
   void save() {
     ByteWriter out = new ByteWriter().varint(replies).varint(late).varint(heard);
-    if (awaited != 0) {
-      out.varint(awaited).varint(awaitedSince);
+    if (previous != 0) {
+      out.varint(awaited).varint(awaitedSince).u64(previous);
     }
     store.put(key, out.toBytes());
   }
@@ -58,6 +62,8 @@ final class RequestCounts {
     late = 0;
     heard = 0;
     awaited = 0;
+    awaitedSince = 0;
+    previous = 0;
     store.delete(key);
   }
 }

@@ -50,6 +50,7 @@ final class Subscriptions implements Ledger.Listener {
   }
 
   final Watches watches;
+  final Ledger ledger;
   private final Replica replica;
   private final Store store;
   private final ZoneLists lists;
@@ -60,7 +61,8 @@ final class Subscriptions implements Ledger.Listener {
   /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
   private final Set<Name> unmarkedZones = new TreeSet<>();
 
-  Subscriptions(Replica replica, ZoneLists lists) {
+  Subscriptions(Replica replica, Ledger ledger, ZoneLists lists) {
+    this.ledger = ledger;
     this.lists = lists;
     this.replica = replica;
     store = replica.store();

@@ -120,21 +120,16 @@ final class Sweep {
       }
     }
     ByteWriter section = new ByteWriter();
-    new ReplySection(apex, false, items, next == null ? seal(version) : null).write(section);
+    new ReplySection(apex, false, items, next == null ? seal(version, format) : null)
+        .write(section);
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
   }
 
   /** The version is as old as the sweep, and no heartbeat vouches for it. */
-  private ReplySection.Seal seal(Zone zone) {
+  private ReplySection.Seal seal(Zone zone, int format) {
     long confirmedAt = zone.info().confirmedAt();
-    return new ReplySection.Seal(
-        requireNonNull(zone.soa()),
-        zone.head().epoch(),
-        zone.head().sequence(),
-        zone.info().staleAfterMs(),
-        confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt,
-        false,
-        null);
+    return ReplySection.Seal.of(
+        zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false, format);
   }
 
   void apply(
@@ -168,7 +163,7 @@ final class Sweep {
       ReplySection told = new ReplySection(apex, served.fresh, section.items(), seal);
       served.fresh = false;
       new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of())
-          .send(post, subscriber, false);
+          .send(post, subscriber, List.of(), false);
     }
     subscriber.change(apex, _ -> {});
     byte[] next = step.next();

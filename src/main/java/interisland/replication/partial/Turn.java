@@ -22,6 +22,9 @@ public record Turn(int level, int weight) {
   /** For upkeep, and for the requests of an island that gives no turns. */
   public static final Turn LAST = new Turn(LEVELS - 1, HEAVIEST);
 
+  /** For a repair, which holds up all of its zone's names. */
+  static final Turn URGENT = new Turn(0, 0);
+
   /** For a name that is needed again, by a requester who is not known. */
   public static final Turn MIDDLE = new Turn(BULK - 1, HEAVIEST);
 

@@ -13,6 +13,14 @@ public interface ZoneLists {
 
   boolean isListed(Name apex);
 
+  /**
+   * Raises the alarm for a partial replica whose history is not its origin's. Only in a command.
+   */
+  void forked(Name apex);
+
+  /** Whether such a replica still awaits an operator's adoption. */
+  boolean isForked(Name apex);
+
   /** Whether an own zone must be, to other islands, as if it did not exist. */
   default boolean isHidden(Name apex) {
     return false;
@@ -33,6 +41,16 @@ public interface ZoneLists {
       @Override
       public boolean isListed(Name apex) {
         return feeds.isListed(apex);
+      }
+
+      @Override
+      public void forked(Name apex) {
+        feeds.forked(apex);
+      }
+
+      @Override
+      public boolean isForked(Name apex) {
+        return feeds.isForked(apex);
       }
 
       @Override

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.Tickets;
+import interisland.zone.Head;
+import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.net.InetAddress;
@@ -124,6 +127,50 @@ class MissesTest {
       assertThat(serial()).isEqualTo(1 + 300 * (round + 1));
       assertThat(tickets.open()).isZero();
     }
+  }
+
+  @Test
+  void aForkedPartialReplicaRaisesTheAlarmAndWaitsForTheAdoption() {
+    Zone held = mars.zone("earth");
+    Head other = new Head(held.head().epoch(), 0, new byte[] {1, 2, 3, 4, 5, 6, 7, 8}, new byte[0]);
+    mars.replica.entry(() -> mars.replica.state.zones().advance(held.apex(), held.soa(), other));
+    sea.network.lost = message -> message.channel() == Transport.Channel.REPLY;
+    earth.edit("earth");
+    sea.run(1000);
+    sea.network.lost = _ -> false;
+    sea.run(200_000);
+    earth.edit("earth");
+    sea.run(5000);
+    assertThat(serial()).isOne();
+    assertThat(mars.alarms()).singleElement().asString().startsWith("forked-history earth");
+
+    mars.order(new FeedCommand.Adopt("earth"));
+    sea.run(10_000);
+    assertThat(serial()).isEqualTo(3);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void aRestoredIslandServesItsFetchedNamesWhenToldTo() {
+    sea.network.open = (from, to) -> false;
+    earth.edit("earth");
+    mars.restore();
+    mars.replica.entry(marsPartials::restored);
+    earth.replica.entry(earthPartials::restored);
+    assertThat(serial()).isEqualTo(-1);
+    Requester host = new Requester(InetAddress.getLoopbackAddress(), "in the blackout");
+    mars.replica.await(desk.issue(host, HOST, Type.A, false));
+
+    mars.order(new FeedCommand.ServeStale("earth"));
+    sea.run(2000);
+    assertThat(serial()).isOne();
+    assertThat(Lookup.answer(mars.zones(), HOST, Type.A, sea.now()).stale()).isTrue();
+    assertThat(tickets.open()).isZero();
+
+    sea.network.open = (from, to) -> true;
+    sea.run(5000);
+    assertThat(serial()).isEqualTo(2);
+    assertThat(Lookup.answer(mars.zones(), HOST, Type.A, sea.now()).stale()).isFalse();
   }
 
   @Test

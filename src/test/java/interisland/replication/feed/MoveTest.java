@@ -269,7 +269,8 @@ class MoveTest {
       assertThat(tickets.open()).isZero();
       sea.run(1000);
       for (Island island : sea.islands.values()) {
-        assertThat(island.alarms()).allMatch(alarm -> alarm.startsWith("foreign-zone"));
+        boolean old = island.replica.state.format() < 3;
+        assertThat(island.alarms()).allMatch(alarm -> old && alarm.startsWith("foreign-zone"));
       }
     }
   }

@@ -243,7 +243,7 @@ class PartialsTest {
   }
 
   @Test
-  void aRestoredIslandDropsItsNamesAndAsksAgain() {
+  void aRestoredIslandWithholdsItsNamesAndAsksAgain() {
     mars.replica.entry(mars.partials::restored);
     assertThat(mars.lookUp("www.earth").status()).isEqualTo(Status.MISS);
     world.settle();

@@ -155,11 +155,18 @@ class RepairTest {
   @Test
   void theIslandThatWaitsInVainRaisesAnAlarm() {
     holdOneName();
-    loseReplies();
+    String ticket = loseReplies();
+    world.network.lost = message -> message.channel() == Transport.Channel.REPLY;
     world.scheduler.runFor(50_000);
     assertThat(alarms()).isEmpty();
     world.scheduler.runFor(60_000);
     assertThat(alarms()).containsExactly("misses-unanswered");
+
+    world.network.lost = _ -> false;
+    world.scheduler.runFor(70_000);
+    assertThat(mars.isAnswered(ticket)).as("a heartbeat shows the gap").isTrue();
+    assertThat(mars.records("www.earth")).containsExactly(MOVED);
+    assertThat(alarms()).isEmpty();
   }
 
   @ParameterizedTest

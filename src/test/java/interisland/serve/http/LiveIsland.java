@@ -194,6 +194,16 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   }
 
   @Override
+  public void forked(Name apex) {
+    throw new AssertionError(apex + " has forked");
+  }
+
+  @Override
+  public boolean isForked(Name apex) {
+    return false;
+  }
+
+  @Override
   public boolean isListed(Name apex) {
     return false;
   }

@@ -1,0 +1,202 @@
+package interisland.replication.partial;
+
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.AskingAgain.Scope;
+import interisland.replication.partial.Comparison.Finding;
+import interisland.replication.partial.Comparison.Result;
+import interisland.replication.partial.Repairs.Doubt;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an island does once it and an origin no longer agree on what it has been told. Its partial
+ * replicas keep their names and age. Each moves on only when the origin has confirmed its history
+ * and sent all of its names again. The state loop owns it.
+ */
+final class Recovery {
+  /** In place of the hash of a reply that could not be read. */
+  private static final long UNREAD = -1;
+
+  private final Replica replica;
+  private final Transport post;
+  private final ZoneLists lists;
+  private final ReplicaDrafts drafts;
+  private final Repairs repairs;
+  private final AskingAgain again;
+
+  Recovery(Replica replica, Transport post, ZoneLists lists, ReplicaDrafts drafts) {
+    this.replica = replica;
+    this.post = post;
+    this.lists = lists;
+    this.drafts = drafts;
+    repairs = new Repairs(replica);
+    again = new AskingAgain(replica, post);
+  }
+
+  /** This island was restored, so its names may be older than some that it has shown (P2). */
+  void restored(Origin origin) {
+    // What the origin reads is not known yet, but only format 3 puts a check in its seals.
+    askAgain(origin, false, zone -> ReplySection.check(zone.head()) != 0);
+    for (Zone zone : zonesOf(origin.island)) {
+      replica
+          .zones()
+          .setInfo(zone.apex(), zone.info().withWithheld(zone.info().behind() || zone.size() > 0));
+    }
+  }
+
+  /** Shows what a restore withheld, as if it had been confirmed no later than this. */
+  void serveStale(String island, long time, Partials.Listener listener) {
+    for (Zone zone : zonesOf(island)) {
+      ZoneInfo info = zone.info();
+      // Without an SOA, it is withheld for being behind what a whole replica showed.
+      if (info.behind() && zone.soa() != null) {
+        replica
+            .zones()
+            .setInfo(
+                zone.apex(),
+                info.withWithheld(false).withConfirmedAt(Math.min(info.confirmedAt(), time)));
+        listener.zoneChanged(zone.apex());
+      }
+    }
+  }
+
+  /** The streams have begun anew, and the origin has forgotten our names. */
+  void restarted(Origin origin) {
+    askAgain(origin, true, _ -> post.format(origin.island) > 2);
+  }
+
+  private void askAgain(Origin origin, boolean suspect, Predicate<Zone> comparable) {
+    startOver(origin, new Doubt(false, suspect), comparable);
+    origin.late.clear();
+    origin.applied.clear();
+    again.begin(origin, Scope.HELD);
+    again.begin(origin, Scope.DOUBTED);
+  }
+
+  /** Nothing says what a discarded reply held, so everything is asked for again. */
+  void discarded(Origin origin) {
+    repair(origin, false);
+    if (replica.format() > 2) {
+      origin.applied.previous = UNREAD;
+      origin.applied.save();
+    }
+  }
+
+  /** Sees that a reply, as it arrives, follows the last. If not, the origin went back in time. */
+  void follow(Origin origin, Reply reply, byte[] message) {
+    Reply.Extras extras = reply.extras();
+    RequestCounts applied = origin.applied;
+    if (applied.previous != UNREAD
+        && applied.previous != (extras == null ? 0 : extras.previous())) {
+      repair(origin, true);
+      origin.late.clear();
+      applied.late = reply.late();
+    }
+    if (extras != null || applied.previous != 0) {
+      applied.previous = extras == null ? 0 : Reply.hash(message);
+      applied.save();
+    }
+  }
+
+  private void repair(Origin origin, boolean suspect) {
+    int format = post.format(origin.island);
+    startOver(origin, new Doubt(true, suspect), _ -> format > 2);
+    again.begin(origin, Scope.DOUBTED);
+    for (Zone zone : zonesOf(origin.island)) {
+      if (format == 1) {
+        // That origin cannot say when the names are right again.
+        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
+        again.begin(origin, Scope.HELD, zone.apex());
+      } else if (!repairs.has(origin, zone.apex())) {
+        repairs.begin(origin, zone.apex(), true);
+      }
+    }
+  }
+
+  /** Drops all that was under way, and puts in doubt the zones that the origin can compare. */
+  private void startOver(Origin origin, Doubt cause, Predicate<Zone> comparable) {
+    Map<Name, Doubt> doubts = new LinkedHashMap<>();
+    for (Zone zone : zonesOf(origin.island)) {
+      stopFollowing(zone);
+      if (zone.size() > 0 && zone.soa() != null && comparable.test(zone)) {
+        Doubt earlier = repairs.doubt(origin, zone.apex());
+        doubts.put(
+            zone.apex(),
+            new Doubt(cause.afresh(), cause.suspect() || (earlier != null && earlier.suspect())));
+      }
+    }
+    origin.startOver();
+    drafts.clear();
+    again.begin(origin, Scope.OUTSTANDING);
+    doubts.forEach((apex, doubt) -> repairs.setDoubt(origin, apex, doubt));
+  }
+
+  void take(Origin origin, Finding finding) {
+    Name apex = finding.apex();
+    Doubt doubt = repairs.doubt(origin, apex);
+    if (doubt != null) {
+      boolean forked =
+          isShowable(origin, replica.zones().snapshot().get(apex))
+              && (finding.result() == Result.FORKED
+                  || (finding.result() == Result.UNKNOWN && doubt.suspect()));
+      repairs.endDoubt(origin, apex, doubt.afresh() && !forked);
+      if (forked) {
+        lists.forked(apex);
+      }
+    }
+  }
+
+  /** Whether the zone must stay as it is, since this seal may be of another history. */
+  boolean refuses(Origin origin, @Nullable Zone zone, ReplySection.Seal seal) {
+    if (replica.format() < 3 || zone == null || !isShowable(origin, zone)) {
+      return false;
+    }
+    // This is all the evidence that an origin of format 2 gives.
+    if (zone.head().epoch() == seal.epoch()
+        && seal.isBehind(zone.head())
+        && !zone.apex().isRoot()) {
+      lists.forked(zone.apex());
+    }
+    return lists.isForked(zone.apex()) || repairs.doubt(origin, zone.apex()) != null;
+  }
+
+  private static boolean isShowable(Origin origin, @Nullable Zone zone) {
+    return zone != null
+        && !zone.whole()
+        && zone.soa() != null
+        && zone.size() > 0
+        && zone.info().origin().equals(origin.island);
+  }
+
+  /** The feeds empty a partial replica when its zone starts a new history. */
+  void refill(Origin origin, Name apex) {
+    if (post.format(origin.island) == 1) {
+      again.begin(origin, Scope.HELD, apex);
+    } else if (!repairs.has(origin, apex) || repairs.doubt(origin, apex) != null) {
+      repairs.begin(origin, apex, false);
+    }
+  }
+
+  /** Keeps later replies from vouching for a zone, so that it ages. */
+  void stopFollowing(Zone zone) {
+    ZoneInfo info = zone.info();
+    if (info.confirmedAt() == ZoneInfo.WITH_REPLIES) {
+      long confirmedAt =
+          replica.zones().snapshot().confirmedAt(ZoneInfo.replySource(info.origin()));
+      replica.zones().setInfo(zone.apex(), info.withConfirmedAt(confirmedAt));
+    }
+  }
+
+  private List<Zone> zonesOf(String island) {
+    return replica.zones().snapshot().all().stream()
+        .filter(zone -> !zone.whole() && zone.info().origin().equals(island))
+        .toList();
+  }
+}
