@@ -54,7 +54,7 @@ public final class GatewayProcess {
     FencePort fencePort = new FencePort(own.peer());
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
-    Loop linkLoop = new ThreadLoop("link");
+    Loop linkLoop = urgentLoop("link");
     Member self =
         own.members().stream()
             .filter(member -> member.name().equals(config.node()))
