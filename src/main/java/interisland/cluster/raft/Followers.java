@@ -59,9 +59,9 @@ final class Followers {
    * A voter that has for some time synced or applied much faster than the leader, if there is one.
    * It weighs that once for each commit.
    *
-   * @param level whether a follower holds nearly all of the log
+   * @param able whether a follower holds nearly all of the log, and has room for more
    */
-  @Nullable Member successor(Fitness own, long committed, Predicate<Member> level, long now) {
+  @Nullable Member successor(Fitness own, long committed, Predicate<Member> able, long now) {
     if (committed == judgedAt) {
       return null;
     }
@@ -70,7 +70,7 @@ final class Followers {
     for (Map.Entry<Member, Heard> each : heard.entrySet()) {
       if (now - each.getValue().nanos() < FRESH_NANOS
           && isFitter(each.getValue().fitness(), own)
-          && level.test(each.getKey())
+          && able.test(each.getKey())
           && (best == null || each.getKey().name().compareTo(best.name()) < 0)) {
         best = each.getKey();
       }

@@ -210,6 +210,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
+  public boolean hasRoom(Member member) {
+    return standing.hasRoom(member);
+  }
+
+  @Override
   public void stepped() {
     RaftDriver driver = requireNonNull(raft);
     appliedByMajority = driver.appliedByMajority();
@@ -321,6 +326,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     recover();
     if (standing.ownDiskNearlyFull()) {
       trimLog();
+      if (raft != null && standing.majorityHasRoom(raft.voters())) {
+        raft.stepAside();
+      }
     }
     if (restamper != null) {
       restamper.tick(applier.applied());

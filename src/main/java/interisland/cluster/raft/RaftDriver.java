@@ -42,6 +42,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
     long applied();
 
+    /** Whether a member's disk has room for it to lead. */
+    boolean hasRoom(Member member);
+
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
 
@@ -185,6 +188,13 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     node.transferLeadership(RaftModels.endpoint(successor));
   }
 
+  /** Hands over to any other voter that could lead at once, if this node leads. */
+  void stepAside() {
+    if (isLeader()) {
+      voters().stream().filter(this::couldLead).findFirst().ifPresent(this::handOver);
+    }
+  }
+
   /** See {@link Elections#suspect}. */
   void suspect(Member peer) {
     elections.suspect(peer);
@@ -219,7 +229,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private void heard(Member follower, Followers.Fitness fitness) {
     followers.heard(follower, fitness, loop.nanos());
     appliedByMajority = followers.appliedByMajority(voters());
-    Member successor = followers.successor(fitness(), committed(), this::isLevel, loop.nanos());
+    Member successor = followers.successor(fitness(), committed(), this::couldLead, loop.nanos());
     if (successor != null) {
       LOG.info("handing over to {}, as this node is much slower", successor.name());
       handOver(successor);
@@ -230,10 +240,12 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     return new Followers.Fitness(owner.applied(), 1 + clock.usualSyncNanos() / 1000);
   }
 
-  private boolean isLevel(Member member) {
+  private boolean couldLead(Member member) {
     FollowerState follower =
         state.leaderState().getFollowerStateOrNull(RaftModels.endpoint(member));
-    return follower != null && follower.matchIndex() >= committed() - MAX_UNCOMMITTED_ENTRIES;
+    return follower != null
+        && follower.matchIndex() >= committed() - MAX_UNCOMMITTED_ENTRIES
+        && owner.hasRoom(member);
   }
 
   @Override

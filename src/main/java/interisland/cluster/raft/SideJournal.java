@@ -19,8 +19,8 @@ public record SideJournal(
       new SideJournal(() -> CompletableFuture.completedFuture(true), Optional::empty);
 
   /**
-   * While this file exists, the island counts on the journal. The journal creates it, and it is
-   * deleted when the folder begins anew.
+   * While this file exists, the island counts on the journal. The journal creates it, and notes in
+   * it how far it has got. It is deleted when the folder begins anew.
    */
   public static Path mark(Disk disk) {
     return disk.root().resolve("journaled");

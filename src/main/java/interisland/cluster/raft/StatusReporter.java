@@ -39,13 +39,33 @@ final class StatusReporter {
     return status;
   }
 
-  /** Whether this node's disk or its leader's is nearly full. Any thread may call. */
+  /**
+   * Whether a disk that every write needs is nearly full: this node's, its leader's, or one without
+   * which there is no majority. Any thread may call.
+   */
   boolean diskNearlyFull() {
     return diskNearlyFull;
   }
 
   boolean ownDiskNearlyFull() {
     return ownDiskNearlyFull;
+  }
+
+  /** Whether the member is running, on a disk that is not nearly full. */
+  boolean hasRoom(Member member) {
+    PeerMessage.Hello hello = peers.current(member);
+    return member.equals(self)
+        ? !ownDiskNearlyFull
+        : hello != null && hello.condition() == Condition.RUNNING && !hello.diskNearlyFull();
+  }
+
+  boolean majorityHasRoom(List<Member> voters) {
+    return voters.stream().filter(this::hasRoom).count() > voters.size() / 2;
+  }
+
+  private boolean isNearlyFull(@Nullable Member peer) {
+    PeerMessage.Hello hello = peer == null ? null : peers.current(peer);
+    return hello != null && hello.diskNearlyFull();
   }
 
   boolean hasRoomToStart() {
@@ -89,8 +109,10 @@ final class StatusReporter {
                 yours,
                 ReplicatedMachine.NEWEST_FORMAT,
                 alarms));
-    PeerMessage.Hello leaders = leader == null ? null : peers.current(leader);
-    diskNearlyFull = ownDiskNearlyFull || (leaders != null && leaders.diskNearlyFull());
+    diskNearlyFull =
+        ownDiskNearlyFull
+            || isNearlyFull(leader)
+            || (voters.stream().anyMatch(this::isNearlyFull) && !majorityHasRoom(voters));
     NodeAlarm.NOT_A_MEMBER.set(
         !voters.isEmpty() && !voters.contains(self), around.alarms(), self, self.address());
     List<ClusterStatus.Peer> others = peers.status(voters);
