@@ -23,7 +23,6 @@ final class OffHeap {
   static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private static final long HUGE_PAGE_BYTES = 2 << 20;
-  private static final long SMALL_PAGE_BYTES = 4 << 10;
   private static final long REGION_BYTES = 64 << 20;
   private static final long LARGE_BYTES = 32 << 10;
   private static final long LONG_STRETCH_BYTES = 16 << 20;
@@ -126,15 +125,6 @@ final class OffHeap {
     // Give back the huge pages that this block was the last to use.
     long from = Math.max(roundUp(start, HUGE_PAGE_BYTES), address & -HUGE_PAGE_BYTES);
     long to = Math.min(end & -HUGE_PAGE_BYTES, roundUp(block.end(), HUGE_PAGE_BYTES));
-    if (from < to) {
-      advise(from, to - from, MADV_DONTNEED);
-    }
-  }
-
-  /** Lets the pages within part of a mapped file stop counting as this process's. */
-  static void forget(MemorySegment mapped) {
-    long from = roundUp(mapped.address(), SMALL_PAGE_BYTES);
-    long to = (mapped.address() + mapped.byteSize()) & -SMALL_PAGE_BYTES;
     if (from < to) {
       advise(from, to - from, MADV_DONTNEED);
     }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -79,11 +78,9 @@ record OwnFile(String name, long parts) {
     }
   }
 
-  /** Its shards, mapped. Only the operating system's own files can be. */
+  /** Its shards, copied into memory: a mapped file could change after it had been checked. */
   List<Shard> shards(Path main) throws IOException {
-    return main.getFileSystem().equals(FileSystems.getDefault())
-        ? ZoneFrames.map(beside(main), parts).stream().map(Shard::mapped).toList()
-        : read(main, frames -> SavedZones.readShards(frames, parts));
+    return read(main, frames -> SavedZones.readShards(frames, parts));
   }
 
   private Path beside(Path main) {

@@ -4,11 +4,8 @@ import static interisland.zone.OffHeap.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Wire;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -65,9 +62,6 @@ final class Shard {
   /** Set by whichever thread saves or loads it. */
   volatile LargeZoneFiles.@Nullable Base base;
 
-  /** If set, the block is in a checkpoint's file, and takes no entries. */
-  private final ZoneFrames.@Nullable Mapped mapped;
-
   private final boolean secret;
   private final int slots;
   private final int capacity;
@@ -96,7 +90,6 @@ final class Shard {
   /** Copies a block that {@link ShardImage#pack} or {@link #save} made. */
   Shard(byte[] block, int length, boolean secret, OffHeap.Place place) {
     this.secret = secret;
-    mapped = null;
     depth = Wire.u32(block, 0);
     prefix = Wire.u32(block, 4);
     usedSlots = Wire.u32(block, 8);
@@ -109,49 +102,9 @@ final class Shard {
     MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, length);
   }
 
-  /** Reads a block where it lies, in its file or else in a copy of the shard's capacity. */
-  private Shard(MemorySegment block, ZoneFrames.@Nullable Mapped mapped) {
-    this.mapped = mapped;
-    secret = false;
-    depth = block.get(INT, 0);
-    prefix = block.get(INT, 4);
-    usedSlots = block.get(INT, 8);
-    slots = block.get(INT, 12);
-    capacity = block.get(INT, 16);
-    offsetMask = offsetMask(capacity);
-    packedEnd = Objects.checkIndex((int) block.byteSize(), capacity);
-    end = packedEnd;
-    address = block.address();
-  }
-
-  static Shard mapped(ZoneFrames.Mapped frame) {
-    return new Shard(frame.bytes(), frame);
-  }
-
-  boolean isMapped() {
-    return mapped != null;
-  }
-
-  /** A mapped shard in memory, with every slot and entry where it was. The copy is checked. */
-  Shard unmapped(OffHeap.Place place) {
-    ZoneFrames.Mapped frame = Objects.requireNonNull(mapped);
-    MemorySegment block = ALL.asSlice(OffHeap.allocate(capacity, place), packedEnd);
-    try {
-      frame.check(block.copyFrom(frame.bytes()));
-    } catch (MalformedException | InternalError e) {
-      OffHeap.free(block.address(), capacity, false);
-      throw new UncheckedIOException(new IOException(frame.file() + " changed under its map", e));
-    }
-    OffHeap.forget(frame.bytes());
-    Shard copy = new Shard(block, null);
-    copy.base = base;
-    return copy;
-  }
-
   /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
   private Shard(Shard old, int capacity, OffHeap.Place place) {
     this.capacity = capacity;
-    mapped = null;
     secret = old.secret;
     tagIndex = old.tagIndex;
     old.tagIndex = null;
@@ -405,8 +358,7 @@ final class Shard {
   boolean append(int found, long nameHash, Node entry, long version) {
     int size = entry.recordsTo();
     boolean fresh = found < 0;
-    if (mapped != null
-        || size > capacity - end - MAX_APPEND_OVERHEAD
+    if (size > capacity - end - MAX_APPEND_OVERHEAD
         || (fresh && usedSlots >= slots - slots / 5 - 1)) {
       return false;
     }
@@ -472,7 +424,7 @@ final class Shard {
   }
 
   void release() {
-    if (layouts.decrementAndGet() == 0 && mapped == null) {
+    if (layouts.decrementAndGet() == 0) {
       OffHeap.free(address, capacity, retired);
     }
   }
@@ -483,7 +435,7 @@ final class Shard {
 
   /** Notes that the table's writer has moved on, while a snapshot may yet read this. */
   void retire() {
-    if (!retired && mapped == null) {
+    if (!retired) {
       retired = true;
       OffHeap.retire(capacity);
     }
@@ -493,9 +445,7 @@ final class Shard {
   private int touchEntry(int word) {
     int offset = word & offsetMask;
     return ALL.get(JAVA_BYTE, address + offset)
-        + ALL.get(
-            JAVA_BYTE,
-            address + Math.min(offset + 60, (mapped == null ? capacity : packedEnd) - 1));
+        + ALL.get(JAVA_BYTE, address + Math.min(offset + 60, capacity - 1));
   }
 
   private int tagMask() {

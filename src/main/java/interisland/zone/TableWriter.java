@@ -117,18 +117,11 @@ final class TableWriter {
     churn = 0;
   }
 
-  /**
-   * Copies a shard out of its file, or else into a tight block, beside the last, unless it has been
-   * replaced.
-   */
+  /** Copies a shard into a tight block, beside the last, unless it has been replaced. */
   void move(Shard shard) {
     if (next.layout().lists(shard)) {
       frozen = null;
-      if (shard.isMapped()) {
-        replace(shard, List.of(shard.unmapped(Place.PACKED)));
-      } else {
-        renew(shard, Room.SERVING, 0, Place.PACKED);
-      }
+      renew(shard, Room.SERVING, 0, Place.PACKED);
     }
   }
 
@@ -144,12 +137,8 @@ final class TableWriter {
 
   /** Gives the entry's slot in the shard that replaces this one. */
   private int makeRoom(Shard full, long hash, Node entry) {
-    if (full.isMapped()) {
-      replace(full, List.of(full.unmapped(Place.ANYWHERE)));
-    } else {
-      churn += full.capacity();
-      renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
-    }
+    churn += full.capacity();
+    renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
     byte[] name = entry.name(next.apex()).wire();
     Node found = new Node();
     next.seek(name, 0, name.length, hash, found);

@@ -7,9 +7,7 @@ import java.util.Deque;
 /**
  * Gives back the memory that a burst of changes has cost one table. Shards that were replaced in
  * the burst have extra room, and lie scattered over pages that they keep resident. Once the table
- * is calm, each is copied into a tight block beside the last. Before that, it copies the shards
- * that a start has mapped, since a page that is read from the disk again would be slow and
- * unchecked. The table's thread owns this.
+ * is calm, each is copied into a tight block beside the last. The table's thread owns this.
  */
 final class Tidier {
   /** A table is worth tidying once this much of it was replaced, and a quarter of it at least. */
@@ -20,25 +18,16 @@ final class Tidier {
 
   private static final long CALM_BYTES = 1 << 20;
 
-  /** Holds the thread for about 3 ms. */
-  private static final long MAPPED_BYTES_A_TURN = 6 << 20;
-
-  /** Less, since each 16 MiB of old blocks may call for a collection, which pauses lookups. */
+  /** Little, since each 16 MiB of old blocks may call for a collection, which pauses lookups. */
   private static final long BYTES_A_TURN = 1 << 20;
-
-  /** A node that has just started has other work to do first. */
-  private static final int MAPPED_TURNS = 30;
 
   private final TableWriter writer;
   private final Deque<Shard> unmoved = new ArrayDeque<>();
-  private final Deque<Shard> mapped = new ArrayDeque<>();
-  private int turns;
   private long calmFromChurn;
   private int calmTurns;
 
   Tidier(TableWriter writer) {
     this.writer = writer;
-    writer.latest().layout().shards().stream().filter(Shard::isMapped).forEach(mapped::add);
   }
 
   static boolean mayBeDue(TableWriter writer) {
@@ -46,17 +35,11 @@ final class Tidier {
   }
 
   boolean isDone() {
-    return mapped.isEmpty() && !mayBeDue(writer);
+    return !mayBeDue(writer);
   }
 
   /** Takes a turn, and says whether the table has moved. */
   boolean turn() {
-    if (!mapped.isEmpty()) {
-      if (++turns > MAPPED_TURNS) {
-        move(mapped, MAPPED_BYTES_A_TURN);
-      }
-      return turns > MAPPED_TURNS;
-    }
     if (writer.churn() - calmFromChurn > CALM_BYTES) {
       calmFromChurn = writer.churn();
       calmTurns = 0;
@@ -74,20 +57,14 @@ final class Tidier {
     if (unmoved.isEmpty()) {
       return false;
     }
-    move(unmoved, BYTES_A_TURN);
+    for (long bytes = 0; bytes < BYTES_A_TURN && !unmoved.isEmpty(); ) {
+      bytes += unmoved.getFirst().capacity();
+      writer.move(unmoved.remove());
+    }
     if (unmoved.isEmpty()) {
+      OffHeap.collectSoon();
       writer.forgetChurn();
     }
     return true;
-  }
-
-  private void move(Deque<Shard> shards, long limit) {
-    for (long bytes = 0; bytes < limit && !shards.isEmpty(); ) {
-      bytes += shards.getFirst().capacity();
-      writer.move(shards.remove());
-    }
-    if (shards.isEmpty()) {
-      OffHeap.collectSoon();
-    }
   }
 }

@@ -13,9 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -38,42 +36,6 @@ final class ZoneFrames {
     crc.update(new ByteWriter().u32(frame).toBytes());
     crc.update(bytes.duplicate());
     return (int) crc.getValue();
-  }
-
-  /** A frame that lies in a mapped file. The mapping goes once no frame of it is reachable. */
-  record Mapped(MemorySegment bytes, int number, int checksum, Path file) {
-    /** Checks the frame, or a copy of it. */
-    void check(MemorySegment contents) {
-      if (ZoneFrames.checksum(number, contents.asByteBuffer()) != checksum) {
-        throw new MalformedException(file + " is damaged at frame " + number);
-      }
-    }
-  }
-
-  /** Maps a file of version 1, and checks its first frames. */
-  static List<Mapped> map(Path file, long count) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      MemorySegment all =
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-      ByteBuffer start = all.asSlice(0, Long.BYTES).asByteBuffer();
-      if (start.getInt() != MAGIC || start.getInt() != 1) {
-        throw new MalformedException(file + " is not a zones file of version 1");
-      }
-      List<Mapped> frames = new ArrayList<>();
-      for (long at = Long.BYTES; frames.size() < count; ) {
-        ByteBuffer header = all.asSlice(at, Long.BYTES).asByteBuffer();
-        MemorySegment bytes = all.asSlice(at + Long.BYTES, header.getInt());
-        frames.add(new Mapped(bytes, frames.size(), header.getInt(), file));
-        frames.getLast().check(bytes);
-        at += Long.BYTES + bytes.byteSize();
-      }
-      return frames;
-    } catch (IndexOutOfBoundsException e) {
-      throw new MalformedException(file + " ends early", e);
-    } catch (InternalError e) {
-      // How the JVM reports a page that the disk could not give.
-      throw new IOException("cannot read " + file, e);
-    }
   }
 
   static final class Writer implements AutoCloseable {

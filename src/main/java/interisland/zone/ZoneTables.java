@@ -258,10 +258,6 @@ public final class ZoneTables implements ZoneEditor {
     freeze();
     for (SavedZones.Loaded zone : saved.zones()) {
       Name apex = zone.description().apex();
-      Tidier tidier = new Tidier(zone.contents().writer());
-      if (!tidier.isDone()) {
-        untidy.put(apex, tidier);
-      }
       requireNonNull(zones.get(apex.wire(), 0, apex.length())).savedAs = zone.savedAs();
     }
   }

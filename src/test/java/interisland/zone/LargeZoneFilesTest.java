@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,27 +62,13 @@ class LargeZoneFilesTest {
   }
 
   @Test
-  void aMappedZoneMovesIntoMemoryAndStillSharesItsFile() throws IOException {
-    Path first = save(tables, "first", null);
-    ZoneTables loaded = load(first);
-    TableZone zone = (TableZone) loaded.snapshot().get(APEX);
-    assertThat(zone.table().layout().shards()).allMatch(Shard::isMapped);
-    IntStream.range(0, 40).forEach(_ -> loaded.tidy());
-    assertThat(zone.table().layout().shards()).noneMatch(Shard::isMapped);
-    assertThat(Files.isSameFile(ownFile(first), ownFile(save(loaded, "second", first)))).isTrue();
-    Files.write(ownFile(first), new byte[0]);
-    assertThat(records(loaded).equals(records(tables))).isTrue();
-  }
-
-  @Test
-  void damageUnderAMapIsNeverCopied() throws IOException {
+  void damageToAFileThatHasBeenLoadedIsNeverServed() throws IOException {
     Path first = save(tables, "first", null);
     ZoneTables loaded = load(first);
     try (FileChannel file = FileChannel.open(ownFile(first), StandardOpenOption.WRITE)) {
-      file.write(ByteBuffer.allocate(100), file.size() - 100);
+      file.write(ByteBuffer.allocate((int) file.size()), 0);
     }
-    assertThatThrownBy(() -> IntStream.range(0, 40).forEach(_ -> loaded.tidy()))
-        .hasMessageContaining("changed under its map");
+    assertThat(records(loaded).equals(records(tables))).isTrue();
   }
 
   @Test
