@@ -94,9 +94,9 @@ record NameTable(Name apex, ShardMap layout, long version) {
     return layout.shards().stream().mapToLong(Shard::capacity).sum();
   }
 
-  void forEach(Consumer<Node> visitor) {
+  void forEach(Predicate<Shard> wanted, Consumer<Node> visitor) {
     try {
-      layout.shards().forEach(shard -> shard.forEach(version, visitor));
+      layout.shards().stream().filter(wanted).forEach(shard -> shard.forEach(version, visitor));
     } finally {
       Reference.reachabilityFence(layout);
     }

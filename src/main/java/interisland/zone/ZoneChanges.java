@@ -103,7 +103,7 @@ final class ZoneChanges {
     WrittenEntries entries =
         touched.replaced || touched.entries == null ? new WrittenEntries() : touched.entries;
     if (touched.replaced) {
-      zone.table().forEach(entries::add);
+      zone.table().forEach(_ -> true, entries::add);
     }
     entries.write(Description.of(zone).write(out.u8(touched.replaced ? REPLACED : EDITED)));
   }

@@ -5,6 +5,7 @@ import interisland.dns.Rr;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,12 @@ public interface ZoneEditor {
    * @param mayAddDeltas whether changed ones may be linked too, with a delta, which format 1 lacks
    */
   Runnable save(Path file, @Nullable Path previous, boolean mayAddDeltas);
+
+  /**
+   * Captures the present state quickly. The supplier, on any thread, hashes a bounded part of it
+   * that depends on the turn. A series of turns covers it all.
+   */
+  LongSupplier digest(long turn);
 
   /** A save that shares nothing. */
   default Runnable save(Path file) {

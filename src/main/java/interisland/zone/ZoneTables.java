@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,6 +245,12 @@ public final class ZoneTables implements ZoneEditor {
   public Runnable save(Path file, @Nullable Path previous, boolean mayAddDeltas) {
     TableZones saved = freeze();
     return () -> SavedZones.write(saved, file, previous, mayAddDeltas);
+  }
+
+  @Override
+  public LongSupplier digest(long turn) {
+    TableZones now = freeze();
+    return () -> ZoneDigest.of(now, turn);
   }
 
   @Override

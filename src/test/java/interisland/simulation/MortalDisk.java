@@ -110,6 +110,11 @@ record MortalDisk(Disk disk, Life life, Runnable beforeWrite) implements Disk {
     }
 
     @Override
+    public Snapshot snapshot() {
+      return store.snapshot();
+    }
+
+    @Override
     public void sync() {
       write();
       store.sync();

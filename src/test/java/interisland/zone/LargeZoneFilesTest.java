@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,43 @@ class LargeZoneFilesTest {
       file.write(ByteBuffer.allocate((int) file.size()), 0);
     }
     assertThat(records(loaded).equals(records(tables))).isTrue();
+  }
+
+  @Test
+  void aDigestFindsAChangedEntryInOneTurnHoweverTheTablesArePacked() throws IOException {
+    ZoneTables grown = load(save(tables, "first", null));
+    List<Name> passing =
+        IntStream.range(0, 100_000).mapToObj(i -> Name.of("x" + i + ".earth.")).toList();
+    passing.forEach(name -> grown.put(APEX, name, List.of(address(name, 1))));
+    passing.forEach(name -> grown.put(APEX, name, List.of()));
+    // With these the zones are too many names for one turn.
+    Name small = Name.of("7.0.luna.");
+    for (ZoneTables each : List.of(tables, grown)) {
+      for (int zone = 0; zone < 60; zone++) {
+        Name apex = Name.of(zone + ".luna.");
+        each.installPartial(apex, INFO, HEAD);
+        for (int i = 0; i < 3000; i++) {
+          each.hold(
+              apex,
+              Name.of(i + "." + apex),
+              new Verdict(Verdict.Kind.ABSENT, List.of(), List.of()));
+        }
+      }
+    }
+    assertThat(turnsThatDiffer(grown)).isZero();
+    grown.put(APEX, LAST, List.of(address(LAST, 2)));
+    assertThat(turnsThatDiffer(grown)).isOne();
+    grown.put(APEX, LAST, List.of(address(LAST, 1)));
+    grown.hold(small.parent(), small, new Verdict(Verdict.Kind.EXISTS, List.of(), List.of()));
+    assertThat(turnsThatDiffer(grown)).isOne();
+    grown.setConfirmedAt("luna", 5);
+    assertThat(turnsThatDiffer(grown)).isEqualTo(2);
+  }
+
+  private long turnsThatDiffer(ZoneTables other) {
+    return IntStream.range(0, 2)
+        .filter(turn -> tables.digest(turn).getAsLong() != other.digest(turn).getAsLong())
+        .count();
   }
 
   @Test

@@ -25,6 +25,11 @@ public interface Disk {
 
   long freeBytes();
 
+  /**
+   * Throws {@link DamagedException} if the file is a saved store's table, and fails its checksums.
+   */
+  default void checkTable(Path file) {}
+
   /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
   default void sync(Path path) {
     Folders.sync(path);

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * The store's writer owns it.
  */
 final class KeyFilter {
-  static final int TABLE_BYTES = 2;
-
   /** 4 MiB, which rule out all but 3 absent keys in 1,000 at a million, and 3 in 4 at ten. */
   static final int WORDS = 1 << 19;
 
@@ -50,7 +48,7 @@ final class KeyFilter {
   }
 
   boolean covers(byte[] key) {
-    return key.length >= TABLE_BYTES && key[0] == table[0] && key[1] == table[1];
+    return key.length >= Keyspace.TABLE_BYTES && key[0] == table[0] && key[1] == table[1];
   }
 
   /** Must hear of every key that is put into its table. */

@@ -1,6 +1,7 @@
 package interisland.base.store;
 
 import interisland.base.codec.ByteWriter;
+import java.util.Arrays;
 
 /** Who owns which keys of an island's replicated store. The codes are part of the disk format. */
 public enum Keyspace {
@@ -19,6 +20,9 @@ public enum Keyspace {
   SHOWN(13),
   CLOCK(20);
 
+  /** A key begins with its keyspace's code and its table's number. */
+  public static final int TABLE_BYTES = 2;
+
   private final int code;
 
   Keyspace(int code) {
@@ -32,5 +36,22 @@ public enum Keyspace {
   /** Starts a key in one of the owner's tables. */
   public ByteWriter key(int table) {
     return new ByteWriter().u8(code).u8(table);
+  }
+
+  /** Both of those bytes, as one number. */
+  public static int tableOf(byte[] key) {
+    return (key[0] & 0xff) << Byte.SIZE | (key.length < TABLE_BYTES ? 0 : key[1] & 0xff);
+  }
+
+  /** Names what {@link #tableOf} gave, as in "TICKET/3". */
+  public static String nameOf(int table) {
+    int code = table >> Byte.SIZE;
+    String owner =
+        Arrays.stream(values())
+            .filter(each -> each.code == code)
+            .map(Keyspace::name)
+            .findFirst()
+            .orElse(Integer.toString(code));
+    return owner + "/" + (table & 0xff);
   }
 }

@@ -15,6 +15,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /** A data folder on a real disk, with RocksDB stores. One process at a time may have it open. */
 public final class RocksDisk implements Disk, AutoCloseable {
@@ -90,6 +93,19 @@ public final class RocksDisk implements Disk, AutoCloseable {
       }
     }
     return new RocksStore(working, RocksSettings.scratch());
+  }
+
+  @Override
+  public void checkTable(Path file) {
+    if (file.toString().endsWith(".sst")) {
+      try (Options options = new Options();
+          SstFileReader table = new SstFileReader(options)) {
+        table.open(file.toString());
+        table.verifyChecksum();
+      } catch (RocksDBException e) {
+        throw RocksStore.failure(file, e);
+      }
+    }
   }
 
   /** The file stays open. */

@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LogFile;
 import org.rocksdb.Options;
@@ -22,6 +24,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -42,6 +45,8 @@ final class RocksStore implements Store {
   private final PendingWrites pending;
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
   private final List<KeyFilter> filters = new CopyOnWriteArrayList<>();
+  private final Map<Frozen, org.rocksdb.Snapshot> snapshots = new ConcurrentHashMap<>();
+  private volatile Consumer<DamagedException> damageListener = _ -> {};
   private @Nullable SyncMark mark;
   private boolean closed;
 
@@ -110,7 +115,7 @@ final class RocksStore implements Store {
   public byte @Nullable [] probe(byte[] key) {
     KeyFilter filter = filterOf(key);
     if (filter == null) {
-      filter = new KeyFilter(this, Arrays.copyOf(key, KeyFilter.TABLE_BYTES), KeyFilter.WORDS);
+      filter = new KeyFilter(this, Arrays.copyOf(key, Keyspace.TABLE_BYTES), KeyFilter.WORDS);
       filters.add(filter);
     }
     return filter.rulesOut(key, System.nanoTime()) ? null : get(key);
@@ -171,18 +176,52 @@ final class RocksStore implements Store {
 
   @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-    runFlushed(
-        () -> {
-          try (Slice end = new Slice(to);
-              ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
-              RocksIterator cursor = database.newIterator(bounded)) {
-            cursor.seek(from);
-            while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
-              cursor.next();
-            }
-            cursor.status();
-          }
-        });
+    runFlushed(() -> scan(new ReadOptions(), from, to, visitor));
+  }
+
+  private void scan(
+      ReadOptions reading, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
+    try (Slice end = new Slice(to);
+        ReadOptions bounded = reading.setIterateUpperBound(end);
+        RocksIterator cursor = database.newIterator(bounded)) {
+      cursor.seek(from);
+      while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
+        cursor.next();
+      }
+      cursor.status();
+    }
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    Frozen frozen = new Frozen();
+    runFlushed(() -> snapshots.put(frozen, database.getSnapshot()));
+    return frozen;
+  }
+
+  /** Its reads are of cold keys, so it leaves the cache alone. */
+  private final class Frozen implements Snapshot {
+    @Override
+    public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+      run(
+          () ->
+              RocksStore.this.scan(
+                  new ReadOptions().setSnapshot(snapshots.get(this)).setFillCache(false),
+                  from,
+                  to,
+                  visitor));
+    }
+
+    @Override
+    public void close() {
+      run(() -> database.releaseSnapshot(snapshots.remove(this)));
+    }
+  }
+
+  @Override
+  public void onDamage(Consumer<DamagedException> listener) {
+    damageListener = listener;
   }
 
   @Override
@@ -246,6 +285,7 @@ final class RocksStore implements Store {
     try {
       if (!closed) {
         closed = true;
+        snapshots.values().forEach(database::releaseSnapshot);
         try (var _ = mark) {
           pending.flush();
         } finally {
@@ -314,6 +354,19 @@ final class RocksStore implements Store {
   }
 
   private UncheckedIOException failure(Exception cause) {
-    return new UncheckedIOException(folder + ": " + cause.getMessage(), new IOException(cause));
+    UncheckedIOException failure = failure(folder, cause);
+    if (failure instanceof DamagedException damage) {
+      damageListener.accept(damage);
+    }
+    return failure;
+  }
+
+  static UncheckedIOException failure(Path place, Exception cause) {
+    String message = place + ": " + cause.getMessage();
+    return cause instanceof RocksDBException rocks
+            && rocks.getStatus() != null
+            && rocks.getStatus().getCode() == Status.Code.Corruption
+        ? new DamagedException(message, cause)
+        : new UncheckedIOException(message, new IOException(cause));
   }
 }

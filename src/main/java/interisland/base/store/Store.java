@@ -3,6 +3,7 @@ package interisland.base.store;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,15 @@ import org.jspecify.annotations.Nullable;
  * {@link java.io.UncheckedIOException}s.
  */
 public interface Store extends AutoCloseable {
+  /** The contents at one moment. Any one thread may read it, and must close it. */
+  interface Snapshot extends AutoCloseable {
+    /** As {@link Store#scan}. */
+    void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
+    @Override
+    void close();
+  }
+
   byte @Nullable [] get(byte[] key);
 
   /**
@@ -43,6 +53,12 @@ public interface Store extends AutoCloseable {
   default void redo(byte[] writes, int from, int to) {
     NotedWrites.redoEach(writes, from, to, this);
   }
+
+  /** It copies nothing, and writes go on while it is read. */
+  Snapshot snapshot();
+
+  /** The listener hears of the damage that any call meets, on that call's thread. */
+  default void onDamage(Consumer<DamagedException> listener) {}
 
   void sync();
 

@@ -75,6 +75,14 @@ public final class Fence implements Views {
   }
 
   /**
+   * Refuses all reads until a view past this position is offered, as the earlier ones are wrong.
+   * The node still counts in its peers' rounds, which need only its floor.
+   */
+  public void withhold(long through) {
+    register.withhold(through);
+  }
+
+  /**
    * Lets the node count in rounds and answer, with the last view published as its floor. Call it on
    * the state loop once a Raft read, begun after this process started, has ended. Call it again to
    * change the secret.

@@ -63,6 +63,7 @@ final class Register {
   private volatile List<FencePeer> peers = List.of();
   private volatile byte[] key = {};
   private volatile long floor;
+  private volatile long withheldThrough = -1;
   private volatile long awaited;
   private volatile long sealed;
   private volatile long behindSince = NOT_BEHIND;
@@ -283,7 +284,13 @@ final class Register {
 
   boolean mayAnswer() {
     Offer current = offer;
-    return current != null && current.quorum().withinReach();
+    return current != null
+        && current.view().position() > withheldThrough
+        && current.quorum().withinReach();
+  }
+
+  void withhold(long through) {
+    withheldThrough = through;
   }
 
   /** Whether the node is behind, and has been ever since it started. */

@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.store.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ final class Applier {
   private final ReplicatedState state;
   private final Proposer proposer;
   private final FailedEntries failures;
+  private final Comparer comparer;
   private final EffectLog effects;
   private final Stretches stretches;
   private final Listener listener;
@@ -89,6 +91,7 @@ final class Applier {
       ReplicatedState state,
       Proposer proposer,
       FailedEntries failures,
+      Comparer comparer,
       Listener listener) {
     this.data = data;
     this.around = around;
@@ -96,6 +99,7 @@ final class Applier {
     this.state = state;
     this.proposer = proposer;
     this.failures = failures;
+    this.comparer = comparer;
     this.listener = listener;
     effects = new EffectLog(data.effects(), around);
     stretches = new Stretches(state, effects);
@@ -198,6 +202,7 @@ final class Applier {
 
   private void restore(Checkpoint checkpoint) {
     state.restore(checkpoint);
+    state.onDamage(this::damaged);
     applied = checkpoint.position();
     bytesSinceCheckpoint = 0;
     stretches.restored();
@@ -206,6 +211,16 @@ final class Applier {
     if (returned) {
       proposer.restored(state.mark().voters());
     }
+  }
+
+  /** Whichever thread meets damage in the store, the node goes back to its checkpoint. */
+  private void damaged(DamagedException damage) {
+    around.state().execute(() -> giveUpState(requireNonNull(log), damage));
+  }
+
+  private void giveUpState(LogStore source, UncheckedIOException cause) {
+    sound = false;
+    around.raft().execute(() -> listener.failed(source, cause));
   }
 
   /** Until the node has first returned, it goes on from a checkpoint by effects. */
@@ -353,6 +368,7 @@ final class Applier {
     watchForLull();
     failures.applied(applied, outcome);
     if (returned) {
+      comparer.applied(state, outcome);
       proposer.applied(outcome, state.mark());
     }
   }
@@ -362,8 +378,7 @@ final class Applier {
     try {
       change.run();
     } catch (UncheckedIOException e) {
-      sound = false;
-      around.raft().execute(() -> listener.failed(source, e));
+      giveUpState(source, e);
     } catch (RuntimeException | Error e) {
       sound = false;
       throw e;
@@ -425,6 +440,9 @@ final class Applier {
                         });
                 around.raft().execute(() -> listener.checkpointFailed(e));
                 data.discard(folder, around.background());
+                if (e instanceof DamagedException damage) {
+                  damaged(damage);
+                }
               }
             });
   }

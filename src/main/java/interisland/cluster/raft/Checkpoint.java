@@ -53,6 +53,8 @@ record Checkpoint(Path folder, Manifest manifest) {
         } else if (!path.equals(MANIFEST)) {
           disk.sync(file);
           files.add(describe(folder, path));
+          // The manifest must not vouch for a table that was damaged before it was listed.
+          disk.checkTable(file);
         }
       }
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import interisland.cluster.raft.ClusterStatus.Condition;
 import interisland.cluster.raft.Operation.Item;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class ClusterNode implements ReplicatedLog {
   private final long seed;
   private volatile @Nullable Participant participant;
   private SideJournal sideJournal = SideJournal.NONE;
+  private LongConsumer withholder = _ -> {};
 
   /**
    * Builds a node that is not yet started.
@@ -90,9 +92,11 @@ public final class ClusterNode implements ReplicatedLog {
             policy,
             data,
             proposer,
-            listener -> new Applier(data, around, policy, state, proposer, failures, listener),
+            (comparer, listener) ->
+                new Applier(data, around, policy, state, proposer, failures, comparer, listener),
             shownVoters,
             sideJournal,
+            withholder,
             machine::format,
             seed);
     participant = created;
@@ -110,6 +114,14 @@ public final class ClusterNode implements ReplicatedLog {
   /** Call it before the start. */
   public void countOn(SideJournal journal) {
     sideJournal = journal;
+  }
+
+  /**
+   * Call it before the start. Once this node's state is found to be wrong, the listener hears on
+   * the state loop through which position its views must not be shown. Each call replaces the last.
+   */
+  public void onAstray(LongConsumer listener) {
+    withholder = listener;
   }
 
   @Override

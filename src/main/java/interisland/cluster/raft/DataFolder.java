@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import interisland.base.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -24,6 +25,10 @@ final class DataFolder {
 
   private final Disk disk;
   private final Path log;
+
+  /** A complete log that is about to take the place of the other. */
+  private final Path nextLog;
+
   private final Path checkpoints;
   private final Path scratch;
   private final Path unchecked;
@@ -32,6 +37,7 @@ final class DataFolder {
   DataFolder(Disk disk) {
     this.disk = disk;
     log = disk.root().resolve("log");
+    nextLog = disk.root().resolve("next-log");
     checkpoints = disk.root().resolve("checkpoints");
     scratch = disk.root().resolve("scratch");
     unchecked = disk.root().resolve("unchecked");
@@ -139,7 +145,39 @@ final class DataFolder {
     Folders.delete(unchecked);
   }
 
+  /**
+   * Copies what the node still needs of its log into new files. Damage among the older entries,
+   * which nothing but the store's own compaction reads, is left behind. If the copy fails, the log
+   * stays as it is.
+   */
+  Contents withLogRewritten(Contents old) {
+    try (LogStore from = old.log()) {
+      Path copy = newScratch("log");
+      try {
+        try (Store to = disk.open(copy)) {
+          from.copyAfter(old.checkpoint().manifest().mark(), to);
+        }
+        Folders.move(copy, nextLog);
+        disk.sync(disk.root());
+      } finally {
+        Folders.delete(copy);
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("could not rewrite the log: {}", e.getMessage());
+    }
+    return open(old.checkpoint());
+  }
+
+  private void takeNextLog() {
+    if (Files.exists(nextLog)) {
+      Folders.delete(log);
+      Folders.move(nextLog, log);
+      disk.sync(disk.root());
+    }
+  }
+
   private Contents open(Checkpoint checkpoint) {
+    takeNextLog();
     LogStore opened = new LogStore(disk.open(log));
     try {
       opened.load(checkpoint.manifest().mark());
@@ -162,6 +200,7 @@ final class DataFolder {
   /** Sets aside what the folder holds, and starts it anew from a sealed checkpoint. */
   Checkpoint begin(Checkpoint sealed, long nonce) {
     distrust();
+    takeNextLog();
     Folders.delete(effects());
     Folders.delete(SideJournal.mark(disk));
     checked();

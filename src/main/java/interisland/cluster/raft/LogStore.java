@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +179,19 @@ final class LogStore implements AutoCloseable {
       setBase(position, term);
       store.deleteRange(entryKey(from), entryKey(position + 1));
     }
+  }
+
+  /** Durably copies all but the entries that a checkpoint covers, and reads none of those. */
+  void copyAfter(Mark checkpoint, Store other) {
+    BiPredicate<byte[], byte[]> copier =
+        (key, value) -> {
+          other.put(key, value);
+          return true;
+        };
+    store.scan(new byte[0], new byte[] {ENTRY}, copier);
+    store.scan(entryKey(checkpoint.position() + 1), new byte[] {-1}, copier);
+    new LogStore(other).setBase(checkpoint.position(), checkpoint.term());
+    other.sync();
   }
 
   /** Begins this folder's next incarnation, unless no peer ever heard of the last. */

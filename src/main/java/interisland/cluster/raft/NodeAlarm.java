@@ -13,6 +13,12 @@ enum NodeAlarm {
   DAMAGED_JOURNAL(
       "untrusted-folder",
       "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),
+  ASTRAY(
+      "astray",
+      "its state %s; it answers nothing until the others have refilled it. This is a bug or bad memory: keep its log and the folder set-aside/ of its data, and report it"),
+  MEMBERS_DIFFER(
+      "members-differ",
+      "the members' states differ in %s, and no majority agrees. Start any member that is down. If it lasts, find out which gateway is right, and run `interisland salvage` there"),
   CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
   ENTRY_FAILED(
       "entry-failed",

@@ -13,6 +13,7 @@ sealed interface Operation {
   int OPEN = 2;
   int BATCH = 3;
   int VERDICT = 4;
+  int COMPARE = 5;
 
   byte[] encode();
 
@@ -76,6 +77,30 @@ sealed interface Operation {
     }
   }
 
+  /**
+   * From format 3: has every node digest one slice of its state. It belongs to no session, so that
+   * even a node whose sessions have gone wrong takes part.
+   *
+   * @param turn selects the slice of the zones
+   * @param starts the first keys of the store's slices, for the tables that do not start over
+   */
+  record Compare(long turn, List<byte[]> starts) implements Operation {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(COMPARE).varint(turn);
+      starts.forEach(out::sized);
+      return out.toBytes();
+    }
+
+    static Compare read(ByteReader in) {
+      Compare slice = new Compare(in.varint(), new ArrayList<>());
+      while (in.remaining() > 0) {
+        slice.starts.add(in.sized());
+      }
+      return slice;
+    }
+  }
+
   /** One piece of a batch. */
   record Item(Kind kind, byte[] bytes) {
     /** By their codes in the log. */
@@ -97,6 +122,7 @@ sealed interface Operation {
       case OPEN -> new Open(Members.read(in), in.u64());
       case BATCH -> new Batch(Members.read(in), in.varint(), in.varint(), in.u64(), items(in));
       case VERDICT -> new Verdict(Members.read(in), in.varint(), in.u8());
+      case COMPARE -> Compare.read(in);
       default -> throw new MalformedException("an unknown kind of log entry");
     };
   }

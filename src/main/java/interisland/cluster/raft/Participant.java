@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -12,8 +13,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * STOPPED    -> RUNNING     the folder is sound, and is the one that it last ran on
  * STOPPED    -> RECOVERING  it is empty, damaged or a copy
  * RUNNING    -> RECOVERING  a peer remembers more of this node than the folder does
+ * RUNNING    -> RECOVERING  its state is not the majority's, or is damaged for a second time
  * RUNNING    -> STOPPED     the disk failed; tried again once it has room
  * RECOVERING -> RUNNING     a fresh checkpoint has replaced the folder
  * </pre>
@@ -56,7 +59,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final DataFolder data;
   private final Proposer proposer;
   private final SideJournal sideJournal;
+  private final LongConsumer withholder;
   private final Applier applier;
+  private final Comparer comparer;
   private final RandomGenerator random;
   private final RaftClock clock;
   private final Peers peers;
@@ -83,6 +88,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private long checkTick;
   private boolean closed;
 
+  /** Whether damage has been met since the folder began. */
+  private boolean damagedBefore;
+
+  /** What is wrong with the state, until the node has left the log to be refilled. */
+  private @Nullable String astray;
+
   Participant(
       Member self,
       List<Member> seeds,
@@ -90,9 +101,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       CheckpointPolicy policy,
       DataFolder data,
       Proposer proposer,
-      Function<Applier.Listener, Applier> applier,
+      BiFunction<Comparer, Applier.Listener, Applier> applier,
       Supplier<CompletableFuture<List<Member>>> shownVoters,
       SideJournal sideJournal,
+      LongConsumer withholder,
       IntSupplier format,
       long seed) {
     this.self = self;
@@ -102,6 +114,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     this.format = format;
     this.proposer = proposer;
     this.sideJournal = sideJournal;
+    this.withholder = withholder;
     random = new SplittableRandom(seed);
     clock = new RaftClock(around.raft());
     peers = new Peers(self, seeds, around);
@@ -113,7 +126,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
     standing = new StatusReporter(self, around, peers, shelf);
     alarms = around.alarms();
-    this.applier = applier.apply(this);
+    comparer = new Comparer(self, around, peers, this::outvoted);
+    this.applier = applier.apply(comparer, this);
   }
 
   Applier applier() {
@@ -238,7 +252,32 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   void overruled() {
-    guarded(() -> distrust("holds the effects of a log entry that its island gave up"));
+    guarded(() -> leaveAstray("holds the effects of a log entry that its island gave up"));
+  }
+
+  private void outvoted(String why) {
+    astray = why;
+    around.state().execute(() -> withholder.accept(Long.MAX_VALUE));
+    guarded(this::leaveIfAstray);
+  }
+
+  /** While the others have no majority to refill it, the island needs this node's log. */
+  private void leaveIfAstray() {
+    if (astray == null) {
+      return;
+    }
+    NodeAlarm.ASTRAY.report(alarms, self, astray);
+    if (condition == Condition.RECOVERING || standing.othersAreAMajority()) {
+      leaveAstray("has a state that " + astray);
+    } else if (raft != null) {
+      raft.stepAside();
+    }
+  }
+
+  private void leaveAstray(String why) {
+    astray = null;
+    distrust(why);
+    around.state().execute(() -> withholder.accept(applier.applied()));
   }
 
   @Override
@@ -249,6 +288,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   @Override
   public void failed(RuntimeException cause) {
     LOG.debug("leaving the log", cause);
+    if (cause instanceof DamagedException) {
+      if (damagedBefore && standing.othersAreAMajority()) {
+        awaitCheckpoint("is damaged (" + cause.getMessage() + ")");
+        return;
+      }
+      damagedBefore = true;
+    }
     NodeAlarm.DISK_FAILED.raise(alarms, self, cause.getMessage());
     retryTick = ticks + RETRY_TICKS;
     stop(Condition.STOPPED);
@@ -323,6 +369,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (ticks == checkTick && log != null) {
       checkFiles(log);
     }
+    leaveIfAstray();
+    compareIfDue();
     recover();
     if (standing.ownDiskNearlyFull()) {
       trimLog();
@@ -338,6 +386,15 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     report();
   }
 
+  private void compareIfDue() {
+    if (raft != null && leads() && format.getAsInt() > 2 && raft.voters().size() > 1) {
+      Operation.Compare slice = comparer.due(applier.applied(), raft.last());
+      if (slice != null) {
+        raft.append(slice.encode());
+      }
+    }
+  }
+
   private void open() {
     // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
     data.checkWritable();
@@ -349,6 +406,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       }
       peers.setCluster(data.newestCheckpoint().manifest().cluster());
       contents = retryTick > 0 ? data.open() : data.openQuickly();
+      if (retryTick > 0 && !standing.ownDiskNearlyFull()) {
+        contents = data.withLogRewritten(contents);
+      }
       checkTick = ticks + CHECK_TICKS;
     } catch (MalformedException | UncheckedIOException e) {
       awaitCheckpoint("is damaged (" + e.getMessage() + ")");
@@ -371,6 +431,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       // What failed may have been a read of older entries, which a start does not check.
       opened.dropThrough(shelf.position());
     }
+    comparer.reset(shelf.position());
     applier.load(opened, contents.checkpoint(), shelf.pin(contents.checkpoint()));
     condition = Condition.RUNNING;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
@@ -450,6 +511,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void install(Checkpoint copy, boolean fresh) {
     if (fresh && condition == Condition.RECOVERING) {
       data.begin(copy, random.nextLong());
+      damagedBefore = false;
     } else if (!fresh
         && raft != null
         && copy.position() > (proposer.isCurrent() ? raft.committed() : reached())) {
@@ -501,6 +563,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Fetch request -> sender.fetch(from, request);
       case PeerMessage.Read read -> sender.read(from, read);
       case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
+      case PeerMessage.Digest digest -> comparer.heard(from, digest);
       case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
       case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
       case PeerMessage.Change change when driver.isLeader() ->

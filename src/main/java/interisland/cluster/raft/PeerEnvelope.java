@@ -7,6 +7,7 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * A message with its sender, as it crosses the network.
@@ -61,6 +62,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
               out.u8('N').u64(refused.request()).text(refused.reason());
           case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
           case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
+          case PeerMessage.Digest digest -> write(out.u8('G'), digest);
         };
     return whole.finish();
   }
@@ -104,6 +106,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> new PeerMessage.Present(in.u64());
+      case 'G' -> digest(in);
       default -> throw new MalformedException("an unknown kind of peer message");
     };
   }
@@ -128,6 +131,20 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
 
   private static PeerMessage.Read read(ByteReader in) {
     return new PeerMessage.Read(in.u64(), in.count(Integer.MAX_VALUE), in.varint());
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {
+    out.varint(digest.position());
+    digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
+    return out;
+  }
+
+  private static PeerMessage.Digest digest(ByteReader in) {
+    PeerMessage.Digest digest = new PeerMessage.Digest(in.varint(), new TreeMap<>());
+    while (in.remaining() > 0) {
+      digest.parts().put(in.text(), in.u64());
+    }
+    return digest;
   }
 
   static int bit(boolean value) {

@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.List;
+import java.util.Map;
 
 /** What the nodes of an island say to each other. Any message may be lost, repeated or late. */
 sealed interface PeerMessage {
@@ -69,4 +70,7 @@ sealed interface PeerMessage {
   record RollCall(long nonce) implements PeerMessage {}
 
   record Present(long nonce) implements PeerMessage {}
+
+  /** The sender's {@link StateDigest#parts} at an {@link Operation.Compare}. */
+  record Digest(long position, Map<String, Long> parts) implements PeerMessage {}
 }

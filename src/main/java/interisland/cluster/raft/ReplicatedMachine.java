@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an island's log drives. Every call is on the state loop. */
@@ -45,6 +46,15 @@ public interface ReplicatedMachine {
    * damaged.
    */
   void restore(Path folder, long position, List<Member> voters);
+
+  /** Has the entry that is being applied make a view for readers, whether or not it changes any. */
+  default void makeView() {}
+
+  /**
+   * Puts buffered state into the store, as a checkpoint does. The supplier, on a background thread,
+   * hashes the part of the state outside the store whose turn it is.
+   */
+  LongSupplier beginDigest(long turn);
 
   /** About the size of what {@link #takeChanges} would give. */
   long changedBytes();

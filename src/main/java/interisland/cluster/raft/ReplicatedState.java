@@ -3,8 +3,10 @@ package interisland.cluster.raft;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 import interisland.cluster.raft.Operation.Batch;
 import interisland.cluster.raft.Operation.Item;
 import interisland.cluster.raft.Operation.Open;
@@ -13,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,9 @@ final class ReplicatedState {
 
   /** An entry that was applied here has failed on another node. */
   record Disputed(long position, Tally.Ruling ruling) implements Outcome {}
+
+  /** The state is to be digested now. */
+  record Compared(Operation.Compare slice) implements Outcome {}
 
   private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
 
@@ -145,6 +152,11 @@ final class ReplicatedState {
       case Open open -> outcome = open(open, entry.position());
       case Batch batch -> outcome = run(batch, entry.position());
       case Operation.Verdict verdict -> outcome = count(verdict);
+      case Operation.Compare slice -> {
+        // A node that was refilled answers again from this view on.
+        machine.makeView();
+        outcome = new Compared(slice);
+      }
     }
     pass(entry, voters);
     return outcome;
@@ -200,6 +212,22 @@ final class ReplicatedState {
       }
       return Checkpoint.seal(data.disk(), folder, of, at, previous);
     };
+  }
+
+  /** Fixes the present state. The supplier, which must be called, reads it on any thread. */
+  Supplier<StateDigest> beginDigest(Operation.Compare slice) {
+    LongSupplier outside = machine.beginDigest(slice.turn());
+    Store.Snapshot rows = store.snapshot();
+    return () -> {
+      try (rows) {
+        return StateDigest.of(slice, outside.getAsLong(), rows);
+      }
+    };
+  }
+
+  /** See {@link Store#onDamage}. It lasts until the next restore. */
+  void onDamage(Consumer<DamagedException> listener) {
+    store.onDamage(listener);
   }
 
   private Outcome open(Open open, long position) {

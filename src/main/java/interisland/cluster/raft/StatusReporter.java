@@ -63,6 +63,12 @@ final class StatusReporter {
     return voters.stream().filter(this::hasRoom).count() > voters.size() / 2;
   }
 
+  /** Whether the voters that are running could commit, and so refill this node, without it. */
+  boolean othersAreAMajority() {
+    List<Member> voters = status.voters();
+    return voters.stream().filter(peers.running()::containsKey).count() > voters.size() / 2;
+  }
+
   private boolean isNearlyFull(@Nullable Member peer) {
     PeerMessage.Hello hello = peer == null ? null : peers.current(peer);
     return hello != null && hello.diskNearlyFull();

@@ -1,12 +1,14 @@
 package interisland.cluster.raft;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
 import interisland.base.store.NotedWrites;
 import interisland.base.store.Store;
 import java.nio.file.Path;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +96,16 @@ final class SwappableStore implements Store {
   public void deleteRange(byte[] from, byte[] to) {
     store().deleteRange(from, to);
     noted.deleteRange(from, to);
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return store().snapshot();
+  }
+
+  @Override
+  public void onDamage(Consumer<DamagedException> listener) {
+    store().onDamage(listener);
   }
 
   @Override

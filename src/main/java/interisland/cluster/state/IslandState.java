@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,6 +254,12 @@ public final class IslandState implements ReplicatedMachine, Replica {
   private void flush() {
     flushes.forEach(Runnable::run);
     store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
+  }
+
+  @Override
+  public LongSupplier beginDigest(long turn) {
+    flush();
+    return zones.digest(turn);
   }
 
   @Override

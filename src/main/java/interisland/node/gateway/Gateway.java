@@ -115,6 +115,7 @@ public final class Gateway {
     journal = new Journal(island.tickets(), state::view, journalPorts);
     desk = new BatchingIssuer(island.tickets(), journal, fence);
     cluster.countOn(new SideJournal(island.tickets()::drainJournals, journal::damage));
+    cluster.onAstray(fence::withhold);
     island.tickets().useSecret(secret);
     counter = new TicketReader(island.tickets(), fence);
     Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());

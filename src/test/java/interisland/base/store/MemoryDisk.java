@@ -222,6 +222,11 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public Snapshot snapshot() {
+      return readable().snapshot();
+    }
+
+    @Override
     public void sync() {
       writable().sync();
     }

@@ -69,11 +69,29 @@ public final class MemoryStore implements Store {
 
   @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-    for (var entry : entries.subMap(from, to).entrySet()) {
+    visit(entries.subMap(from, to), visitor);
+  }
+
+  private static void visit(Map<byte[], byte[]> rows, BiPredicate<byte[], byte[]> visitor) {
+    for (var entry : rows.entrySet()) {
       if (!visitor.test(entry.getKey(), entry.getValue())) {
         return;
       }
     }
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    NavigableMap<byte[], byte[]> copy = new TreeMap<>(entries);
+    return new Snapshot() {
+      @Override
+      public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        visit(copy.subMap(from, to), visitor);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class ChainMachine implements ReplicatedMachine {
   volatile long position;
   long count;
   volatile long hash;
-  int restores;
+  volatile int restores;
 
   /** What happens on other threads while the next restore has yet to read its folder. */
   Consumer<Path> duringRestore = _ -> {};
@@ -118,6 +119,13 @@ final class ChainMachine implements ReplicatedMachine {
   }
 
   @Override
+  public LongSupplier beginDigest(long turn) {
+    store.put(HASH, new ByteWriter().u64(hash).u64(count).toBytes());
+    long now = hash;
+    return () -> now;
+  }
+
+  @Override
   public long changedBytes() {
     return changedBytes;
   }
@@ -161,7 +169,7 @@ final class ChainMachine implements ReplicatedMachine {
     hash = in.u64();
     count = in.u64();
     position = at;
-    restores++;
+    restores = restores + 1;
     witness.state(at, hash, voters);
   }
 }

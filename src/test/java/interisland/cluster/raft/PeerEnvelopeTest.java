@@ -9,7 +9,9 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -63,6 +65,7 @@ class PeerEnvelopeTest {
           new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
+          new PeerMessage.Digest(9, new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
           new PeerMessage.RollCall(-7),
           new PeerMessage.Present(-7),
           new PeerMessage.Change(1, List.of(MEMBER), MEMBER, true),

@@ -12,6 +12,8 @@ import interisland.cluster.peer.PeerCredentials;
 import interisland.cluster.peer.TlsNetwork;
 import interisland.tools.lab.FreePorts;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -142,6 +145,78 @@ class RealClusterTest {
     assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
     assertThat(Files.exists(data.resolve("set-aside")))
         .isEqualTo(fault.equals("copy") || fault.equals("damaged"));
+  }
+
+  /** The store's compaction meets the damage, and then refuses all writes. */
+  @Test
+  @Timeout(120)
+  void damageAmongOldLogEntriesIsLeftBehind() throws Exception {
+    Path data = folder.resolve("node-0");
+    writeUntil(() -> tables(data.resolve("log")).size() == 2);
+    nodes[0].log.pinCheckpoint().get(60, TimeUnit.SECONDS).close();
+    nodes[0].close();
+    Path table = damage(tables(data.resolve("log")).getFirst());
+    nodes[0] = new Node(0);
+    writeUntil(() -> Files.notExists(table));
+    assertAllAgree();
+    assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
+    assertThat(nodes[0].alarms.active()).isEmpty();
+  }
+
+  /** A table that a checkpoint shares comes from the peers, and any other is made again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(120)
+  void aDamagedTableOfTheStateMends(boolean shared) throws Exception {
+    Path data = folder.resolve("node-0");
+    write(nodes[0]);
+    nodes[0].log.pinCheckpoint().get(60, TimeUnit.SECONDS).close();
+    nodes[0].close();
+    // A start turns the checkpoint's write-ahead file into a table.
+    nodes[0] = new Node(0);
+    assertAllAgree();
+    if (shared) {
+      nodes[0].log.pinCheckpoint().get(60, TimeUnit.SECONDS).close();
+    }
+    int restores = nodes[0].machine.restores;
+    List<Path> tables =
+        Folders.list(data.resolve("scratch")).stream()
+            .filter(each -> each.getFileName().toString().startsWith("state"))
+            .flatMap(each -> tables(each).stream())
+            .toList();
+    assertThat(Files.getAttribute(tables.getLast(), "unix:nlink")).isEqualTo(shared ? 2 : 1);
+    damage(tables.getLast());
+    // Nothing reads those rows until the members compare their states.
+    nodes[2].close();
+    nodes[2] = new Node(2);
+    while (nodes[0].machine.restores == restores) {
+      Thread.sleep(20);
+    }
+    assertAllAgree();
+    assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
+    assertThat(Files.exists(data.resolve("set-aside"))).isEqualTo(shared);
+  }
+
+  private void writeUntil(BooleanSupplier done) throws Exception {
+    while (!done.getAsBoolean()) {
+      nodes[1].log.propose(ChainMachine.command(++commands, 200_000)).get(60, TimeUnit.SECONDS);
+    }
+  }
+
+  private static List<Path> tables(Path store) {
+    return Folders.list(store).stream().filter(file -> file.toString().endsWith(".sst")).toList();
+  }
+
+  private static Path damage(Path file) {
+    try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+      bytes.seek(bytes.length() / 3);
+      int old = bytes.read();
+      bytes.seek(bytes.length() / 3);
+      bytes.write(old ^ 1);
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -1,0 +1,175 @@
+package interisland.cluster.raft;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this node's state is its peers'. Now and then the leader logs an {@link
+ * Operation.Compare}. At that entry each node takes a snapshot, digests a slice of it in the
+ * background, and tells the other voters. The raft loop owns it, except as noted.
+ */
+final class Comparer {
+  /** The pause is this many times what a digest takes, but within these bounds. */
+  private record Pace(int factor, long leastSeconds) {
+    long pauseNanos(long digestNanos) {
+      return Math.clamp(
+          factor * digestNanos,
+          TimeUnit.SECONDS.toNanos(leastSeconds),
+          TimeUnit.MINUTES.toNanos(10));
+    }
+  }
+
+  private static final Pace BUSY = new Pace(200, 5);
+  private static final Pace IDLE = new Pace(2000, 30);
+
+  /** The log is idle while it has fewer new entries than this. */
+  private static final int IDLE_ENTRIES = 16;
+
+  /** The others' digests may settle a dispute, so they get this long to come. */
+  private static final long DISPUTE_MS = 4000;
+
+  private static final int KEPT_COMPARISONS = 8;
+  private static final Logger LOG = LoggerFactory.getLogger(Comparer.class);
+
+  /** A digest of this node's. */
+  private record Own(Mark at, Operation.Compare slice, StateDigest digest, long nanos) {}
+
+  private final Member self;
+  private final Environment around;
+  private final Peers peers;
+  private final Consumer<String> astray;
+  private final NavigableMap<Long, Comparison> comparisons = new TreeMap<>();
+  private @Nullable Own own;
+  private Operation.Compare nextSlice = new Operation.Compare(0, List.of());
+  private long digestNanos;
+  private long ignoredThrough;
+  private long proposedAfter;
+
+  // The state loop writes these.
+  private volatile long comparedAt;
+  private volatile long comparedNanos;
+  private volatile boolean someoneCame;
+  private volatile boolean digesting;
+
+  /** {@code astray} hears in what this node differs, each time that it is outvoted. */
+  Comparer(Member self, Environment around, Peers peers, Consumer<String> astray) {
+    this.self = self;
+    this.around = around;
+    this.peers = peers;
+    this.astray = astray;
+    comparedNanos = around.raft().nanos();
+  }
+
+  /** The state may have been replaced by a checkpoint at this position. */
+  void reset(long position) {
+    ignoredThrough = position;
+    proposedAfter = 0;
+    own = null;
+  }
+
+  /** For the leader: the entry that is to follow the last one now, if any. */
+  Operation.@Nullable Compare due(long applied, long last) {
+    long now = around.raft().nanos();
+    Pace pace = applied - comparedAt < IDLE_ENTRIES ? IDLE : BUSY;
+    if (digesting
+        || applied <= proposedAfter
+        || (!someoneCame && now - comparedNanos < pace.pauseNanos(digestNanos))) {
+      return null;
+    }
+    proposedAfter = last;
+    return nextSlice;
+  }
+
+  /** On the state loop, after each entry. A node that has just come is compared at once. */
+  void applied(ReplicatedState state, ReplicatedState.Outcome outcome) {
+    if (outcome instanceof ReplicatedState.Opened) {
+      someoneCame = true;
+    } else if (outcome instanceof ReplicatedState.Compared(Operation.Compare slice)) {
+      Mark at = state.mark();
+      someoneCame = false;
+      comparedAt = at.position();
+      comparedNanos = around.state().nanos();
+      if (!digesting) {
+        Supplier<StateDigest> work = state.beginDigest(slice);
+        digesting = true;
+        around.background().execute(() -> digest(at, slice, work));
+      }
+    }
+  }
+
+  private void digest(Mark at, Operation.Compare slice, Supplier<StateDigest> work) {
+    long start = around.raft().nanos();
+    try {
+      StateDigest digest = work.get();
+      Own made = new Own(at, slice, digest, around.raft().nanos() - start);
+      around.raft().execute(() -> tell(made));
+    } catch (UncheckedIOException e) {
+      // The store has been replaced, or has reported its damage.
+      LOG.debug("no digest at {}", at.position(), e);
+    } finally {
+      digesting = false;
+    }
+  }
+
+  private void tell(Own made) {
+    long position = made.at().position();
+    if (position <= ignoredThrough) {
+      return;
+    }
+    LOG.debug("digested the state at {} in {} µs", position, made.nanos() / 1000);
+    // One slow digest, such as a new process's first, says little about the next.
+    digestNanos = own == null ? 0 : Math.min(own.nanos(), made.nanos());
+    own = made;
+    PeerMessage.Digest message = new PeerMessage.Digest(position, made.digest().parts());
+    made.at().voters().stream()
+        .filter(voter -> !voter.equals(self))
+        .forEach(voter -> peers.send(voter, message));
+    heard(self, message);
+    around.raft().schedule(DISPUTE_MS, () -> judge(position, true));
+  }
+
+  void heard(Member from, PeerMessage.Digest digest) {
+    comparisons.computeIfAbsent(digest.position(), _ -> new Comparison()).add(from, digest.parts());
+    if (comparisons.size() > KEPT_COMPARISONS) {
+      comparisons.pollFirstEntry();
+    }
+    judge(digest.position(), false);
+  }
+
+  private void judge(long position, boolean late) {
+    Comparison comparison = comparisons.get(position);
+    if (own == null || own.at().position() != position || comparison == null) {
+      return;
+    }
+    Comparison.Finding finding = comparison.judge(self, own.at().voters());
+    String differences = String.join(", ", comparison.differences());
+    // A slice is compared again until those who differ in it have mended.
+    nextSlice =
+        finding == Comparison.Finding.AGREES && differences.isEmpty()
+            ? own.digest().next()
+            : own.slice();
+    String detail = differences + " at log entry " + position;
+    switch (finding) {
+      case ASTRAY -> {
+        own = null;
+        NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
+        astray.accept("differs from the other members' in " + detail);
+      }
+      case AGREES -> NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
+      case DISPUTED -> {
+        if (late) {
+          NodeAlarm.MEMBERS_DIFFER.raise(around.alarms(), self, detail);
+        }
+      }
+      case NONE -> {}
+    }
+  }
+}

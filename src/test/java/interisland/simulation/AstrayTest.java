@@ -1,0 +1,169 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.base.store.Keyspace;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A gateway's state is changed behind the log's back, as a bug or bad memory would change it. */
+class AstrayTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final Rr RIGHT = RecordText.parse("www.earth. 60 IN A 10.0.0.1");
+  private static final Rr WRONG = RecordText.parse("www.earth. 60 IN A 10.6.6.6");
+  private static final byte[] ROW = Keyspace.TICKET.key(200).toBytes();
+  private static final long PATIENCE_MS = 40_000;
+
+  private World world;
+  private Site site;
+  private List<Machine> nodes;
+
+  private void start(int count) {
+    String text =
+        "earth. 300 IN SOA ns.test. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.test.\n";
+    var own = List.of(new OwnZone(ZoneFiles.parse(text + RIGHT, "earth"), World.DAY));
+    var island = new Blueprint.Island("earth", count, List.of(EARTH), own, List.of(), true);
+    world = new World(new Blueprint().island(island), 1).start();
+    world.run(2000);
+    site = world.site("earth");
+    nodes = List.copyOf(site.machines());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+  void aNodeWithAWrongRecordStopsAnsweringAndIsRefilled(int count, boolean leads) {
+    start(count);
+    Machine odd = leads ? site.leader().orElseThrow() : follower();
+    changeRecord(odd);
+    await(() -> alarms(odd).contains("astray"));
+    assertThat(odd.alarms().active().toString()).contains("in zones at log entry");
+    for (int ms = 0; ms < 5000; ms += 10) {
+      world.run(10);
+      assertThat(shown(odd)).isIn(List.of(), List.of(RIGHT));
+    }
+    assertAllRight();
+    assertThat(nodes).filteredOn(node -> !alarms(node).isEmpty()).containsExactly(odd);
+  }
+
+  @Test
+  void aWrongRowThatACheckpointHasKeptIsFoundAtTheStart() {
+    start(3);
+    Machine odd = follower();
+    state(odd).store().put(ROW, new byte[1]);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
+    odd.kill();
+    odd.start();
+    world.run(3000);
+    assertThat(odd.alarms().active().toString()).contains("astray", "TICKET/200");
+    assertAllRight();
+    assertThat(state(odd).store().get(ROW)).isNull();
+  }
+
+  @Test
+  void twoWhoDifferRaiseAnAlarmAndWaitForAThird() {
+    start(3);
+    Machine odd = follower();
+    Machine down = nodes.stream().filter(node -> !node.equals(odd)).findFirst().orElseThrow();
+    down.kill();
+    changeRecord(odd);
+    List<Machine> up = nodes.stream().filter(Machine::isUp).toList();
+    await(() -> up.stream().allMatch(node -> alarms(node).equals(List.of("members-differ"))));
+    assertThat(up).allMatch(Machine::serves);
+    down.start();
+    await(() -> alarms(odd).contains("astray"));
+    assertAllRight();
+    assertThat(nodes).noneMatch(node -> alarms(node).contains("members-differ"));
+  }
+
+  @Test
+  void twoOfFiveAreRefilledAtOnce() {
+    start(5);
+    nodes.subList(0, 2).forEach(this::changeRecord);
+    await(() -> nodes.subList(0, 2).stream().allMatch(node -> alarms(node).contains("astray")));
+    assertAllRight();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "5"})
+  void storesThatAllDifferBecomeEqualWhileAMajorityServes(int count) {
+    start(count);
+    nodes.forEach(node -> state(node).store().put(ROW, new byte[nodes.indexOf(node)]));
+    BooleanSupplier equal =
+        () ->
+            nodes.stream().map(node -> state(node).store().get(ROW).length).distinct().count() == 1;
+    for (int ms = 0; ms < PATIENCE_MS && !equal.getAsBoolean(); ms += 50) {
+      world.run(50);
+      assertThat(nodes).filteredOn(node -> !shown(node).isEmpty()).hasSizeGreaterThan(count / 2);
+    }
+    assertThat(equal.getAsBoolean()).isTrue();
+    assertAllRight();
+  }
+
+  @Test
+  void zonesThatAllDifferAreLeftToTheOperator() {
+    start(3);
+    for (Machine node : nodes) {
+      Rr own = new Rr(RIGHT.owner(), RIGHT.type(), nodes.indexOf(node), RIGHT.data());
+      state(node).zones().put(EARTH, own.owner(), List.of(own));
+    }
+    world.run(2 * PATIENCE_MS);
+    assertThat(nodes).allMatch(node -> alarms(node).equals(List.of("members-differ")));
+  }
+
+  /** The wrong record is in the view of the next update. */
+  private void changeRecord(Machine node) {
+    state(node).zones().put(EARTH, WRONG.owner(), List.of(WRONG));
+    update(node);
+    assertThat(world.runUntil(() -> shown(node).equals(List.of(WRONG)), 1000)).isTrue();
+  }
+
+  private void update(Machine node) {
+    Rr added = RecordText.parse("n" + world.millis() + ".earth. 60 IN A 10.0.0.2");
+    var transaction = new Transaction(EARTH, List.of(), List.of(added));
+    assertThat(world.await(node.gateway().updater().apply(List.of(transaction))).count()).isOne();
+  }
+
+  private void assertAllRight() {
+    await(
+        () -> nodes.stream().allMatch(node -> node.serves() && shown(node).equals(List.of(RIGHT))));
+    nodes.forEach(this::update);
+  }
+
+  /** What a client would be told of the record; nothing if it is refused. */
+  private List<Rr> shown(Machine node) {
+    return world.await(
+        node.gateway()
+            .fence()
+            .read()
+            .handle(
+                (view, _) -> view == null ? List.of() : view.zones().get(EARTH).at(RIGHT.owner())));
+  }
+
+  private void await(BooleanSupplier done) {
+    assertThat(world.runUntil(done, PATIENCE_MS)).isTrue();
+  }
+
+  private Machine follower() {
+    Machine leader = site.leader().orElseThrow();
+    return nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+  }
+
+  private static IslandState state(Machine node) {
+    return node.gateway().island().state();
+  }
+
+  private static List<String> alarms(Machine node) {
+    return node.alarms().active().stream().map(Alarms.Alarm::kind).toList();
+  }
+}
