@@ -66,6 +66,7 @@ final class Applier {
   private volatile long committed;
   private volatile long applied;
   private volatile boolean returned;
+  private volatile boolean sharesFiles = true;
   private volatile @Nullable Checkpoint newestCheckpoint;
 
   private @Nullable LogStore log;
@@ -170,6 +171,11 @@ final class Applier {
       committed = position;
       wake();
     }
+  }
+
+  /** Whether the machine's files may be links to the last checkpoint's. Any thread may call. */
+  void shareFiles(boolean allowed) {
+    sharesFiles = allowed;
   }
 
   /** Has a checkpoint written at or past a position. Any thread may call. */
@@ -409,7 +415,7 @@ final class Applier {
     long nanos = stretches.replayNanos();
     lull = false;
     Path folder = data.newScratch("checkpoint");
-    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint);
+    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint, sharesFiles);
     writing = true;
     failed = false;
     around

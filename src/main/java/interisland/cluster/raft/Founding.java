@@ -96,7 +96,7 @@ public final class Founding {
           .filter(each -> each > contents.checkpoint().position())
           .forEach(skipped::accept);
       amend.run();
-      return state.beginCheckpoint(data.newScratch("salvage"), null).get().folder();
+      return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
     }
   }
 

@@ -43,9 +43,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private static final int RETRY_TICKS = 4;
 
-  /** The files are read through this long after a start, which has other work to do first. */
-  private static final int CHECK_TICKS = 20;
-
   private static final long MAX_EFFECT_BYTES = 1L << 30;
 
   /** How many entries a majority may have yet to apply while long work goes on. */
@@ -62,6 +59,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final LongConsumer withholder;
   private final Applier applier;
   private final Comparer comparer;
+  private final Scrubber scrubber;
   private final RandomGenerator random;
   private final RaftClock clock;
   private final Peers peers;
@@ -85,7 +83,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private long ticks;
   private long retryTick;
-  private long checkTick;
   private boolean closed;
 
   /** Whether damage has been met since the folder began. */
@@ -128,6 +125,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     alarms = around.alarms();
     comparer = new Comparer(self, around, peers, this::outvoted);
     this.applier = applier.apply(comparer, this);
+    scrubber = new Scrubber(data, around, this.applier, this::pin);
   }
 
   Applier applier() {
@@ -366,8 +364,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
                 ? 0
                 : Math.clamp(shelf.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
             shelf.position());
-    if (ticks == checkTick && log != null) {
-      checkFiles(log);
+    LogStore source = log;
+    if (source != null) {
+      scrubber.tick(shelf.bytes(), damage -> failed(source, damage));
     }
     leaveIfAstray();
     compareIfDue();
@@ -409,7 +408,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       if (retryTick > 0 && !standing.ownDiskNearlyFull()) {
         contents = data.withLogRewritten(contents);
       }
-      checkTick = ticks + CHECK_TICKS;
+      scrubber.opened();
     } catch (MalformedException | UncheckedIOException e) {
       awaitCheckpoint("is damaged (" + e.getMessage() + ")");
       return;
@@ -437,22 +436,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
     startRaft();
-  }
-
-  private void checkFiles(LogStore source) {
-    var _ =
-        shelf
-            .pinAtLeast(0)
-            .thenAcceptAsync(
-                pin -> {
-                  try (pin) {
-                    var _ = new Checkpoint(pin.folder(), pin.manifest()).verified();
-                    data.checked();
-                  } catch (MalformedException | UncheckedIOException e) {
-                    around.raft().execute(() -> failed(source, e));
-                  }
-                },
-                around.background());
   }
 
   private void startRaft() {

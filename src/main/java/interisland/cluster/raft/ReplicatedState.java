@@ -199,8 +199,10 @@ final class ReplicatedState {
   }
 
   /** Fixes the present state. The supplier, which must be called, writes it on any thread. */
-  Supplier<Checkpoint> beginCheckpoint(Path folder, @Nullable Checkpoint previous) {
-    Runnable machineFiles = machine.checkpoint(folder, previous == null ? null : previous.folder());
+  Supplier<Checkpoint> beginCheckpoint(
+      Path folder, @Nullable Checkpoint previous, boolean sharesFiles) {
+    Runnable machineFiles =
+        machine.checkpoint(folder, previous != null && sharesFiles ? previous.folder() : null);
     Runnable storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
     Mark at = mark;
     long of = cluster;

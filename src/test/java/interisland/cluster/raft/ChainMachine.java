@@ -154,6 +154,7 @@ final class ChainMachine implements ReplicatedMachine {
   }
 
   @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // one writer
   public void restore(Path folder, long at, List<Member> voters) {
     Consumer<Path> meanwhile = duringRestore;
     duringRestore = _ -> {};
@@ -169,7 +170,7 @@ final class ChainMachine implements ReplicatedMachine {
     hash = in.u64();
     count = in.u64();
     position = at;
-    restores = restores + 1;
+    restores++;
     witness.state(at, hash, voters);
   }
 }

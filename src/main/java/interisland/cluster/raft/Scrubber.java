@@ -1,0 +1,94 @@
+package interisland.cluster.raft;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Failures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the newest checkpoint through now and then. Checkpoints share their large files, so one
+ * that went bad would otherwise be found only by the next start. The raft loop owns it.
+ */
+final class Scrubber {
+  /** A node that has just started has other work to do first. */
+  private static final long FIRST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long LEAST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** An hour for each gigabyte. */
+  private static final long PAUSE_NANOS_A_BYTE = 3600;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+  private final DataFolder data;
+  private final Environment around;
+  private final Applier applier;
+  private final Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner;
+  private long dueNanos;
+
+  /** {@code pinner} pins a checkpoint, fresh or not. */
+  Scrubber(
+      DataFolder data,
+      Environment around,
+      Applier applier,
+      Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner) {
+    this.data = data;
+    this.around = around;
+    this.applier = applier;
+    this.pinner = pinner;
+  }
+
+  void opened() {
+    dueNanos = around.raft().nanos() + FIRST_PAUSE_NANOS;
+  }
+
+  /** {@code damaged} hears of damage that a new checkpoint did not mend. */
+  void tick(long checkpointBytes, Consumer<RuntimeException> damaged) {
+    long now = around.raft().nanos();
+    if (now - dueNanos < 0) {
+      return;
+    }
+    dueNanos = now + Math.max(LEAST_PAUSE_NANOS, checkpointBytes * PAUSE_NANOS_A_BYTE);
+    var _ =
+        check(false)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    mend(Failures.cause(failure), damaged);
+                  }
+                },
+                around.raft());
+  }
+
+  private void mend(Throwable damage, Consumer<RuntimeException> damaged) {
+    LOG.warn("writing the checkpoint afresh from memory: {}", damage.getMessage());
+    applier.shareFiles(false);
+    var _ =
+        check(true)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  applier.shareFiles(true);
+                  if (failure != null) {
+                    damaged.accept(new MalformedException(String.valueOf(damage.getMessage())));
+                  }
+                },
+                around.raft());
+  }
+
+  private CompletableFuture<?> check(boolean fresh) {
+    return pinner
+        .apply(fresh)
+        .thenAcceptAsync(
+            pin -> {
+              try (pin) {
+                var _ = new Checkpoint(pin.folder(), pin.manifest()).verified();
+                data.checked();
+              }
+            },
+            around.background());
+  }
+}
