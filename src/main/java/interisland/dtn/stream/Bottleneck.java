@@ -2,9 +2,13 @@ package interisland.dtn.stream;
 
 import interisland.base.time.MissionClock;
 import interisland.federation.plan.Hop;
+import interisland.federation.plan.Leg;
 import interisland.federation.plan.Plan;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -21,8 +25,14 @@ final class Bottleneck {
 
   private Bottleneck() {}
 
+  /** {@code all} are the islands with messages under way, which may share a link with these. */
   static boolean isFull(
-      Routes routes, String self, PeerStreams them, Transport.Channel channel, MissionClock clock) {
+      Routes routes,
+      String self,
+      PeerStreams them,
+      Collection<PeerStreams> all,
+      Transport.Channel channel,
+      MissionClock clock) {
     long bytes = them.on(channel).unacknowledgedBytes();
     long now = clock.now();
     Route route = bytes < FEW_BYTES ? null : routes.route(self, them.island, now).orElse(null);
@@ -35,6 +45,18 @@ final class Bottleneck {
     }
     // The last acknowledgement says nothing of what has crossed since about this time.
     long since = Math.min(now, them.heardAt == 0 ? now : them.heardAt) - (back.getAsLong() - now);
+    // Queues take turns, so no other delays this one by more than its own length.
+    Map<Leg, Long> beside = new HashMap<>();
+    for (PeerStreams other : all) {
+      long theirs = Math.min(bytes, other.on(channel).unacknowledgedBytes());
+      boolean moving =
+          now - other.on(channel).stalledSince < 2 * (back.getAsLong() - now) + MARGIN_MS;
+      if (theirs >= FEW_BYTES && moving && !other.island.equals(them.island)) {
+        routes.route(self, other.island, now).stream()
+            .flatMap(way -> way.legs().stream())
+            .forEach(leg -> beside.merge(leg, theirs, Long::sum));
+      }
+    }
     Plan plan = routes.plan();
     long slack = Math.max(MARGIN_MS, clock.during(MARGIN_REAL_MS));
     Hop before = route.hops().getFirst();
@@ -42,7 +64,8 @@ final class Bottleneck {
       // A custodian needs enough to last while the links before it are closed.
       slack += nextGapMs(plan, before);
       long inTime = hop.arrivalMs() + (hop.departureMs() - now) + slack;
-      if (plan.carry(hop.from(), hop.to(), since, bytes)
+      long queued = bytes + beside.getOrDefault(new Leg(hop.from(), hop.to()), 0L);
+      if (plan.carry(hop.from(), hop.to(), since, queued)
           .filter(carried -> carried.arrivalMs() > inTime)
           .isPresent()) {
         return true;

@@ -155,7 +155,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public boolean isBackedUp(String to, Channel channel) {
     PeerStreams them = correspondents.find(to);
     return them != null
-        && Bottleneck.isFull(routes.get(), replica.island(), them, channel, replica.clock());
+        && Bottleneck.isFull(
+            routes.get(), replica.island(), them, correspondents.all(), channel, replica.clock());
   }
 
   @Override
