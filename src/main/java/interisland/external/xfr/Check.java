@@ -276,13 +276,21 @@ final class Check {
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
     List<Name> removed = new ArrayList<>();
+    boolean emptied = members.isEmpty();
+    int present = 0;
     for (Source old : upstream.sources()) {
+      present += old.isMemberOf(apex) ? 1 : 0;
       Source now = members.get(old.apex());
       if (old.equals(now)) {
         members.remove(old.apex());
       } else if (old.isMemberOf(apex) && now == null) {
         removed.add(old.apex());
       }
+    }
+    UpstreamCommand.Hold held = null;
+    if (upstream.departures.mustHold(apex, removed.size(), present, emptied)) {
+      held = new UpstreamCommand.Hold(removed.size(), removed.getFirst());
+      removed.clear();
     }
     List<Source> added = new ArrayList<>();
     List<String> obstacles = new ArrayList<>();
@@ -306,7 +314,7 @@ final class Check {
             ? ""
             : "%d of its members cannot be followed, the first because %s"
                 .formatted(obstacles.size(), obstacles.getFirst());
-    commands.add(new UpstreamCommand.Catalogued(source, soa, beganAt, ignored));
+    commands.add(new UpstreamCommand.Catalogued(source, soa, beganAt, ignored, held));
     return proposeInTurn(commands);
   }
 

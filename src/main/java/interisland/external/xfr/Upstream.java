@@ -34,6 +34,8 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The replicated side of an island's dealings with ordinary servers: which zones follow which
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upstream implements StateModule<UpstreamCommand> {
   public static final int MAX_SOURCES = 1_000_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
 
   /**
    * How a source stands.
@@ -56,6 +59,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   private final MirroredTable<Name, Source> sources;
 
   final FollowedZones zones;
+  final Departures departures;
   private final Catalogs catalogs;
   private final Secondaries secondaries;
   private final Troubles troubles;
@@ -79,6 +83,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         new FollowedZones(
             replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5), keyspace().key(6));
     catalogs = new Catalogs(replica, keyspace().key(2));
+    departures = new Departures(replica, keyspace().key(7));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
   }
@@ -149,6 +154,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     sources.reload();
     zones.reload();
     catalogs.reload();
+    departures.reload();
     secondaries.reload();
     troubles.reload();
     sourceCount = sources.all().size();
@@ -179,6 +185,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Catalogued done -> {
         requireCurrent(done.catalog());
         catalogs.put(done.catalog().apex(), done.soa(), done.confirmedAt(), done.ignored());
+        departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
       }
       case Report report -> {
@@ -225,6 +232,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     sources.put(apex, null);
     sourceCount--;
     catalogs.forget(apex);
+    departures.forget(apex);
     troubles.set(old, null);
   }
 
@@ -242,6 +250,12 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         } else {
           zones.takeAnySerial(apex);
         }
+        due.accept(source);
+        rewound.add(apex);
+      } else if (source.catalog()
+          && patterns.contains(new ZonePattern(apex))
+          && departures.confirm(apex)) {
+        catalogs.forget(apex);
         due.accept(source);
         rewound.add(apex);
       } else if (zones.showUnconfirmed(apex)) {
@@ -292,12 +306,15 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   private void enrol(Enrol enrol) {
     requireCurrent(enrol.catalog());
+    int before = sourceCount;
     for (Name apex : enrol.removed()) {
       Source member = sources.get(apex);
       if (member != null && member.isMemberOf(enrol.catalog().apex())) {
+        LOG.info("{} has left the catalog {}, and is removed", apex, enrol.catalog().apex());
         unfollow(apex, true);
       }
     }
+    departures.left(enrol.catalog().apex(), before - sourceCount);
     for (Source member : enrol.added()) {
       if (obstacle(member) == null) {
         follow(member);

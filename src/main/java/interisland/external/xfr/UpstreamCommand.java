@@ -1,11 +1,13 @@
 package interisland.external.xfr;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's orders, and what the leader has learnt from a primary. The latter name the source
@@ -22,7 +24,8 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
 
   /**
    * Leave to show these zones at an older serial: that of a primary that is behind, or else that of
-   * the backup. It gives the zones that it concerns.
+   * the backup. A pattern that is a catalog's own name also confirms a removal that is held. It
+   * gives the zones that it concerns.
    */
   record Rewind(List<ZonePattern> zones) implements UpstreamCommand {}
 
@@ -55,9 +58,20 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   /** Some of a catalog's changes, removals first. */
   record Enrol(Source catalog, List<Name> removed, List<Source> added) implements UpstreamCommand {}
 
-  /** All of a catalog's changes are made, apart from those that {@code ignored} describes. */
-  record Catalogued(Source catalog, Rr soa, long confirmedAt, String ignored)
+  /**
+   * All of a catalog's changes are made, apart from those that {@code ignored} describes and any
+   * that are held.
+   */
+  record Catalogued(
+      Source catalog,
+      Rr soa,
+      long confirmedAt,
+      String ignored,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Hold held)
       implements UpstreamCommand {}
+
+  /** In format 3: so many members have left a catalog, and stay until an operator confirms that. */
+  record Hold(int leaving, Name example) {}
 
   /** The checks that changed no records, many to a log entry. */
   record Report(List<Confirmed> confirmed, List<Failed> failed) implements UpstreamCommand {}

@@ -192,7 +192,7 @@ final class ZoneCommands {
   @Command(
       name = "rewind",
       description =
-          "Show a zone that is held back for its serial, though clients may have seen a later one.")
+          "Show a zone that is held back for its serial, though clients may have seen a later one. Given a catalog's name, it confirms the removal that is held.")
   static final class Rewind extends PatternOrder {
     @Override
     JsonNode send() throws IOException {
@@ -201,7 +201,8 @@ final class ZoneCommands {
 
     @Override
     String describe(JsonNode result) {
-      return "Clients may now see an older serial of: " + list(result.path("zones"));
+      return "No longer held back: %s. Clients may now see an older serial of a zone, or a catalog's members go."
+          .formatted(list(result.path("zones")));
     }
   }
 

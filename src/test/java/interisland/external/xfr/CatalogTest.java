@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.zone.Zone;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,7 @@ class CatalogTest {
     assertThat(zones()).containsExactly("earth.", "two.earth.");
     assertThat(rig.alarms()).containsExactly("catalog-member-ignored");
     publish(3, VERSION);
+    rig.rewind("cat.");
     assertThat(zones()).containsExactly("earth.");
     assertThat(rig.alarms()).isEmpty();
   }
@@ -76,6 +80,7 @@ class CatalogTest {
   @Test
   void aMemberThatReturnsOlderStaysAwayUntilItsSerialIsRaised() {
     publish(2, VERSION);
+    rig.rewind("cat.");
     rig.serve("one.earth.", 4);
     publish(3, VERSION, ONE);
     assertThat(zones()).containsExactly("earth.");
@@ -93,6 +98,77 @@ class CatalogTest {
     assertThat(rig.alarms()).containsExactly("primary-behind");
     rig.rewind("cat.");
     assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
+  /** Has the catalog list so many of ten members. */
+  private void list(int serial, int members) {
+    List<String> records = new ArrayList<>(List.of(VERSION, ONE));
+    for (int i = 1; i < members; i++) {
+      rig.serve("m" + i + ".earth.", 5);
+      records.add("m%d.zones.cat. 0 IN PTR m%1$d.earth.".formatted(i));
+    }
+    publish(serial, records.toArray(String[]::new));
+  }
+
+  private int members() {
+    return zones().size() - 1;
+  }
+
+  @Test
+  void anEmptiedCatalogRemovesNothingUntilItIsNamedInAnOrder(@TempDir Path folder) {
+    list(2, 10);
+    publish(3, VERSION);
+    rig.replica.restart(folder);
+    rig.rewind("*.");
+    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
+
+    assertThat(members()).isEqualTo(10);
+    assertThat(rig.alarms()).containsExactly("catalog-removal-held");
+    rig.rewind("cat.");
+    assertThat(members()).isZero();
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aCatalogThatIsMendedLosesNothingAndAdditionsDoNotWait() {
+    list(2, 10);
+    publish(3, VERSION, TWO);
+    assertThat(members()).isEqualTo(11);
+
+    list(4, 10);
+    assertThat(members()).isEqualTo(10);
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void removalsInQuickStepsAreCountedTogether() {
+    list(2, 10);
+    for (int left = 9; left > 0; left--) {
+      list(12 - left, left);
+      assertThat(members()).isEqualTo(Math.max(5, left));
+    }
+    assertThat(rig.alarms()).containsExactly("catalog-removal-held");
+  }
+
+  @Test
+  void removalsThatAreDaysApartAreNot() {
+    list(2, 10);
+    list(3, 5);
+    rig.skippedMs += 2 * 86_400_000;
+    list(4, 3);
+    assertThat(members()).isEqualTo(3);
+  }
+
+  @Test
+  void aConfirmationCoversNoMoreThanTheAlarmNamed() {
+    list(2, 10);
+    list(3, 4);
+    rig.serve("cat.", 4, VERSION);
+
+    rig.rewind("cat.");
+
+    assertThat(members()).isEqualTo(10);
+    assertThat(rig.alarms()).containsExactly("catalog-removal-held");
   }
 
   private Zone one() {

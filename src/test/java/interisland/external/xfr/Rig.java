@@ -33,9 +33,13 @@ final class Rig {
   static final long REFRESH_MS = 600_000;
 
   final Scheduler scheduler = new Scheduler();
+  long skippedMs;
   final LocalReplica replica =
       new LocalReplica(
-          "earth", new ZoneTables(), scheduler, () -> 1_800_000_000_000L + scheduler.millis());
+          "earth",
+          new ZoneTables(),
+          scheduler,
+          () -> 1_800_000_000_000L + this.skippedMs + scheduler.millis());
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
   final List<Name> infoChanges = new ArrayList<>();
   final Upstream upstream =

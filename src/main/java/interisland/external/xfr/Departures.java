@@ -1,0 +1,122 @@
+package interisland.external.xfr;
+
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.external.xfr.UpstreamCommand.Hold;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards against a catalog that was emptied by mistake. Members leave it unasked only while, with
+ * those that left in the last day, they are at most half of it, or its only member gives way to
+ * another. The state loop owns it, and it changes only from format 3 on.
+ */
+final class Departures {
+  private static final String ALARM = "catalog-removal-held";
+  private static final long HOUR_MS = 3_600_000;
+  private static final long HOURS_COUNTED = 24;
+
+  /**
+   * What is known of one catalog.
+   *
+   * @param left how many members left unasked, by the hour of elapsed time
+   * @param held the removal that waits for an operator
+   * @param confirmed whether the operator has allowed it
+   */
+  private record Row(SortedMap<Long, Integer> left, @Nullable Hold held, boolean confirmed) {}
+
+  private final Replica replica;
+  private final MirroredTable<Name, Row> rows;
+
+  Departures(Replica replica, ByteWriter prefix) {
+    this.replica = replica;
+    rows = new MirroredTable<>(replica.store(), prefix, Name.class, Row.class);
+  }
+
+  void reload() {
+    Set<Name> catalogs = new TreeSet<>(rows.all().keySet());
+    rows.reload();
+    catalogs.addAll(rows.all().keySet());
+    catalogs.forEach(this::show);
+  }
+
+  /** For the leader: whether so many of a catalog's present members must wait for an operator. */
+  boolean mustHold(Name catalog, int leaving, int members, boolean emptied) {
+    Row row = row(catalog);
+    if (replica.format() < 3
+        || leaving == 0
+        || (row.confirmed && row.held != null && leaving <= row.held.leaving())) {
+      return false;
+    }
+    long left =
+        recent(row, replica.clock().elapsed()).values().stream().mapToLong(count -> count).sum();
+    return 2 * (left + leaving) > left + members && (emptied || left + leaving > 1);
+  }
+
+  /**
+   * Counts members that have been removed. What an operator has allowed is not held against later
+   * ones.
+   */
+  void left(Name catalog, int count) {
+    Row row = row(catalog);
+    if (replica.format() > 2 && count > 0 && !row.confirmed) {
+      SortedMap<Long, Integer> left = recent(row, replica.elapsed());
+      left.merge(replica.elapsed() / HOUR_MS, count, Integer::sum);
+      put(catalog, new Row(left, row.held, false));
+    }
+  }
+
+  /** A version of the catalog has been taken, apart from this removal if there is one. */
+  void hold(Name catalog, @Nullable Hold held) {
+    SortedMap<Long, Integer> left = row(catalog).left;
+    put(catalog, held == null && left.isEmpty() ? null : new Row(left, held, false));
+  }
+
+  /** Allows the removal that is held. Returns whether there is one. */
+  boolean confirm(Name catalog) {
+    Hold held = row(catalog).held;
+    if (held != null) {
+      put(catalog, new Row(new TreeMap<>(), held, true));
+    }
+    return held != null;
+  }
+
+  void forget(Name catalog) {
+    put(catalog, null);
+  }
+
+  private static SortedMap<Long, Integer> recent(Row row, long now) {
+    return new TreeMap<>(row.left.tailMap(now / HOUR_MS - HOURS_COUNTED));
+  }
+
+  private Row row(Name catalog) {
+    return Objects.requireNonNullElse(rows.get(catalog), new Row(new TreeMap<>(), null, false));
+  }
+
+  private void put(Name catalog, @Nullable Row row) {
+    if (!Objects.equals(rows.put(catalog, row), row)) {
+      show(catalog);
+    }
+  }
+
+  private void show(Name catalog) {
+    Row row = row(catalog);
+    if (row.held == null || row.confirmed) {
+      replica.alarms().clear(ALARM, catalog.toString());
+    } else {
+      replica
+          .alarms()
+          .raise(
+              ALARM,
+              catalog.toString(),
+              ("most of its members have left it within a day. %d zone(s), among them %s, are still followed and served."
+                      + " Mend the catalog at its primary, or remove them from every island with `interisland rewind %s`")
+                  .formatted(row.held.leaving(), row.held.example(), catalog));
+    }
+  }
+}
