@@ -410,6 +410,38 @@ paths:
         "200": {description: "Done.", content: {application/json: {schema: {type: object, required: [zones], properties: {zones: {type: array, items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/adopt:
+    get:
+      summary: Say what adopting an island's history would lose here
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: island, in: query, required: true, schema: {type: string}, description: "The origin."}
+      responses:
+        "200":
+          description: "How many zones would be removed, may lose changes, or lose nothing, and up to 200 of the first two kinds."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [origin, removed, replaced, intact, zones]
+                properties:
+                  origin: {type: string}
+                  removed: {type: integer}
+                  replaced: {type: integer}
+                  intact: {type: integer}
+                  zones:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        zone: {type: string}
+                        serial: {type: integer}
+                        names: {type: integer}
+                        whole: {type: boolean}
+                        removed: {type: boolean}
+                        lost_transactions: {type: [integer, "null"], description: "Null if the origin cannot say."}
+                        kept_serial: {type: [integer, "null"], description: "The serial before the lost transactions."}
+        default: {$ref: "#/components/responses/Error"}
     post:
       summary: Take the history of a restored or rebuilt island
       x-access: island-admin

@@ -295,6 +295,9 @@ final class StreamState {
     if (streamFrame.theirEpoch() != 0 && streamFrame.theirEpoch() != them.announcedEpoch()) {
       // It was meant for an earlier life of ours, and an acknowledgement tells them of this one.
       them.owesAck |= streamFrame.theirEpoch() < them.announcedEpoch();
+      if (streamFrame.theirEpoch() < them.announcedEpoch()) {
+        announceEarlierEpoch(them);
+      }
       if (streamFrame.theirEpoch() > them.announcedEpoch()) {
         replica
             .alarms()
@@ -321,6 +324,7 @@ final class StreamState {
     them.owesAck = true;
     if (fragment.renewed() && !them.incomingRenewed) {
       correspondents.restartIncoming(them, true);
+      announceEarlierEpoch(them);
     }
     PeerStreams.Streams streams = them.on(fragment.channel());
     if (fragment.renewed() == them.incomingRenewed
@@ -470,6 +474,15 @@ final class StreamState {
       Packet packet =
           new Packet(self, known.number(them.island), priority, awaited, 0, seal(them, body));
       offer.accept(lane, custody.add(lane, packet));
+    }
+  }
+
+  /**
+   * Once we have started over with an island, it takes even our present epoch for an earlier one.
+   */
+  private void announceEarlierEpoch(PeerStreams them) {
+    if (replica.format() > 2 && them.startedOverAt == 0) {
+      readers.values().stream().distinct().forEach(reader -> reader.knewEarlierEpoch(them.island));
     }
   }
 

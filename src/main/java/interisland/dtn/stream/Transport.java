@@ -55,6 +55,9 @@ public interface Transport {
      * gone, so send again what is still wanted.
      */
     default void restarted(String island) {}
+
+    /** In format 3, that island has shown that it knew this one in an earlier epoch. */
+    default void knewEarlierEpoch(String island) {}
   }
 
   /**

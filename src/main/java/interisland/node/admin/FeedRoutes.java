@@ -35,6 +35,7 @@ public final class FeedRoutes implements RouteGroup {
     router.post("/v1/admin/hide", call -> hide(call, FeedCommand.Hide::new), "patterns");
     router.post("/v1/admin/publish", call -> hide(call, FeedCommand.Publish::new), "patterns");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
+    router.get("/v1/admin/adopt", this::adoptionLoss, "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
     router.post("/v1/admin/serve-stale", call -> aboutIsland(call, this::serveStale), "island");
     router.post("/v1/admin/refill", this::refill, "zone", "retry");
@@ -55,6 +56,12 @@ public final class FeedRoutes implements RouteGroup {
   private void aboutIsland(Call call, Function<String, FeedCommand> command) throws IOException {
     call.grant().require(Right.ADMIN);
     call.json(200, Map.of("changed", orders.give(command.apply(call.required("island")))));
+  }
+
+  private void adoptionLoss(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    String origin = call.required("island");
+    call.json(200, orders.read(() -> island.feeds().adoptionLoss(origin)));
   }
 
   private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)

@@ -129,6 +129,7 @@ public record Restoration(
               state.restore(checkpoint, 0, voters);
               check(state);
               state.found(epoch, time);
+              made.feeds().restoring();
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
               made.feeds().restored();

@@ -10,6 +10,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,19 +21,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bars a replica whose serial is older than the last that this island showed at its apex (P2),
- * whichever origin, epoch or side of a fork that came from. It compares each view with the one
- * before, so add it to the state after every subject that changes zones. The state loop owns it.
+ * whichever origin, epoch or side of a fork that came from. It also keeps track of the own zones
+ * that are held back because the island has forgotten their serials. It compares each view with the
+ * one before, so add it to the state after every subject that changes zones. The state loop owns
+ * it.
  */
 public final class SerialGuard implements StateModule<Rewind> {
   private static final String ALARM = "older-serial";
+  private static final String HELD_BACK_ALARM = "formed-again";
 
   private final Replica replica;
   private final Consumer<Name> released;
   private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
+  private final NavigableSet<Name> heldBack = new TreeSet<>();
   private final Set<String> alarmsDue = new TreeSet<>();
   private Set<Name> changed = new HashSet<>();
 
@@ -45,6 +51,18 @@ public final class SerialGuard implements StateModule<Rewind> {
     this.released = released;
     before = replica.zones().snapshot();
     replica.zones().onChange(apex -> changed.add(apex));
+  }
+
+  /** Whether the island gives this zone its serials, and no primary or resolver does. */
+  public static boolean isNumberedBy(String island, Zone zone) {
+    return zone.whole()
+        && zone.info().origin().equals(island)
+        && zone.info().confirmedAt() == ZoneInfo.WITH_ORIGIN;
+  }
+
+  /** Whether it is an own zone that is withheld because the island was formed again. */
+  public static boolean isHeldBack(String island, Zone zone) {
+    return zone.info().behind() && isNumberedBy(island, zone);
   }
 
   @Override
@@ -60,11 +78,16 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public Object apply(Rewind rewind) {
     List<Name> freed =
-        barredByOrigin.values().stream()
-            .flatMap(Set::stream)
+        Stream.concat(barredByOrigin.values().stream().flatMap(Set::stream), heldBack.stream())
             .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))
             .toList();
     freed.forEach(apex -> LastShown.forget(replica.store(), apex));
+    for (Name apex : freed) {
+      Zone zone = replica.zones().snapshot().get(apex);
+      if (zone != null && isHeldBack(replica.island(), zone)) {
+        replica.zones().setInfo(apex, zone.info().withWithheld(false));
+      }
+    }
     changed.addAll(freed);
     return freed;
   }
@@ -75,6 +98,7 @@ public final class SerialGuard implements StateModule<Rewind> {
     changed = new HashSet<>();
     alarmsDue.addAll(barredByOrigin.keySet());
     barredByOrigin.clear();
+    heldBack.clear();
     before.all().forEach(zone -> index(zone, true));
     showAlarms();
   }
@@ -139,6 +163,9 @@ public final class SerialGuard implements StateModule<Rewind> {
   }
 
   private void index(@Nullable Zone zone, boolean present) {
+    if (zone != null && isHeldBack(replica.island(), zone)) {
+      var _ = present ? heldBack.add(zone.apex()) : heldBack.remove(zone.apex());
+    }
     if (zone != null && zone.info().barred()) {
       Set<Name> zones = barredByOrigin.computeIfAbsent(zone.info().origin(), _ -> new TreeSet<>());
       var _ = present ? zones.add(zone.apex()) : zones.remove(zone.apex());
@@ -157,6 +184,19 @@ public final class SerialGuard implements StateModule<Rewind> {
       }
     }
     alarmsDue.clear();
+    if (heldBack.isEmpty()) {
+      replica.alarms().clear(HELD_BACK_ALARM, replica.island());
+    } else {
+      replica
+          .alarms()
+          .raise(
+              HELD_BACK_ALARM,
+              replica.island(),
+              ("this island ran before it was formed, so clients may have seen later serials. %d zone(s), among them %s, miss and take no updates."
+                      + " Restore the island, or form it with --rebuilt; or `zone remove` each and `zone add` it from another island's export."
+                      + " `interisland rewind %2$s` shows one as it is")
+                  .formatted(heldBack.size(), heldBack.first()));
+    }
   }
 
   private String cause(String origin, NavigableSet<Name> zones) {

@@ -7,6 +7,7 @@ import interisland.cluster.state.Replica;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -144,6 +145,13 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
           "the zone " + apex + " has moved to the island " + claim.island() + "; update it there");
+    }
+    if (SerialGuard.isHeldBack(origin, zone)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the zone "
+              + apex
+              + " is held back, as this island was formed again; see `interisland status`");
     }
     if (followsPrimary.test(apex)) {
       throw new Refusal(

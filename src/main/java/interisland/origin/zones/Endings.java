@@ -8,6 +8,7 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.LastShown;
+import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Endings {
+  /** How far the serials of an island that is rebuilt from nothing move on. */
+  public static final int REBUILT_LEAP = 1_000_000_000;
+
   private static final byte[] LEAPS = Keyspace.OWN_ZONES.key(OwnZones.LEAPS).toBytes();
 
   /**
@@ -90,6 +94,19 @@ public final class Endings {
   /** At a restore or a rebuilding: any zone may have been here, and have got this far on. */
   public void leap(int leap) {
     replica.store().put(LEAPS, Cbor.encode(leaps() + leap));
+  }
+
+  /**
+   * The island has run before, though it was formed as a new one. The zones that it numbers itself
+   * are withheld, and one that is added from now on leaps as after a rebuilding.
+   */
+  public void holdBackAll() {
+    leap(REBUILT_LEAP);
+    for (Zone zone : replica.zones().snapshot().all()) {
+      if (SerialGuard.isNumberedBy(replica.island(), zone)) {
+        replica.zones().setInfo(zone.apex(), zone.info().withWithheld(true));
+      }
+    }
   }
 
   /** Removes an own zone. */

@@ -1,61 +1,227 @@
 package interisland.replication.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.MalformedException;
-import interisland.dns.Name;
+import interisland.cluster.state.Preparation;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a heartbeat and its changes to the zone list, and takes them, while a command is applied.
+ * From format 3 a long list is stored, and is checked and taken over many commands.
  */
 final class BulletinReceiver {
-  private final Context context;
-  private final Replicas replicas;
+  /** A table of this size has some 4,000 new zones, or 20,000 that changed. */
+  private static final int LONG_TABLE_BYTES = 128 << 10;
 
-  BulletinReceiver(Context context, Replicas replicas) {
+  private static final int LONG_LIST_ZONES = 4000;
+
+  private record Reading(Intake intake, Preparation<ToldList> list) {}
+
+  private final Context context;
+  private final Heartbeats heartbeats;
+
+  /**
+   * By origin, this node's reading of the long list that is stored. It can always be made again.
+   */
+  private final Map<String, Reading> readings = new HashMap<>();
+
+  BulletinReceiver(Context context, Heartbeats heartbeats) {
     this.context = context;
-    this.replicas = replicas;
+    this.heartbeats = heartbeats;
   }
 
   void apply(Feed feed, FeedMessage.Bulletin bulletin) {
+    requireFollows(feed, bulletin);
+    ToldList list = new ToldList(bulletin);
+    Catalog.Change change = list.change(feed, 0, ToldList.END);
+    var _ = checkedSize(feed, list, change, feed.catalog.size(), true);
+    SignedHeartbeat beat = judge(feed, list, feed.catalog.rootAfter(change));
+    if (beat != null) {
+      heartbeats.take(feed, beat, change);
+      taken(feed);
+    }
+  }
+
+  /** Stores the message and returns true, if it is a list that is too long for one command. */
+  boolean begin(Feed feed, byte[] message) {
+    if (context.replica().format() < 3 || !isLong(feed, message)) {
+      return false;
+    }
+    context.store().put(key(feed), message);
+    Intake intake = new Intake();
+    intake.arrivedAt = context.replica().time();
+    intake.buckets = feed.catalog.bucketsAfter(Catalog.Change.NONE);
+    intake.size = feed.catalog.size();
+    feed.state.intake = intake;
+    var _ = reading(feed, intake);
+    return true;
+  }
+
+  /** A short list that takes the place of a long one is as much work. */
+  private static boolean isLong(Feed feed, byte[] message) {
+    FeedMessage.Bulletin.Extent extent = FeedMessage.Bulletin.extent(message);
+    return extent != null
+        && (extent.tableBytes() > LONG_TABLE_BYTES
+            || (extent.complete() && feed.catalog.size() > LONG_LIST_ZONES));
+  }
+
+  /** For the leader: whether the next step would not have to wait. */
+  boolean isRipe(Feed feed, Intake intake) {
+    return reading(feed, intake).isRipe();
+  }
+
+  /**
+   * Takes the next slice of the stored list. If the list is unsound, it is dropped and this throws.
+   */
+  void step(Feed feed, Intake intake) {
+    if (intake.pass == Intake.Pass.CHECK) {
+      boolean goesOn = false;
+      try {
+        goesOn = check(feed, intake, reading(feed, intake).result());
+      } finally {
+        if (!goesOn) {
+          end(feed);
+        }
+      }
+      return;
+    }
+    ToldList list = reading(feed, intake).result();
+    SignedHeartbeat beat = requireNonNull(intake.beat);
+    long from = intake.from;
+    long to = list.sliceEnd(feed.catalog, from);
+    intake.from = to == ToldList.END ? 0 : to;
+    if (intake.pass == Intake.Pass.WITHDRAW) {
+      heartbeats.withdraw(feed, beat.epoch(), list.change(feed, from, to), list::get);
+      if (to == ToldList.END) {
+        heartbeats.vouch(feed, beat, intake.arrivedAt);
+        intake.pass = Intake.Pass.ENTER;
+      }
+    } else {
+      heartbeats.enter(feed, beat.epoch(), list.listings(feed.catalog, from, to));
+      if (to == ToldList.END) {
+        end(feed);
+        heartbeats.take(feed, beat, Catalog.Change.NONE, intake.arrivedAt);
+        taken(feed);
+      }
+    }
+  }
+
+  /** Returns whether there is more to do. */
+  private boolean check(Feed feed, Intake intake, ToldList list) {
+    requireFollows(feed, list.bulletin);
+    long to = list.sliceEnd(feed.catalog, intake.from);
+    Catalog.Change change = list.change(feed, intake.from, to);
+    intake.size = checkedSize(feed, list, change, intake.size, to == ToldList.END);
+    intake.buckets = feed.catalog.bucketsAfter(intake.buckets, change);
+    intake.from = to;
+    if (to != ToldList.END) {
+      return true;
+    }
+    intake.beat = judge(feed, list, Catalog.root(intake.buckets));
+    intake.buckets = new TreeMap<>();
+    intake.pass = Intake.Pass.WITHDRAW;
+    intake.from = 0;
+    return intake.beat != null;
+  }
+
+  private Preparation<ToldList> reading(Feed feed, Intake intake) {
+    Reading known = readings.get(feed.origin);
+    if (known == null || !known.intake().equals(intake)) {
+      byte[] message = requireNonNull(context.store().get(key(feed)));
+      known =
+          new Reading(
+              intake,
+              new Preparation<>(
+                  context.replica(),
+                  () -> new ToldList((FeedMessage.Bulletin) FeedMessage.decode(message))));
+      readings.put(feed.origin, known);
+    }
+    return known.list();
+  }
+
+  private void end(Feed feed) {
+    feed.state.intake = null;
+    readings.remove(feed.origin);
+    context.store().delete(key(feed));
+  }
+
+  private static byte[] key(Feed feed) {
+    return FeedTable.LONG_LISTS.key(feed.origin).toBytes();
+  }
+
+  private static void requireFollows(Feed feed, FeedMessage.Bulletin bulletin) {
     SignedHeartbeat told = bulletin.beat();
-    Feed.State state = feed.state;
     boolean sameEpoch = told.epoch() == feed.epoch();
-    if (told.epoch() < feed.epoch() || (sameEpoch && told.number() < state.beat.number())) {
+    if (told.epoch() < feed.epoch() || (sameEpoch && told.number() < feed.state.beat.number())) {
       throw new MalformedException("a heartbeat is older than one already taken");
     }
     if (!sameEpoch && !bulletin.complete()) {
       throw new MalformedException("the first zone list of an epoch is not whole");
     }
-    Catalog.Change change = change(feed, bulletin, sameEpoch);
+  }
+
+  /**
+   * The size of the list after a change, which must name no apex twice nor leave it too long at the
+   * last.
+   */
+  private static long checkedSize(
+      Feed feed, ToldList list, Catalog.Change change, long before, boolean last) {
+    long added =
+        change.listed().stream().filter(each -> feed.catalog.get(each.id()) == null).count();
+    long size = before + added - change.delisted().size();
+    if (last && size > Catalog.MAX_ZONES) {
+      throw new MalformedException("the list has more than " + Catalog.MAX_ZONES + " zones");
+    }
+    change.listed().forEach(listing -> list.requireUnique(feed.catalog, listing));
+    return size;
+  }
+
+  /**
+   * Checks the signature, and gives the heartbeat if it is to be taken. A new epoch is only
+   * offered.
+   */
+  private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] root) {
+    Feed.State state = feed.state;
+    SignedHeartbeat told = list.bulletin.beat();
+    boolean sameEpoch = told.epoch() == feed.epoch();
     SignedHeartbeat beat =
-        new SignedHeartbeat(
-            told.epoch(),
-            told.number(),
-            told.time(),
-            feed.catalog.rootAfter(change),
-            told.signature());
+        new SignedHeartbeat(told.epoch(), told.number(), told.time(), root, told.signature());
     context.verify(feed.origin, beat.statement(feed.origin), beat.signature());
     if (!feed.listed() && holdsLaterEpoch(feed, told.epoch())) {
       feed.abandonSession();
     } else if (sameEpoch && told.number() == state.beat.number()) {
-      if (!Arrays.equals(beat.root(), state.beat.root())) {
+      if (!Arrays.equals(root, state.beat.root())) {
         throw new MalformedException("one heartbeat has two zone lists");
       }
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
-      replicas.take(feed, beat, change);
-      state.beating = true;
-      state.rejection = null;
-      if (state.offeredEpoch <= told.epoch()) {
-        state.offeredEpoch = SignedHeartbeat.NO_EPOCH;
-      }
+      feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
+      return beat;
     } else {
       state.offeredEpoch = told.epoch();
+      if (context.replica().format() > 2) {
+        state.unoffered =
+            feed.catalog.all().stream()
+                .filter(listing -> list.get(listing.apex()) == null)
+                .map(Listing::id)
+                .toList();
+      }
+    }
+    return null;
+  }
+
+  private static void taken(Feed feed) {
+    Feed.State state = feed.state;
+    state.beating = true;
+    state.rejection = null;
+    if (state.offeredEpoch <= feed.epoch()) {
+      state.offeredEpoch = SignedHeartbeat.NO_EPOCH;
+      state.unoffered = List.of();
     }
   }
 
@@ -63,41 +229,5 @@ final class BulletinReceiver {
   private boolean holdsLaterEpoch(Feed feed, long epoch) {
     return context.editor().snapshot().all().stream()
         .anyMatch(zone -> zone.info().origin().equals(feed.origin) && zone.head().epoch() > epoch);
-  }
-
-  private static Catalog.Change change(
-      Feed feed, FeedMessage.Bulletin bulletin, boolean sameEpoch) {
-    SortedMap<Long, Listing> listed = new TreeMap<>();
-    for (FeedMessage.Entry entry : bulletin.entries()) {
-      Listing.Shape shape = entry.shape();
-      if (shape == null) {
-        shape = feed.catalog.require(entry.id()).shape();
-      }
-      listed.put(entry.id(), new Listing(entry.id(), shape, entry.sequence(), entry.confirmedAt()));
-    }
-    Stream<Long> candidates =
-        bulletin.complete()
-            ? feed.catalog.all().stream().map(Listing::id)
-            : bulletin.delisted().stream().distinct();
-    List<Long> delisted =
-        candidates.filter(id -> !listed.containsKey(id) && feed.catalog.get(id) != null).toList();
-    List<Listing> changed =
-        listed.values().stream()
-            .filter(each -> !sameEpoch || !each.equals(feed.catalog.get(each.id())))
-            .toList();
-    long added = changed.stream().filter(each -> feed.catalog.get(each.id()) == null).count();
-    if (feed.catalog.size() + added - delisted.size() > Catalog.MAX_ZONES) {
-      throw new MalformedException("the list has more than " + Catalog.MAX_ZONES + " zones");
-    }
-    Set<Long> leaving = new HashSet<>(delisted);
-    changed.forEach(listing -> leaving.add(listing.id()));
-    Set<Name> apexes = new HashSet<>();
-    for (Listing listing : changed) {
-      Listing other = feed.catalog.get(listing.apex());
-      if (!apexes.add(listing.apex()) || (other != null && !leaving.contains(other.id()))) {
-        throw new MalformedException("the list has " + listing.apex() + " twice");
-      }
-    }
-    return new Catalog.Change(changed, delisted);
   }
 }

@@ -31,7 +31,9 @@ final class Catalog {
   record Row(Listing listing, long version, long shapeVersion) {}
 
   /** Listings that are new or differ, and the numbers of those that went. */
-  record Change(List<Listing> listed, List<Long> delisted) {}
+  record Change(List<Listing> listed, List<Long> delisted) {
+    static final Change NONE = new Change(List.of(), List.of());
+  }
 
   private record Stamp(long version, long id) {}
 
@@ -62,6 +64,15 @@ final class Catalog {
 
   List<Listing> all() {
     return rows.rows().values().stream().map(Row::listing).toList();
+  }
+
+  /** A live view, only for reading. */
+  NavigableSet<Long> ids() {
+    return rows.rows().navigableKeySet();
+  }
+
+  static long bucketStart(long id) {
+    return id >> BUCKET_BITS << BUCKET_BITS;
   }
 
   int size() {
@@ -109,8 +120,12 @@ final class Catalog {
 
   /** The root hash that the list would have. */
   byte[] rootAfter(Change change) {
+    return root(bucketsAfter(change));
+  }
+
+  static byte[] root(SortedMap<Long, byte[]> buckets) {
     ByteWriter out = new ByteWriter();
-    bucketsAfter(change).forEach((bucket, hash) -> out.varint(bucket).raw(hash));
+    buckets.forEach((bucket, hash) -> out.varint(bucket).raw(hash));
     return Sha256.of(out.toBytes());
   }
 
@@ -136,7 +151,13 @@ final class Catalog {
     delisted.flush();
   }
 
-  private SortedMap<Long, byte[]> bucketsAfter(Change change) {
+  /** The hashes that the root is made of, as they would be. Each covers a run of zone numbers. */
+  SortedMap<Long, byte[]> bucketsAfter(Change change) {
+    return bucketsAfter(buckets, change);
+  }
+
+  /** The same, on top of those of another change, which must have touched other buckets. */
+  SortedMap<Long, byte[]> bucketsAfter(SortedMap<Long, byte[]> before, Change change) {
     SortedMap<Long, SortedMap<Long, Listing>> touched = new TreeMap<>();
     for (long id : change.delisted()) {
       touched.computeIfAbsent(id >> BUCKET_BITS, this::bucket).remove(id);
@@ -144,7 +165,7 @@ final class Catalog {
     for (Listing listing : change.listed()) {
       touched.computeIfAbsent(listing.id() >> BUCKET_BITS, this::bucket).put(listing.id(), listing);
     }
-    SortedMap<Long, byte[]> after = new TreeMap<>(buckets);
+    SortedMap<Long, byte[]> after = new TreeMap<>(before);
     touched.forEach(
         (bucket, listings) -> {
           ByteWriter out = new ByteWriter();

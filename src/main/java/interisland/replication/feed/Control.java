@@ -24,6 +24,7 @@ record Control(String origin, long session, Body body) {
   private static final int FORKED = 4;
   private static final int UNKNOWN = 5;
   private static final int AWAIT = 6;
+  private static final int CARRIED = 7;
 
   /** What is said. */
   sealed interface Body {}
@@ -59,6 +60,12 @@ record Control(String origin, long session, Body body) {
 
   /** From the upstream: these zones' positions are not in its history. */
   record Forked(List<Long> ids) implements Body {}
+
+  /**
+   * From the upstream, in format 3: the restore that began this epoch had the zones up to these
+   * sequences.
+   */
+  record Carried(long epoch, SortedMap<Long, Long> sequences) implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   record Unknown() implements Body {}
@@ -133,6 +140,16 @@ record Control(String origin, long session, Body body) {
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
+      case Carried carried -> {
+        table.u8(CARRIED).varint(carried.epoch()).varint(carried.sequences().size());
+        carried
+            .sequences()
+            .forEach(
+                (id, sequence) -> {
+                  ids.write(table, id);
+                  table.varint(sequence);
+                });
+      }
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
@@ -173,6 +190,13 @@ record Control(String origin, long session, Body body) {
           new Await(
               in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
               in.varint());
+      case CARRIED -> {
+        Carried carried = new Carried(in.varint(), new TreeMap<>());
+        for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
+          carried.sequences().put(ids.read(in), number(in));
+        }
+        yield carried;
+      }
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       default -> throw new MalformedException("a feed control message of an unknown kind");

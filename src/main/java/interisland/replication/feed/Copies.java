@@ -69,6 +69,7 @@ final class Copies {
     return parts;
   }
 
+  /** Any thread may call. */
   byte[] part(Parts parts, int index) {
     return requireNonNull(store.get(key(parts.folder(), index)));
   }

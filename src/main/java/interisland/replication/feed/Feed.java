@@ -80,6 +80,21 @@ final class Feed {
     long offeredEpoch = SignedHeartbeat.NO_EPOCH;
     long adoptedEpoch = SignedHeartbeat.NO_EPOCH;
 
+    /**
+     * The long zone list that is being taken. Until it is, the feed neither applies nor sends
+     * anything.
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable Intake intake;
+
+    /** The listed zones that the offered epoch does not have. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<Long> unoffered = List.of();
+
+    /** The epochs that {@link Feed#carried} is about. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Carryover.@Nullable Epochs carriedBetween;
+
     /** Why the last session was given up, until a message applies again. */
     @Nullable String rejection;
 
@@ -116,6 +131,10 @@ final class Feed {
   final State state;
   final Catalog catalog;
   final StoredMap<Holding> holdings;
+
+  /** See {@link Carryover}. */
+  final StoredMap<Long> carried;
+
   final Seals seals;
   final Copies copies;
   final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
@@ -137,6 +156,7 @@ final class Feed {
     Store store = context.store();
     catalog = new Catalog(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
+    carried = new StoredMap<>(store, FeedTable.CARRIED.key(origin), Long.class);
     seals = new Seals(store, origin);
     copies = new Copies(store, origin, seals);
     wanted = new Choice(state.wanted);
@@ -187,6 +207,12 @@ final class Feed {
     return state.failed.getOrDefault(id, 0) >= FAILURES_BEFORE_STOP
         && !state.refills.contains(id)
         && !state.forked.contains(id);
+  }
+
+  boolean isChangingEpoch() {
+    return state.intake != null
+        && state.intake.beat != null
+        && state.intake.beat.epoch() != epoch();
   }
 
   boolean isForked() {
@@ -252,6 +278,7 @@ final class Feed {
     context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(state));
     catalog.flush();
     holdings.flush();
+    carried.flush();
     seals.flush();
     copies.flush();
     subscribers.forEach(

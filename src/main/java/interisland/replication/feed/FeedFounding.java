@@ -16,15 +16,19 @@ final class FeedFounding {
   private final Context context;
   private final Registry registry;
   private final Serving serving;
-  private final Replicas replicas;
+  private final Heartbeats heartbeats;
   private final Reporter reporter;
 
   FeedFounding(
-      Context context, Registry registry, Serving serving, Replicas replicas, Reporter reporter) {
+      Context context,
+      Registry registry,
+      Serving serving,
+      Heartbeats heartbeats,
+      Reporter reporter) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
-    this.replicas = replicas;
+    this.heartbeats = heartbeats;
     this.reporter = reporter;
   }
 
@@ -100,7 +104,7 @@ final class FeedFounding {
     }
     Catalog.Change change = new Catalog.Change(listings, List.of());
     long now = context.replica().time();
-    replicas.take(
+    heartbeats.take(
         feed,
         new SignedHeartbeat(epoch, 1, now, feed.catalog.rootAfter(change), new byte[0]),
         change);
@@ -141,6 +145,7 @@ final class FeedFounding {
   void restored() {
     long now = context.replica().time();
     registry.settings.restoredAt = now;
+    registry.settings.firstLife = false;
     for (Feed feed : registry.all()) {
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         registry.settings.orphans.add(
@@ -153,12 +158,12 @@ final class FeedFounding {
         feed.state.session = Math.max(feed.state.session, now);
         feed.state.restoredAt = now;
         feed.state.unconfirmed = true;
-        for (Listing listing : feed.catalog.all()) {
-          Zone zone = context.zone(listing.apex());
-          if (zone != null && zone.whole() && zone.info().origin().equals(feed.origin)) {
-            context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
-          }
-        }
+      }
+    }
+    for (Zone zone : context.editor().snapshot().all()) {
+      Feed feed = registry.feeds.get(zone.info().origin());
+      if (zone.whole() && feed != null && !feed.own) {
+        context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
       }
     }
   }

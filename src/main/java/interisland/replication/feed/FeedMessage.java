@@ -71,10 +71,27 @@ sealed interface FeedMessage {
       return out.toBytes();
     }
 
+    /** What can be told of a bulletin without unpacking it. */
+    record Extent(boolean complete, int tableBytes) {}
+
+    /** Null for a message of another kind. */
+    static @Nullable Extent extent(byte[] message) {
+      ByteReader in = new ByteReader(message);
+      if (in.u8() != BULLETIN) {
+        return null;
+      }
+      boolean complete = in.u8() == 1;
+      var _ = readBeat(in);
+      return new Extent(complete, Math.max(in.count(Packing.MAX_UNPACKED_BYTES), in.remaining()));
+    }
+
+    private static SignedHeartbeat readBeat(ByteReader in) {
+      return new SignedHeartbeat(in.varint(), in.varint(), in.varint(), new byte[0], in.sized());
+    }
+
     private static Bulletin read(ByteReader in) {
       boolean complete = in.u8() == 1;
-      SignedHeartbeat beat =
-          new SignedHeartbeat(in.varint(), in.varint(), in.varint(), new byte[0], in.sized());
+      SignedHeartbeat beat = readBeat(in);
       ByteReader table = Packing.read(in);
       Packing.Gaps ids = new Packing.Gaps();
       List<Entry> entries =

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's commands. Each changes the state, or throws a refusal that says what to do. */
 final class FeedOrders {
@@ -88,13 +89,18 @@ final class FeedOrders {
     }
   }
 
-  void adopt(String origin) {
-    Feed feed = registry.get().find(origin);
+  /** Refuses unless the feed has something to adopt. */
+  static Feed adoptable(@Nullable Feed feed, String origin) {
     if (feed == null || (feed.state.offeredEpoch == SignedHeartbeat.NO_EPOCH && !feed.isForked())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no new epoch or forked history of " + origin + " has been seen here");
     }
+    return feed;
+  }
+
+  void adopt(String origin) {
+    Feed feed = adoptable(registry.get().find(origin), origin);
     boolean news = feed.state.adoptedEpoch != feed.state.offeredEpoch;
     feed.state.adoptedEpoch = feed.state.offeredEpoch;
     for (Name apex : List.copyOf(feed.state.forkedPartials)) {

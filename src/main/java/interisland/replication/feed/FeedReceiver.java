@@ -32,11 +32,11 @@ final class FeedReceiver {
   private final BulletinReceiver bulletins;
   private final CopyReceiver copies;
 
-  FeedReceiver(Context context, Replicas replicas) {
+  FeedReceiver(Context context, Replicas replicas, BulletinReceiver bulletins) {
     this.context = context;
     this.replicas = replicas;
     lookahead = new Lookahead(context.replica());
-    bulletins = new BulletinReceiver(context, replicas);
+    this.bulletins = bulletins;
     copies = new CopyReceiver(context, lookahead, replicas);
   }
 

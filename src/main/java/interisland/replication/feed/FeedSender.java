@@ -74,6 +74,9 @@ final class FeedSender {
 
   /** Plans a message for each subscriber, round after round. Those due the same share one. */
   void pump(Feed feed) {
+    if (feed.state.intake != null) {
+      return; // the list is not that of any heartbeat
+    }
     List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
     waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     // The others wait for a message or an order, which wakes the feed.

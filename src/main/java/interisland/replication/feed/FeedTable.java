@@ -20,7 +20,9 @@ enum FeedTable {
   STAGINGS(11),
   PARTS(12),
   PARKED(13),
-  FLOORS(14);
+  FLOORS(14),
+  CARRIED(15),
+  LONG_LISTS(16);
 
   private final int code;
 

@@ -66,6 +66,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   private final List<Listener> listeners = new ArrayList<>();
   private final Serving serving;
   private final Replicas replicas;
+  private final Heartbeats heartbeats;
   private final Publisher publisher;
   private final FeedReceiver receiver;
   private final Inbox inbox;
@@ -80,10 +81,13 @@ public final class Feeds implements StateModule<FeedCommand> {
   public Feeds(Replica replica, Ledger ledger, Transport post, Directory directory) {
     context = new Context(replica, ledger, post, directory);
     serving = new Serving(context, () -> registry().topology());
-    replicas = new Replicas(context, serving, () -> registry().topology(), new Broadcast());
-    publisher = new Publisher(context, replicas, this::isHidden);
-    receiver = new FeedReceiver(context, replicas);
-    inbox = new Inbox(context, receiver);
+    replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
+    heartbeats =
+        new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
+    publisher = new Publisher(context, heartbeats, this::isHidden);
+    BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
+    receiver = new FeedReceiver(context, replicas, bulletins);
+    inbox = new Inbox(context, receiver, bulletins);
     reporter = new Reporter(context, serving, inbox, () -> registry().topology());
     sessions = new Sessions(context, this::registry, serving, replicas, inbox);
     orders = new FeedOrders(context, this::registry, replicas);
@@ -155,6 +159,11 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Tells the listeners that a zone which was withheld for no reason of the feeds' is shown. */
   public void released(Name apex) {
+    Feed own = registry().feeds.get(context.island());
+    Listing listing = own == null ? null : own.catalog.get(apex);
+    if (own != null && listing != null) {
+      own.subscribers.values().forEach(subscriber -> subscriber.due.add(listing.id()));
+    }
     listeners.forEach(listener -> listener.zoneChanged(apex));
   }
 
@@ -171,7 +180,7 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public boolean accepts(String origin, long epoch) {
     Feed feed = registry().feeds.get(origin);
-    return feed == null || !feed.listed() || feed.epoch() == epoch;
+    return feed == null || !feed.listed() || (feed.epoch() == epoch && !feed.isChangingEpoch());
   }
 
   /** Whether the zone is in the list of the island that it belongs to. */
@@ -215,6 +224,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void found(List<ZonePattern> patterns) {
     context.editor().setConfirmedAt(context.island(), Zones.ALWAYS);
     registry().choose(patterns);
+    registry().settings.firstLife = context.replica().format() > 2;
     finishEntry();
   }
 
@@ -231,6 +241,13 @@ public final class Feeds implements StateModule<FeedCommand> {
     finishEntry();
   }
 
+  /**
+   * At a restore, before the own zones begin their new histories: notes how far the old ones got.
+   */
+  public void restoring() {
+    Carryover.note(context, registry().own());
+  }
+
   /** At a restore, once the new epoch has begun: withholds the whole replicas and refills them. */
   public void restored() {
     founding().restored();
@@ -238,7 +255,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   }
 
   private FeedFounding founding() {
-    return new FeedFounding(context, registry(), serving, replicas, reporter);
+    return new FeedFounding(context, registry(), serving, heartbeats, reporter);
   }
 
   /** An origin, the island that its feed comes from, and the time in its last heartbeat. */
@@ -260,6 +277,11 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   public FeedStatus status() {
     return inspector.status(registry());
+  }
+
+  /** What adopting the origin would lose here. It changes nothing. */
+  public AdoptionLoss adoptionLoss(String origin) {
+    return AdoptionLoss.of(context, FeedOrders.adoptable(registry().feeds.get(origin), origin));
   }
 
   /** Who has confirmed a serial. Only the zone's origin knows of every island. */

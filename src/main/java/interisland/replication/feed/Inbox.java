@@ -28,11 +28,13 @@ final class Inbox {
 
   private final Context context;
   private final FeedReceiver receiver;
+  private final BulletinReceiver bulletins;
 
   /** By origin, the heavy message that this node has begun on. */
   private final Map<String, Place> anticipated = new HashMap<>();
 
-  Inbox(Context context, FeedReceiver receiver) {
+  Inbox(Context context, FeedReceiver receiver, BulletinReceiver bulletins) {
+    this.bulletins = bulletins;
     this.context = context;
     this.receiver = receiver;
   }
@@ -44,6 +46,7 @@ final class Inbox {
       state.messagesComplete[lane.index] = number + 1;
     }
     if (number == state.messagesApplied[lane.index]
+        && state.intake == null
         && !envelope.more()
         && !isHeavy(lane, envelope)
         && isDue(feed, lane, envelope)) {
@@ -74,6 +77,9 @@ final class Inbox {
 
   /** For the leader: the lane whose first parked message should be applied now. */
   @Nullable SessionStream toResume(Feed feed) {
+    if (feed.state.intake != null) {
+      return bulletins.isRipe(feed, feed.state.intake) ? SessionStream.QUICK : null;
+    }
     lookAhead(feed);
     if (ready(feed, SessionStream.QUICK) != null) {
       return SessionStream.QUICK;
@@ -83,6 +89,12 @@ final class Inbox {
   }
 
   void resume(Feed feed, SessionStream lane) {
+    Intake intake = feed.state.intake;
+    if (intake != null) {
+      attempt(feed, null, () -> bulletins.step(feed, intake));
+      lookAhead(feed);
+      return;
+    }
     if (ready(feed, lane) == null) {
       return;
     }
@@ -133,7 +145,7 @@ final class Inbox {
   /** The first message of a lane's first parked message, if that can be applied now. */
   private @Nullable FeedEnvelope ready(Feed feed, SessionStream lane) {
     FeedEnvelope first = firstParked(feed, lane);
-    return first != null && isDue(feed, lane, first) ? first : null;
+    return first != null && feed.state.intake == null && isDue(feed, lane, first) ? first : null;
   }
 
   private @Nullable FeedEnvelope firstParked(Feed feed, SessionStream lane) {
@@ -163,10 +175,21 @@ final class Inbox {
   }
 
   private void apply(Feed feed, SessionStream lane, byte[] bytes) {
-    FeedMessage message = null;
+    attempt(
+        feed,
+        null,
+        () -> {
+          if (!bulletins.begin(feed, bytes)) {
+            FeedMessage message = FeedMessage.decode(bytes);
+            attempt(feed, message, () -> receiver.apply(feed, lane, message));
+          }
+        });
+  }
+
+  /** Does some work for a message, and gives up the session if it fails. */
+  private void attempt(Feed feed, @Nullable FeedMessage message, Runnable work) {
     try {
-      message = FeedMessage.decode(bytes);
-      receiver.apply(feed, lane, message);
+      work.run();
     } catch (UncheckedIOException e) {
       throw e; // our own disk, and not the message
     } catch (RuntimeException e) {

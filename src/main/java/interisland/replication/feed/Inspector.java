@@ -175,7 +175,10 @@ final class Inspector {
     }
     for (Feed feed : registry.feeds.values()) {
       Feed.State state = feed.state;
-      String adopt = "run `interisland adopt " + feed.origin + "`";
+      String adopt =
+          "run `interisland adopt "
+              + feed.origin
+              + "`; with --dry-run it only says what would be lost";
       if (state.offeredEpoch > Math.max(feed.epoch(), state.adoptedEpoch)) {
         now.put(
             new Key("new-epoch", feed.origin),

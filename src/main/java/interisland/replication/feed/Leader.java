@@ -81,7 +81,7 @@ final class Leader {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
         }
-        if (feed.state.parkedBytes > 0) {
+        if (feed.state.parkedBytes > 0 || feed.state.intake != null) {
           wake(feed);
         }
         resume(feed.origin);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
 final class Publisher {
   private final Context context;
-  private final Replicas replicas;
+  private final Heartbeats heartbeats;
 
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
@@ -24,10 +24,10 @@ final class Publisher {
 
   private final Predicate<Name> hidden;
 
-  Publisher(Context context, Replicas replicas, Predicate<Name> hidden) {
+  Publisher(Context context, Heartbeats heartbeats, Predicate<Name> hidden) {
     this.hidden = hidden;
     this.context = context;
-    this.replicas = replicas;
+    this.heartbeats = heartbeats;
   }
 
   void replaced(Feed own, Name apex) {
@@ -93,7 +93,7 @@ final class Publisher {
     Catalog.Change change = new Catalog.Change(listed, delisted);
     long number = own.state.beat.number() + 1;
     byte[] root = own.catalog.rootAfter(change);
-    replicas.take(
+    heartbeats.take(
         own,
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),
         change);

@@ -39,6 +39,11 @@ final class Registry {
 
     List<Claim> claims = List.of();
     long restoredAt;
+
+    /** Whether the island was formed as a new one, and no other has shown that it ran before. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean firstLife;
+
     List<Orphan> orphans = new ArrayList<>();
   }
 

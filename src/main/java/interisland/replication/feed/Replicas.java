@@ -18,123 +18,15 @@ import java.util.function.Supplier;
  */
 final class Replicas {
   private final Context context;
-  private final Serving serving;
   private final Floors floors;
   private final Supplier<FeedTopology> topology;
   private final Feeds.Listener listener;
 
-  Replicas(
-      Context context, Serving serving, Supplier<FeedTopology> topology, Feeds.Listener listener) {
+  Replicas(Context context, Supplier<FeedTopology> topology, Feeds.Listener listener) {
     this.context = context;
-    this.serving = serving;
     floors = new Floors(context.store());
     this.topology = topology;
     this.listener = listener;
-  }
-
-  /**
-   * Takes on a heartbeat that has been checked, or one of our own, with its changes to the list.
-   */
-  void take(Feed feed, SignedHeartbeat beat, Catalog.Change change) {
-    Feed.State state = feed.state;
-    boolean first = !feed.listed();
-    boolean newEpoch = beat.epoch() != feed.epoch();
-    List<Listing> gone = new ArrayList<>();
-    List<Listing> added = new ArrayList<>();
-    List<Listing> moved = new ArrayList<>();
-    change.delisted().forEach(id -> gone.add(requireNonNull(feed.catalog.get(id))));
-    for (Listing listing : change.listed()) {
-      Listing old = feed.catalog.get(listing.id());
-      if (old != null && !newEpoch && old.sameHistory(listing)) {
-        moved.add(listing);
-        Holding holding = feed.holdings.get(old.id());
-        if (holding != null) {
-          Holding.Moment moment = new Holding.Moment(old.sequence(), old.trueAt(beatTime(feed)));
-          feed.holdings.put(old.id(), holding.awaiting(moment));
-        }
-      } else {
-        added.add(listing);
-        if (old != null) {
-          gone.add(old);
-        }
-      }
-    }
-    List<FeedSubscriber> served = feed.served();
-    for (Listing old : gone) {
-      letGo(feed, old);
-      served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
-    }
-    state.beat = beat;
-    feed.catalog.apply(change, ++state.version);
-
-    long oldestSent = state.version;
-    for (FeedSubscriber subscriber : feed.subscribers.values()) {
-      if (newEpoch) {
-        // One that has no list, and was sent none, takes its first without an operator's order.
-        if (subscriber.state.beat == Cursor.NONE && subscriber.state.listSent == Cursor.NONE) {
-          subscriber.state.epoch = beat.epoch();
-        } else {
-          subscriber.state.beat = Math.max(0, subscriber.state.beat);
-        }
-        subscriber.state.listSent = Cursor.NONE;
-        subscriber.state.generation = feed.nextNumber();
-      }
-      if (subscriber.state.epoch == beat.epoch()) {
-        added.forEach(listing -> serving.offer(feed, subscriber, listing));
-        oldestSent = Math.min(oldestSent, subscriber.state.listSent);
-      }
-    }
-    feed.catalog.forgetDelisted(oldestSent);
-    if (!feed.own) {
-      show(feed, gone, added, moved);
-      if (first) {
-        listener.listed(feed.origin);
-      }
-    }
-  }
-
-  private void show(Feed feed, List<Listing> gone, List<Listing> added, List<Listing> moved) {
-    Feed.State state = feed.state;
-    for (Listing old : gone) {
-      // A whole zone that is listed anew is served as it is until its copy comes.
-      Zone zone = context.zone(old.apex());
-      boolean stays =
-          zone != null
-              && zone.whole()
-              && feed.catalog.get(old.apex()) != null
-              && feed.wants(old.apex());
-      if (!stays) {
-        remove(feed, old.apex());
-      }
-    }
-    long arrivalLessLight = context.replica().time() - topology.get().lightMs(feed.origin);
-    long time = Math.max(0, Math.min(state.beat.time(), arrivalLessLight));
-    context.editor().setConfirmedAt(feed.origin, time);
-    added.forEach(listing -> place(feed, listing));
-    moved.forEach(listing -> refresh(feed, listing));
-    if (context.replica().format() > 2 && added.stream().anyMatch(feed::declines)) {
-      feed.endSession(); // only an opening can tell the upstream not to send it
-    }
-    state.widened |= state.narrowed && !added.isEmpty();
-    if (context.replica().format() > 1) {
-      // A clock that was ahead at the restore has been set right, and the restore is still past.
-      state.restoredAt = Math.min(state.restoredAt, context.replica().time());
-    }
-    if (state.unconfirmed && time >= state.restoredAt) {
-      // The origin's heads after the restore are no older than anything shown before it.
-      state.unconfirmed = false;
-      for (long id : feed.holdings.keys()) {
-        Holding holding = requireNonNull(feed.holdings.get(id));
-        Listing listing = requireNonNull(feed.catalog.get(id));
-        feed.holdings.put(
-            id,
-            new Holding(
-                Math.max(holding.floor(), listing.sequence()),
-                holding.awaited(),
-                holding.marksFrom()));
-        refresh(feed, listing);
-      }
-    }
   }
 
   /**
@@ -350,7 +242,7 @@ final class Replicas {
   }
 
   /** The time of the last heartbeat, as far as our own clock believes it. */
-  private long beatTime(Feed feed) {
+  long beatTime(Feed feed) {
     return context.editor().snapshot().confirmedAt(feed.origin);
   }
 }

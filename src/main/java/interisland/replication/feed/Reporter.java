@@ -49,6 +49,9 @@ final class Reporter {
    */
   boolean isDue(Feed feed, long quietMs) {
     Feed.State state = feed.state;
+    if (state.intake != null) {
+      return false;
+    }
     String upstream = upstream(feed, context.replica().clock().now());
     if (!upstream.equals(state.upstream)) {
       return true;
@@ -81,7 +84,7 @@ final class Reporter {
 
   void report(Feed feed) {
     Feed.State state = feed.state;
-    if (!topology.get().isIsland(feed.origin)) {
+    if (!topology.get().isIsland(feed.origin) || state.intake != null) {
       return;
     }
     if (isSettled(feed, context.replica().time())) {

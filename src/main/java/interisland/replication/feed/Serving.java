@@ -70,6 +70,7 @@ final class Serving {
         }
       }
       choose(feed, subscriber, open.patterns());
+      Carryover.tell(context, feed, subscriber, feed.epoch());
       feed.touched.addAll(subscriber.cursors.keys());
     }
   }

@@ -1,17 +1,23 @@
 package interisland.replication.feed;
 
+import interisland.base.codec.MalformedException;
 import interisland.dtn.stream.Transport;
+import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands the transport's messages to the sessions that they belong to, while a command is applied.
  */
 final class Sessions implements Transport.Reader {
+  private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
+
   private final Context context;
   private final Supplier<Registry> registry;
   private final Serving serving;
@@ -78,6 +84,9 @@ final class Sessions implements Transport.Reader {
   @Override
   public void read(String from, byte[] message) {
     Control control = Control.decode(message);
+    if (control.body() instanceof Control.Carried && context.replica().format() < 3) {
+      throw new MalformedException("a feed control message of an unknown kind");
+    }
     String origin = control.origin();
     if (!registry.get().topology().isIsland(origin)) {
       return;
@@ -85,6 +94,11 @@ final class Sessions implements Transport.Reader {
     switch (control.body()) {
       case Control.Open open -> {
         context.spendOnZones(open.positions().size());
+        if (origin.equals(context.island())
+            && open.epoch() != SignedHeartbeat.NO_EPOCH
+            && open.epoch() < context.replica().epoch()) {
+          knewEarlierEpoch(from);
+        }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
           registry.get().changed(origin);
@@ -119,6 +133,12 @@ final class Sessions implements Transport.Reader {
           forked(feed, forked.ids());
         }
       }
+      case Control.Carried carried -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          Carryover.hear(feed, carried);
+        }
+      }
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
@@ -143,6 +163,19 @@ final class Sessions implements Transport.Reader {
           registry.get().changed(feed.origin);
         }
       }
+    }
+  }
+
+  /**
+   * An island that was formed as a new one has run before, and has shown serials that it forgot.
+   */
+  @Override
+  public void knewEarlierEpoch(String island) {
+    Registry.Settings settings = registry.get().settings;
+    if (settings.firstLife) {
+      settings.firstLife = false;
+      LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
+      new Endings(context.replica(), context.ledger()).holdBackAll();
     }
   }
 

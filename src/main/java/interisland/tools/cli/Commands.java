@@ -36,7 +36,7 @@ final class Commands {
           FeedCommands.Publish.class,
           FeedCommands.Trace.class,
           FeedCommands.Refill.class,
-          FeedCommands.Adopt.class,
+          AdoptCommand.class,
           FeedCommands.ServeStale.class,
           ZoneCommands.Rewind.class,
           FeedCommands.Dismiss.class,

@@ -79,23 +79,6 @@ final class FeedCommands {
     }
   }
 
-  @Command(name = "adopt", description = "Take the new history of a restored or rebuilt island.")
-  static final class Adopt extends Order {
-    @Parameters(paramLabel = "ORIGIN", description = "The island that the alarm names.")
-    private String origin = "";
-
-    @Override
-    JsonNode send() throws IOException {
-      return post("adopt", "island", origin);
-    }
-
-    @Override
-    String describe(JsonNode result) {
-      return "The history of %s is adopted. Its zones are replaced as their copies arrive."
-          .formatted(origin);
-    }
-  }
-
   @Command(
       name = "serve-stale",
       description =

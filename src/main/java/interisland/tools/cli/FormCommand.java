@@ -2,6 +2,7 @@ package interisland.tools.cli;
 
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
+import interisland.origin.zones.Endings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +21,6 @@ import picocli.CommandLine.Parameters;
     name = "form",
     description = "Give a gateway of a new island its first state. Run it once on each node.")
 final class FormCommand implements Callable<Integer> {
-  private static final int REBUILT_LEAP = 1_000_000_000;
 
   @Parameters(paramLabel = "CONFIG")
   private Path file = Path.of("");
@@ -53,7 +53,7 @@ final class FormCommand implements Callable<Integer> {
         Founder.form(
             config,
             epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch),
-            leap != null ? leap : rebuilt ? REBUILT_LEAP : 0);
+            leap != null ? leap : rebuilt ? Endings.REBUILT_LEAP : 0);
     output.result(
         new TreeMap<>(
             Map.of("node", config.node(), "data", config.data().toString(), "epoch", formed)),

@@ -128,7 +128,8 @@ class DirectoryIT {
             site.resolve("zones/luna.zone"),
             "crater TXT " + life + "\n",
             StandardOpenOption.APPEND);
-        Shell.interisland("form", config).ok();
+        Shell.interisland("form", config, life.equals("rebuilt") ? List.of("--rebuilt") : List.of())
+            .ok();
         Process luna =
             new ProcessBuilder(Shell.LAUNCHER.toString(), "node", config.toString())
                 .redirectErrorStream(true)

@@ -50,6 +50,9 @@ class OlderSerialIT {
       drill.await("tharsis-1", "second.earth.", "ok");
 
       rebuildEarth(drill);
+      drill.awaitAlarm("earth-1", "formed-again");
+      assertThat(drill.outcome("earth-1", "earth.")).isEqualTo("pending");
+      drill.lab().command("rewind", "*.", "--island=earth").ok();
       drill.awaitAlarm("tharsis-1", "older-serial");
       String ticket = drill.lookUp("tharsis-1", "second.earth.").path("ticket").asString();
       drill.kill("tharsis-1");

@@ -69,6 +69,11 @@ class RestoreIT {
       assertThat(Serials.isNewer((int) fresh, (int) lost + 1_000_000)).isTrue();
 
       drill.awaitAlarm("tharsis-1", "new-epoch");
+      eventually(
+          () ->
+              assertThat(
+                      drill.lab().command("adopt", "earth", "--dry-run", "--island=tharsis").ok())
+                  .contains("1 transaction(s) after serial " + (lost - 1)));
       assertThat(drill.lookUp("tharsis-1", "lost.earth.").path("serial").asLong()).isEqualTo(lost);
       assertThat(drill.outcome("tharsis-1", "lost.earth.")).isEqualTo("ok");
       assertThat(drill.outcome("tharsis-1", "films.library.earth.")).isEqualTo("ok");
@@ -208,7 +213,7 @@ class RestoreIT {
       drill.kill("tharsis-1");
       Folders.delete(drill.data("tharsis-1"));
       drill.add("earth-1", "second.earth.");
-      Shell.interisland("form", drill.config("tharsis-1")).ok();
+      Shell.interisland("form", drill.config("tharsis-1"), "--rebuilt").ok();
       drill.lab().restart("tharsis-1");
       drill.await("tharsis-1", "second.earth.", "ok");
       drill.await("tharsis-1", "films.library.earth.", "ok");

@@ -319,6 +319,7 @@ final class Archipelago {
       replica.state.found(replica.state.epoch() + 1, now());
       replica.entry(
           () -> {
+            feeds.restoring();
             for (Zone zone : replica.state.zones().snapshot().all()) {
               if (zone.info().origin().equals(name)) {
                 create(zone.apex().toString(), 5, Serials.of(zone.soa()) + 1000);

@@ -29,14 +29,14 @@ class EpochTest {
 
   @Test
   void soDoesOneRebuiltFromNothing() {
-    Island rebuilt = sea.found("earth");
+    Island rebuilt = rebuildEarth();
     rebuilt.edit("earth", 3, 1, 1);
     adoptInTurn(rebuilt);
   }
 
   @Test
   void aRebuiltOriginsOlderSerialIsNotShownThoughItIsAdopted() {
-    Island rebuilt = sea.found("earth");
+    Island rebuilt = rebuildEarth();
     sea.run(200_000);
     hub.order(new FeedCommand.Adopt("earth"));
     sea.run(200_000);
@@ -65,6 +65,13 @@ class EpochTest {
     assertThat(luna.zone("earth").info().withheld()).isTrue();
     origin.edit("earth", 4, 1, 1);
     pair.awaitEqual("earth", origin, luna);
+  }
+
+  /** As with --rebuilt, but with a leap that is too short. */
+  private Island rebuildEarth() {
+    Island rebuilt = sea.found("earth");
+    rebuilt.replica.entry(rebuilt.feeds::restored);
+    return rebuilt;
   }
 
   private void adoptInTurn(Island origin) {

@@ -1,0 +1,210 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes on heartbeats that have been checked, and our own, with their changes to the zone list. A
+ * long list is taken in slices instead: each is {@linkplain #withdraw withdrawn}, then each is
+ * {@linkplain #enter entered}, and the heartbeat is then taken with no change. It runs only while a
+ * command is applied.
+ */
+final class Heartbeats {
+  /** The listings that end, those that begin, and those that go on in the same history. */
+  private record Sorted(List<Listing> gone, List<Listing> added, List<Listing> moved) {}
+
+  private final Context context;
+  private final Serving serving;
+  private final Replicas replicas;
+  private final Supplier<FeedTopology> topology;
+  private final Feeds.Listener listener;
+
+  Heartbeats(
+      Context context,
+      Serving serving,
+      Replicas replicas,
+      Supplier<FeedTopology> topology,
+      Feeds.Listener listener) {
+    this.context = context;
+    this.serving = serving;
+    this.replicas = replicas;
+    this.topology = topology;
+    this.listener = listener;
+  }
+
+  void take(Feed feed, SignedHeartbeat beat, Catalog.Change change) {
+    take(feed, beat, change, context.replica().time());
+  }
+
+  void take(Feed feed, SignedHeartbeat beat, Catalog.Change change, long arrivedAt) {
+    Feed.State state = feed.state;
+    boolean first = !feed.listed();
+    boolean newEpoch = beat.epoch() != feed.epoch();
+    Sorted sorted = letGo(feed, newEpoch, change);
+    state.beat = beat;
+    feed.catalog.apply(change, ++state.version);
+
+    long oldestSent = state.version;
+    for (FeedSubscriber subscriber : feed.subscribers.values()) {
+      if (newEpoch) {
+        if (takesAnyEpoch(subscriber)) {
+          subscriber.state.epoch = beat.epoch();
+        } else {
+          subscriber.state.beat = Math.max(0, subscriber.state.beat);
+        }
+        subscriber.state.listSent = Cursor.NONE;
+        subscriber.state.generation = feed.nextNumber();
+      }
+      if (subscriber.state.epoch == beat.epoch()) {
+        sorted.added.forEach(listing -> serving.offer(feed, subscriber, listing));
+        oldestSent = Math.min(oldestSent, subscriber.state.listSent);
+      }
+    }
+    feed.catalog.forgetDelisted(oldestSent);
+    if (!feed.own) {
+      sorted.gone.forEach(old -> remove(feed, old.apex(), feed.catalog.get(old.apex())));
+      long time = vouch(feed, beat, arrivedAt);
+      show(feed, sorted.added, sorted.moved);
+      confirmRestore(feed, time);
+      if (first) {
+        listener.listed(feed.origin);
+      }
+    }
+  }
+
+  /**
+   * Takes all of a slice but its new listings, so that the heartbeat will vouch for no zone that is
+   * behind.
+   *
+   * @param successors the whole heartbeat's listing of an apex, if it begins one
+   */
+  void withdraw(
+      Feed feed, long epoch, Catalog.Change slice, Function<Name, @Nullable Listing> successors) {
+    Sorted sorted = letGo(feed, epoch != feed.epoch(), slice);
+    List<Long> gone = sorted.gone.stream().map(Listing::id).toList();
+    feed.catalog.apply(new Catalog.Change(sorted.moved, gone), feed.state.version + 1);
+    for (Listing old : sorted.gone) {
+      Listing successor = successors.apply(old.apex());
+      // Its names would otherwise be answered from the zone above until the successor is entered.
+      if (remove(feed, old.apex(), successor)
+          && successor != null
+          && replicas.isEntitled(feed, old.apex())) {
+        replicas.place(feed, successor);
+      }
+    }
+    sorted.moved.forEach(listing -> replicas.refresh(feed, listing));
+  }
+
+  /**
+   * Takes a slice's new listings, once every slice has been withdrawn and the heartbeat vouches.
+   */
+  void enter(Feed feed, long epoch, List<Listing> slice) {
+    List<Listing> added =
+        slice.stream().filter(listing -> feed.catalog.get(listing.id()) == null).toList();
+    List<Listing> moved =
+        slice.stream().filter(listing -> feed.catalog.get(listing.id()) != null).toList();
+    feed.catalog.apply(new Catalog.Change(added, List.of()), feed.state.version + 1);
+    for (FeedSubscriber subscriber : feed.subscribers.values()) {
+      boolean joins = subscriber.state.epoch != epoch && takesAnyEpoch(subscriber);
+      if (joins || subscriber.state.epoch == epoch) {
+        subscriber.state.epoch = epoch;
+        (joins ? feed.catalog.all() : added)
+            .forEach(listing -> serving.offer(feed, subscriber, listing));
+      }
+    }
+    show(feed, added, moved);
+  }
+
+  /** Makes the zones that have caught up as fresh as the heartbeat, and returns that time. */
+  long vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
+    long arrivalLessLight = arrivedAt - topology.get().lightMs(feed.origin);
+    long time = Math.max(0, Math.min(beat.time(), arrivalLessLight));
+    context.editor().setConfirmedAt(feed.origin, time);
+    return time;
+  }
+
+  /** One that has no list, and was sent none, takes its first without an operator's order. */
+  private static boolean takesAnyEpoch(FeedSubscriber subscriber) {
+    return subscriber.state.beat == Cursor.NONE && subscriber.state.listSent == Cursor.NONE;
+  }
+
+  /** Sorts a change, stops following the histories that end, and notes where the others stood. */
+  private Sorted letGo(Feed feed, boolean newEpoch, Catalog.Change change) {
+    Sorted sorted = new Sorted(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    change.delisted().forEach(id -> sorted.gone.add(requireNonNull(feed.catalog.get(id))));
+    for (Listing listing : change.listed()) {
+      Listing old = feed.catalog.get(listing.id());
+      if (old != null && !newEpoch && old.sameHistory(listing)) {
+        sorted.moved.add(listing);
+        Holding holding = feed.holdings.get(old.id());
+        if (holding != null) {
+          Holding.Moment moment =
+              new Holding.Moment(old.sequence(), old.trueAt(replicas.beatTime(feed)));
+          feed.holdings.put(old.id(), holding.awaiting(moment));
+        }
+      } else {
+        sorted.added.add(listing);
+        if (old != null) {
+          sorted.gone.add(old);
+        }
+      }
+    }
+    List<FeedSubscriber> served = feed.served();
+    for (Listing old : sorted.gone) {
+      replicas.letGo(feed, old);
+      served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
+    }
+    return sorted;
+  }
+
+  /**
+   * A whole zone that is listed anew is served as it is until its copy comes. Returns whether the
+   * apex is now free.
+   */
+  private boolean remove(Feed feed, Name apex, @Nullable Listing successor) {
+    Zone zone = context.zone(apex);
+    if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
+      replicas.remove(feed, apex);
+    }
+    return context.zone(apex) == null;
+  }
+
+  private void show(Feed feed, List<Listing> added, List<Listing> moved) {
+    added.forEach(listing -> replicas.place(feed, listing));
+    moved.forEach(listing -> replicas.refresh(feed, listing));
+    if (context.replica().format() > 2 && added.stream().anyMatch(feed::declines)) {
+      feed.endSession(); // only an opening can tell the upstream not to send it
+    }
+    feed.state.widened |= feed.state.narrowed && !added.isEmpty();
+  }
+
+  private void confirmRestore(Feed feed, long time) {
+    Feed.State state = feed.state;
+    if (context.replica().format() > 1) {
+      // A clock that was ahead at the restore has been set right, and the restore is still past.
+      state.restoredAt = Math.min(state.restoredAt, context.replica().time());
+    }
+    if (state.unconfirmed && time >= state.restoredAt) {
+      // The origin's heads after the restore are no older than anything shown before it.
+      state.unconfirmed = false;
+      for (long id : feed.holdings.keys()) {
+        Holding holding = requireNonNull(feed.holdings.get(id));
+        Listing listing = requireNonNull(feed.catalog.get(id));
+        feed.holdings.put(
+            id,
+            new Holding(
+                Math.max(holding.floor(), listing.sequence()),
+                holding.awaited(),
+                holding.marksFrom()));
+        replicas.refresh(feed, listing);
+      }
+    }
+  }
+}

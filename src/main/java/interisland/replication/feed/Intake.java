@@ -1,0 +1,32 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** How far a long zone list has been taken. Each pass goes through the zones' numbers in slices. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class Intake {
+  enum Pass {
+    /** Works out the list's root, and changes nothing else. */
+    CHECK,
+    WITHDRAW,
+    ENTER
+  }
+
+  Pass pass = Pass.CHECK;
+
+  /** The zone number at which the next slice starts. */
+  long from;
+
+  long arrivedAt;
+
+  /** While the list is checked: its buckets and its size, with the slices so far. */
+  SortedMap<Long, byte[]> buckets = new TreeMap<>();
+
+  long size;
+
+  /** The heartbeat with its root, once it has been checked. */
+  @Nullable SignedHeartbeat beat;
+}

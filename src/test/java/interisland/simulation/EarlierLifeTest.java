@@ -1,0 +1,287 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.store.MemoryDisk;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Gateway;
+import interisland.node.gateway.Genesis;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.serial.Rewind;
+import interisland.origin.update.Transaction;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.feed.AdoptionLoss;
+import interisland.replication.feed.FeedCommand;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.xbill.DNS.Type;
+
+/** Earth loses its state at serial 278, and is restored, or formed again as if it were new. */
+class EarlierLifeTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final Name WWW = Name.of("www.earth.");
+  private static final List<ZonePattern> ALL =
+      List.of(ZonePattern.of("earth."), ZonePattern.of("*.earth."));
+
+  /** What Mars, the only island that knew Earth, has of it. */
+  enum Neighbour {
+    WHOLE,
+    BY_NAME,
+    THROUGH_A_HUB,
+    /** Earth holds Mars's zone, and Mars nothing of Earth's. */
+    NOTHING
+  }
+
+  private World world;
+
+  private void start(Neighbour mars) {
+    boolean whole = mars == Neighbour.WHOLE || mars == Neighbour.THROUGH_A_HUB;
+    Blueprint blueprint =
+        new Blueprint()
+            .speed(60)
+            .island(
+                island(
+                    "earth",
+                    3,
+                    mars == Neighbour.NOTHING ? List.of(ZonePattern.of("mars.")) : List.of()))
+            .island(island("mars", 1, whole ? ALL : List.of()));
+    if (mars == Neighbour.THROUGH_A_HUB) {
+      blueprint
+          .island(island("hub", 1, List.of()))
+          .link("hub", "mars", Hours.ALWAYS, 64_000, 1000, Noise.NONE);
+    }
+    blueprint.link(
+        "earth",
+        mars == Neighbour.THROUGH_A_HUB ? "hub" : "mars",
+        Hours.ALWAYS,
+        64_000,
+        1000,
+        Noise.NONE);
+    world = new World(blueprint, 1).start();
+    if (mars == Neighbour.BY_NAME) {
+      ask("mars");
+    }
+    assertThat(setSerial(278)).isNull();
+    world.run(20_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anIslandThatIsFormedAgainFindsOutAndHoldsItsZonesBack(Neighbour mars) {
+    start(mars);
+
+    formAgain(0);
+    world.site("earth").machines().forEach(Machine::kill);
+    world.start();
+
+    assertThat(answer("earth").status()).isEqualTo(Answer.Status.MISS);
+    assertThat(setSerial(2)).hasMessageContaining("held back");
+    assertThat(world.site("earth").machines())
+        .allSatisfy(
+            machine ->
+                assertThat(machine.alarms().active().toString())
+                    .contains("formed-again", "--rebuilt"));
+  }
+
+  @Test
+  void oneThatSaysItWasRebuiltGoesOn() {
+    start(Neighbour.WHOLE);
+    formAgain(1000);
+    assertThat(serial("earth")).isEqualTo(1001);
+    assertThat(alarms("earth")).isEmpty();
+  }
+
+  @Test
+  void aZoneThatIsAddedAgainLeapsAndMeanwhileNoCopyReplacesTheNeighbours() {
+    start(Neighbour.WHOLE);
+    formAgain(0);
+    ask("earth");
+    order("mars", new FeedCommand.Adopt("earth"));
+    world.run(20_000);
+    assertThat(serial("mars")).isEqualTo(278);
+
+    order("earth", new OwnZoneCommand.Remove(EARTH));
+    add(EARTH, 278);
+    world.run(20_000);
+
+    assertThat(List.of(serial("earth"), serial("mars"))).containsOnly(1_000_000_278);
+    assertThat(gateway("earth").island().tickets().open()).isZero();
+    assertThat(alarms("earth")).isEmpty();
+  }
+
+  @Test
+  void aRestoreOfWhatItHasNowEndsTheHold() {
+    start(Neighbour.WHOLE);
+    formAgain(0);
+
+    restore(backUp());
+
+    assertThat(serial("earth")).isEqualTo(1001);
+    assertThat(alarms("earth")).isEmpty();
+  }
+
+  @Test
+  void anOrderToRewindShowsTheZoneAsItIsForGood() {
+    start(Neighbour.WHOLE);
+    formAgain(0);
+    ask("earth");
+    order("mars", new FeedCommand.Adopt("earth"));
+    world.run(20_000);
+
+    assertThat(order("earth", new Rewind(ALL))).containsExactly(EARTH);
+    world.run(20_000);
+
+    assertThat(serial("earth")).isOne();
+    assertThat(gateway("earth").island().tickets().open()).isZero();
+    assertThat(alarms("earth")).isEmpty();
+    assertThat(alarms("mars")).containsExactly("older-serial");
+    assertThat(setSerial(279)).isNull();
+    world.run(20_000);
+    assertThat(serial("mars")).isEqualTo(279);
+  }
+
+  @Test
+  void eachIslandIsToldWhatAdoptingARestoredOriginWouldLose() {
+    start(Neighbour.THROUGH_A_HUB);
+    add(Name.of("quiet.earth."), 1);
+    Path backup = backUp();
+    Name late = Name.of("late.earth.");
+    add(late, 7);
+    List.of(279, 280, 281).forEach(this::setSerial);
+    world.run(20_000);
+    assertThatThrownBy(() -> gateway("hub").island().feeds().adoptionLoss("earth"))
+        .hasMessageContaining("no new epoch");
+
+    restore(backup);
+
+    for (String island : List.of("hub", "mars")) {
+      AdoptionLoss loss = gateway(island).island().feeds().adoptionLoss("earth");
+      assertThat(List.of(loss.removed(), loss.replaced(), loss.intact())).containsOnly(1);
+      assertThat(loss.zones())
+          .containsExactly(
+              new AdoptionLoss.Item(late, 7, 2, true, true, null, null),
+              new AdoptionLoss.Item(EARTH, 281, 2, true, false, 3L, 278L));
+      assertThat(serial(island)).isEqualTo(281);
+      order(island, new FeedCommand.Adopt("earth"));
+      world.run(20_000);
+      assertThat(serial(island)).isEqualTo(1278);
+    }
+  }
+
+  @Test
+  void ofARebuiltOriginEveryChangeMayBeLost() {
+    start(Neighbour.BY_NAME);
+    formAgain(1000);
+
+    assertThat(gateway("mars").island().feeds().adoptionLoss("earth").zones())
+        .containsExactly(new AdoptionLoss.Item(EARTH, 278, 1, false, false, null, null));
+  }
+
+  private void formAgain(int leap) {
+    Site earth = world.site("earth");
+    for (Machine machine : earth.machines()) {
+      machine.kill();
+      machine.disk = new MemoryDisk();
+    }
+    Genesis old = earth.genesis(world.federation());
+    earth.found(
+        new Genesis(
+            "earth",
+            world.now(),
+            old.voters(),
+            old.federation(),
+            old.keys(),
+            old.zones(),
+            old.replicate(),
+            old.secret(),
+            old.ticketsPerAddress(),
+            List.of(),
+            leap),
+        List.of());
+    earth.machines().forEach(Machine::start);
+    world.run(40_000);
+  }
+
+  private Path backUp() {
+    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
+      return Operator.copy(pinned.folder());
+    }
+  }
+
+  private void restore(Path backup) {
+    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
+    world.run(40_000);
+  }
+
+  private void add(Name apex, int serial) {
+    byte[] part = CopyCodec.encode(zone(apex, serial)).next();
+    order("earth", new OwnZoneCommand.Add(apex, 1, 0, part, true, World.DAY, false));
+  }
+
+  private @Nullable Refusal setSerial(int serial) {
+    var change = new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa()));
+    return world.await(gateway("earth").updater().apply(List.of(change))).refusal();
+  }
+
+  private void ask(String island) {
+    world.await(
+        gateway(island).desk().issue(TicketHolders.REQUESTERS.getFirst(), WWW, Type.A, false));
+  }
+
+  private Answer answer(String island) {
+    return Lookup.answer(gateway(island).fence().latest().zones(), WWW, Type.A, world.now());
+  }
+
+  private int serial(String island) {
+    assertThat(answer(island).status()).isEqualTo(Answer.Status.OK);
+    return answer(island).zones().getFirst().serial();
+  }
+
+  private List<String> alarms(String island) {
+    return world.site(island).machines().getFirst().alarms().active().stream()
+        .map(Alarms.Alarm::kind)
+        .toList();
+  }
+
+  private <R> R order(String island, Command<R> command) {
+    return world.await(gateway(island).island().state().propose(command));
+  }
+
+  private Gateway gateway(String island) {
+    return world.site(island).machines().getFirst().gateway();
+  }
+
+  private static Zone zone(Name apex, int serial) {
+    return ZoneFiles.parse(
+        "$ORIGIN %s\n$TTL 60\n@ SOA ns root %d 60 60 60 60\n@ NS ns.test.\nwww A 10.0.0.1\n"
+            .formatted(apex, serial),
+        "zone");
+  }
+
+  private static Blueprint.Island island(String name, int nodes, List<ZonePattern> replicate) {
+    Name apex = Name.of(name + ".");
+    return new Blueprint.Island(
+        name,
+        nodes,
+        List.of(apex),
+        List.of(new OwnZone(zone(apex, 1), World.DAY)),
+        replicate,
+        true);
+  }
+}
