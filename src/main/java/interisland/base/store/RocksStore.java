@@ -47,6 +47,7 @@ final class RocksStore implements Store {
   private final List<KeyFilter> filters = new CopyOnWriteArrayList<>();
   private final Map<Frozen, org.rocksdb.Snapshot> snapshots = new ConcurrentHashMap<>();
   private volatile Consumer<DamagedException> damageListener = _ -> {};
+  private final Compactor compactor = new Compactor();
   private @Nullable SyncMark mark;
   private boolean closed;
 
@@ -148,6 +149,7 @@ final class RocksStore implements Store {
   @Override
   public void delete(byte[] key) {
     write(key, null);
+    compactor.deleted(key);
   }
 
   private void write(byte[] key, byte @Nullable [] value) {
@@ -165,6 +167,7 @@ final class RocksStore implements Store {
   public void deleteRange(byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
       run(() -> pending.deleteRange(from, to));
+      compactor.deleted(from);
     }
   }
 
@@ -172,6 +175,7 @@ final class RocksStore implements Store {
   public void redo(byte[] writes, int from, int to) {
     filters.clear();
     run(() -> pending.redo(writes, from, to));
+    compactor.deletedAnywhere();
   }
 
   @Override
@@ -222,6 +226,18 @@ final class RocksStore implements Store {
   @Override
   public void onDamage(Consumer<DamagedException> listener) {
     damageListener = listener;
+  }
+
+  @Override
+  public boolean reclaim() {
+    boolean[] any = {false};
+    run(() -> any[0] = compactor.run(database, pending));
+    return any[0];
+  }
+
+  @Override
+  public void cancelReclaiming() {
+    compactor.cancel();
   }
 
   @Override
@@ -281,6 +297,7 @@ final class RocksStore implements Store {
 
   @Override
   public void close() {
+    compactor.stop();
     lifetime.writeLock().lock();
     try {
       if (!closed) {

@@ -60,6 +60,17 @@ public interface Store extends AutoCloseable {
   /** The listener hears of the damage that any call meets, on that call's thread. */
   default void onDamage(Consumer<DamagedException> listener) {}
 
+  /**
+   * Frees the disk space of deleted rows, and returns whether there may have been any. It is slow,
+   * and writes before it frees. One thread at a time may call, which need not be the writer.
+   */
+  default boolean reclaim() {
+    return false;
+  }
+
+  /** Has a {@link #reclaim} that is under way give up its present part. Any thread may call. */
+  default void cancelReclaiming() {}
+
   void sync();
 
   /** Writes a durable copy into a new folder, which {@link Disk#openCopy} opens. */

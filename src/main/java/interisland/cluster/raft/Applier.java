@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.store.DamagedException;
+import interisland.base.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -141,6 +142,11 @@ final class Applier {
     newestLog = null;
   }
 
+  /** For the calls that a store takes from any thread. */
+  Store store() {
+    return state.store();
+  }
+
   /** Any thread may read them. */
   EffectLog effects() {
     return effects;
@@ -208,7 +214,7 @@ final class Applier {
 
   private void restore(Checkpoint checkpoint) {
     state.restore(checkpoint);
-    state.onDamage(this::damaged);
+    state.store().onDamage(this::damaged);
     applied = checkpoint.position();
     bytesSinceCheckpoint = 0;
     stretches.restored();

@@ -133,14 +133,19 @@ final class EffectLog {
       weights.remove(later);
       Files.deleteIfExists(file(later));
     }
+    trim();
+    unsynced.add(Folders.create(folder));
+    weights.put(from, 0L);
+    newestBytes = 0;
+  }
+
+  /** Deletes the files that need not be kept. */
+  void trim() {
     while (weights.headMap(keptAfter, true).size() > 1
         && sum(weights.tailMap(weights.firstKey(), false)) >= keptBytes) {
       Path oldest = file(weights.pollFirstEntry().getKey());
       around.background().execute(() -> quietly(() -> Folders.delete(oldest)));
     }
-    unsynced.add(Folders.create(folder));
-    weights.put(from, 0L);
-    newestBytes = 0;
   }
 
   private void append(Path file, Effects effects) throws IOException {

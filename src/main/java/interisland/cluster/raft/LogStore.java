@@ -107,6 +107,10 @@ final class LogStore implements AutoCloseable {
     promise(SKIP, new ByteWriter().u64(position));
   }
 
+  Store store() {
+    return store;
+  }
+
   long base() {
     return base;
   }

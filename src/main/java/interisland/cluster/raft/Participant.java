@@ -60,6 +60,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final Applier applier;
   private final Comparer comparer;
   private final Scrubber scrubber;
+  private final Reclaimer reclaimer;
   private final RandomGenerator random;
   private final RaftClock clock;
   private final Peers peers;
@@ -126,6 +127,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     comparer = new Comparer(self, around, peers, this::outvoted);
     this.applier = applier.apply(comparer, this);
     scrubber = new Scrubber(data, around, this.applier, this::pin);
+    reclaimer = new Reclaimer(around, this.applier.store(), this::pinNew);
   }
 
   Applier applier() {
@@ -198,8 +200,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     return sideJournal
         .gather()
         .get()
-        .thenCompose(
-            _ -> proposer.submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0])))
+        .thenCompose(_ -> pinNew())
+        .whenCompleteAsync((_, _) -> {}, around.raft());
+  }
+
+  private CompletableFuture<PinnedCheckpoint> pinNew() {
+    return proposer
+        .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))
         .whenCompleteAsync((_, _) -> {}, around.raft())
         .thenCompose(
             position -> {
@@ -372,10 +379,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     compareIfDue();
     recover();
     if (standing.ownDiskNearlyFull()) {
-      trimLog();
-      if (raft != null && standing.majorityHasRoom(raft.voters())) {
-        raft.stepAside();
-      }
+      makeRoom();
     }
     if (restamper != null) {
       restamper.tick(applier.applied());
@@ -383,6 +387,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     sender.tick();
     changes.tick(standing.voters(raft));
     report();
+  }
+
+  private void makeRoom() {
+    trimLog();
+    around.state().execute(applier.effects()::trim);
+    if (raft != null) {
+      reclaimer.tick(requireNonNull(log).store(), shelf.bytesToWrite());
+      if (standing.majorityHasRoom(raft.voters())) {
+        raft.stepAside();
+      }
+    }
   }
 
   private void compareIfDue() {

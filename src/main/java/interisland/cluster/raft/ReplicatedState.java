@@ -3,7 +3,6 @@ package interisland.cluster.raft;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
-import interisland.base.store.DamagedException;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
@@ -15,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +62,10 @@ final class ReplicatedState {
     this.data = data;
     this.store = store;
     this.machine = machine;
+  }
+
+  Store store() {
+    return store;
   }
 
   int format() {
@@ -225,11 +227,6 @@ final class ReplicatedState {
         return StateDigest.of(slice, outside.getAsLong(), rows);
       }
     };
-  }
-
-  /** See {@link Store#onDamage}. It lasts until the next restore. */
-  void onDamage(Consumer<DamagedException> listener) {
-    store.onDamage(listener);
   }
 
   private Outcome open(Open open, long position) {

@@ -109,6 +109,19 @@ final class SwappableStore implements Store {
   }
 
   @Override
+  public boolean reclaim() {
+    return store().reclaim();
+  }
+
+  @Override
+  public void cancelReclaiming() {
+    Store store = current;
+    if (store != null) {
+      store.cancelReclaiming();
+    }
+  }
+
+  @Override
   public void sync() {
     store().sync();
   }

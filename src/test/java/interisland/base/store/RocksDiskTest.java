@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDiskTest {
   private static final byte[] END = {-1, -1, -1};
@@ -47,6 +49,36 @@ class RocksDiskTest {
         assertThat(store.get(bytes)).isEqualTo(model.get(bytes));
       }
     }
+  }
+
+  /** Small values lie in the tables, and large ones in files beside them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 60_000})
+  void deletedRowsGiveBackTheirSpaceWithNoMoreWrites(int valueBytes) {
+    Path working = folder.resolve("working");
+    RandomGenerator random = new SplittableRandom(1);
+    try (Store store = disk.openCopy(null, working)) {
+      for (int row = 0; row < 30_000_000 / valueBytes; row++) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        store.put(Keyspace.LEDGER.key(1).u32(row).toBytes(), value);
+      }
+      store.put(Keyspace.TICKET.key(1).toBytes(), new byte[1]);
+      assertThat(store.reclaim()).isTrue();
+      assertThat(store.reclaim()).isFalse();
+      assertThat(tableBytes(working)).isGreaterThan(25_000_000);
+      store.deletePrefix(Keyspace.LEDGER.key(1).toBytes());
+      assertThat(store.reclaim()).isTrue();
+      assertThat(store.get(Keyspace.TICKET.key(1).toBytes())).hasSize(1);
+    }
+    assertThat(tableBytes(working)).isLessThan(100_000);
+  }
+
+  private static long tableBytes(Path store) {
+    return Folders.list(store).stream()
+        .filter(file -> RocksStore.isTable(file.toString()))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
   }
 
   @Test

@@ -1,11 +1,15 @@
 package interisland.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.DamagedException;
+import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
+import interisland.base.store.Store;
 import interisland.base.time.SystemClock;
 import interisland.base.time.ThreadLoop;
 import interisland.cluster.peer.PeerCredentials;
@@ -32,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes on threads, loopback TLS and RocksDB. */
 class RealClusterTest {
-  private final class Node implements AutoCloseable {
+  private final class Node implements AutoCloseable, Disk {
     final ThreadLoop raft = new ThreadLoop("raft");
     final ThreadLoop state = new ThreadLoop("state");
     final ExecutorService background = Executors.newSingleThreadExecutor();
@@ -51,6 +56,7 @@ class RealClusterTest {
     final TlsNetwork network;
     final ClusterNode log;
     final ChainMachine machine;
+    volatile long freeBytes = 1L << 40;
 
     Node(int index) throws IOException {
       Member self = members.get(index);
@@ -69,7 +75,7 @@ class RealClusterTest {
                   raft,
                   state,
                   background,
-                  disk,
+                  this,
                   network,
                   new SecureRandom(),
                   new SystemClock(),
@@ -77,6 +83,31 @@ class RealClusterTest {
               new CheckpointPolicy(1 << 20, 1000, 0));
       machine = new ChainMachine(log.store(), new ChainMachine.Witness() {});
       log.start(machine);
+    }
+
+    @Override
+    public Path root() {
+      return disk.root();
+    }
+
+    @Override
+    public Store open(Path place) {
+      return disk.open(place);
+    }
+
+    @Override
+    public Store openCopy(@Nullable Path saved, Path working) {
+      return disk.openCopy(saved, working);
+    }
+
+    @Override
+    public void checkTable(Path file) {
+      disk.checkTable(file);
+    }
+
+    @Override
+    public long freeBytes() {
+      return freeBytes;
     }
 
     @Override
@@ -195,6 +226,35 @@ class RealClusterTest {
     assertAllAgree();
     assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
     assertThat(Files.exists(data.resolve("set-aside"))).isEqualTo(shared);
+  }
+
+  @Test
+  @Timeout(120)
+  void aNearlyFullNodeGivesBackItsOldLogWithNoMoreWrites() throws Exception {
+    Path log = folder.resolve("node-0/log");
+    writeUntil(() -> tables(log).size() == 2);
+    nodes[0].freeBytes = 200 << 20;
+    while (Folders.list(log).stream().mapToLong(file -> file.toFile().length()).sum() > 1 << 20) {
+      Thread.sleep(50);
+    }
+    assertAllAgree();
+    assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
+  }
+
+  /** Had it been listed in a manifest, the table would pass every check, and spread to peers. */
+  @Test
+  void aTableThatIsDamagedBeforeItsFirstCheckpointIsNotSealed() {
+    try (RocksDisk disk = new RocksDisk(folder.resolve("other"));
+        Store store = disk.openCopy(null, folder.resolve("other/working"))) {
+      IntStream.range(0, 1000)
+          .forEach(row -> store.put(new byte[] {1, (byte) row}, ChainMachine.command(row, 100)));
+      assertThat(store.reclaim()).isTrue();
+      Path saved = folder.resolve("other/saved");
+      store.saveTo(saved);
+      damage(tables(saved).getFirst());
+      assertThatThrownBy(() -> Checkpoint.seal(disk, saved, 1, new Mark(1, 1, members), null))
+          .isInstanceOf(DamagedException.class);
+    }
   }
 
   private void writeUntil(BooleanSupplier done) throws Exception {
