@@ -19,10 +19,12 @@ import tools.jackson.databind.JsonNode;
 record Drill(RunningLab lab) implements AutoCloseable {
   /** Earth and Tharsis, which hold each other's zones, and Earth's library name by name. */
   static Drill up(String name, int earthNodes, int tharsisNodes) throws IOException {
-    return new Drill(
-        RunningLab.up(
-            name,
-            """
+    return new Drill(RunningLab.up(name, pair(earthNodes, tharsisNodes)));
+  }
+
+  /** The scenario of {@link #up}. */
+  static String pair(int earthNodes, int tharsisNodes) {
+    return """
             speed = 20
             [islands.earth]
             nodes = %d
@@ -35,9 +37,9 @@ record Drill(RunningLab lab) implements AutoCloseable {
             zones = ["ZONES/tharsis.zone"]
             replicate = ["earth."]
             """
-                    .formatted(earthNodes, tharsisNodes)
-                + RunningLab.contact("earth", "tharsis", 0, 600, 1)
-                + "every_s=600\n"));
+            .formatted(earthNodes, tharsisNodes)
+        + RunningLab.contact("earth", "tharsis", 0, 600, 1)
+        + "every_s=600\n";
   }
 
   static Drill alone(String name, int nodes) throws IOException {

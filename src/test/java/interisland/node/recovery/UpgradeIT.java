@@ -1,5 +1,7 @@
 package interisland.node.recovery;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,18 +10,18 @@ import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An island of a build that reads only format 1 becomes one of this build, under load. */
-@EnabledIfSystemProperty(named = "earlier", matches = ".+")
+/** Islands of each earlier release become islands of this build. */
 class UpgradeIT {
   private static final List<String> NODES = List.of("earth-1", "earth-2", "earth-3");
 
-  private final Path earlier = Path.of(System.getProperty("earlier", ""));
-
-  @Test
-  void nodeByNodeAndBackUntilTheLast() throws Exception {
+  @ParameterizedTest
+  @EnumSource(Release.class)
+  void nodeByNodeAndBackUntilTheLast(Release release) throws Exception {
+    Path earlier = release.launcher();
     String scenario = "[islands.earth]\nnodes=3\nsuffixes=['earth.']\nzones=['ZONES/earth.zone']\n";
     try (Drill drill = new Drill(RunningLab.upWith(earlier, "upgrade", scenario))) {
       List<String> saved;
@@ -31,23 +33,67 @@ class UpgradeIT {
         swap(drill, load, "earth-3", earlier);
         swap(drill, load, "earth-1", earlier);
         swap(drill, load, "earth-3", Shell.LAUNCHER);
-        assertThat(format(drill, "earth-2")).isEqualTo(1);
+        assertThat(format(drill, "earth-2")).isEqualTo(release.format);
         swap(drill, load, "earth-1", Shell.LAUNCHER);
         for (String node : NODES) {
-          eventually(() -> assertThat(format(drill, node)).isEqualTo(2));
+          eventually(() -> assertThat(format(drill, node)).isEqualTo(NEWEST_FORMAT));
           assertThat(drill.alarms(node)).isEqualTo("[]");
         }
         load.awaitProgress();
 
         drill.kill("earth-2");
-        Shell.Result refused = Shell.run(earlier, "node", drill.config("earth-2"));
-        assertThat(refused.status()).isNotZero();
-        assertThat(refused.out() + refused.err()).contains("the data is in format 2");
+        drill.lab().lab().start("earth-2", earlier);
+        eventually(
+            () ->
+                assertThat(drill.lab().lab().log("earth-2"))
+                    .content()
+                    .contains("the data is in format " + NEWEST_FORMAT));
+        assertThatThrownBy(() -> drill.lookUp("earth-2", "earth.")).isInstanceOf(IOException.class);
+        drill.kill("earth-2");
         drill.lab().restart("earth-2");
         load.awaitProgress();
       }
       for (String name : saved) {
         assertThat(drill.outcome("earth-2", name)).as(name).isEqualTo("ok");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth-1", "tharsis-1"})
+  void whatWaitsForTheLinkArrivesWhicheverIslandIsUpgradedFirst(String first) throws Exception {
+    Path earlier = Release.FORMAT_2.launcher();
+    try (Drill drill = new Drill(RunningLab.upWith(earlier, "upgrade-pair", Drill.pair(1, 1)))) {
+      drill.await("tharsis-1", "films.library.earth.", "ok");
+      int round = 0;
+      for (String node : List.of(first, first.equals("earth-1") ? "tharsis-1" : "earth-1")) {
+        String label = "round" + ++round;
+        drill.lab().command("lab", "link", "down", "earth", "tharsis").ok();
+        drill.add("earth-1", label + ".earth.");
+        drill.add("earth-1", label + ".library.earth.");
+        drill.add("tharsis-1", label + ".tharsis.");
+        String ticket =
+            drill.lookUp("tharsis-1", label + ".library.earth.").path("ticket").asString();
+        drill.kill(node);
+        drill.lab().restart(node);
+        eventually(() -> assertThat(format(drill, node)).isEqualTo(NEWEST_FORMAT));
+        drill.lab().command("lab", "link", "up", "earth", "tharsis").ok();
+
+        drill.await("tharsis-1", label + ".earth.", "ok");
+        drill.await("earth-1", label + ".tharsis.", "ok");
+        eventually(
+            () ->
+                assertThat(drill.client("tharsis-1").get("/v1/tickets/" + ticket).body().toString())
+                    .contains("10.9.9.9"));
+        long serial = drill.add("earth-1", label + "-later.library.earth.");
+        eventually(
+            () ->
+                assertThat(
+                        drill.lookUp("tharsis-1", "films.library.earth.").path("serial").asLong())
+                    .isEqualTo(serial));
+        for (String each : List.of("earth-1", "tharsis-1")) {
+          eventually(() -> assertThat(drill.alarms(each)).isEqualTo("[]"));
+        }
       }
     }
   }
