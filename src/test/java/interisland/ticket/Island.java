@@ -75,6 +75,7 @@ public final class Island implements ZoneLists {
   public final Tickets tickets;
   public final TicketIssuer desk;
   public final TicketReader counter;
+  public final Set<Name> hidden = new TreeSet<>();
   public final Set<String> followed = new TreeSet<>();
   public final Set<Name> forked = new TreeSet<>();
   public long adoptedEpoch = LocalReplica.EPOCH;
@@ -143,6 +144,11 @@ public final class Island implements ZoneLists {
   @Override
   public boolean isForked(Name apex) {
     return forked.contains(apex);
+  }
+
+  @Override
+  public boolean isHidden(Name apex) {
+    return hidden.contains(apex);
   }
 
   @Override

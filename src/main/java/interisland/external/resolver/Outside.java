@@ -189,6 +189,22 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
   }
 
   @Override
+  public void advance(Name apex) {
+    OutsideZone zone = zones.get(apex);
+    if (zone != null) {
+      zone.configure(way(apex));
+    }
+  }
+
+  /** Other islands may lose names of hidden zones, which needs a new serial. */
+  @Override
+  public void upgrade(int format) {
+    if (format == 3) {
+      zones.keySet().forEach(this::advance);
+    }
+  }
+
+  @Override
   public void unused(Name apex, Name name) {
     change(
         apex,

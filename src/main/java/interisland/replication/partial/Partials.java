@@ -63,6 +63,9 @@ public final class Partials implements StateModule<PartialCommand> {
       return true;
     }
 
+    /** Called in a command to give a zone a new serial, if it is one of the resolver's. */
+    default void advance(Name apex) {}
+
     /** Called in a command for a held name that no island has used for a long time. */
     default void unused(Name apex, Name name) {}
   }
@@ -127,7 +130,7 @@ public final class Partials implements StateModule<PartialCommand> {
     expectations = new Expectations(replica, post);
     this.lists = lists;
     holdings = new Holdings(replica.store());
-    subscriptions = new Subscriptions(replica, ledger, lists);
+    subscriptions = new Subscriptions(replica, ledger, lists, apex -> resolver.advance(apex));
     asking = new Asking(replica, post, lists, holdings, new Broadcast());
     answering = new Answering(replica, post, subscriptions);
     marking =

@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -54,6 +55,10 @@ final class Subscriptions implements Ledger.Listener {
   private final Replica replica;
   private final Store store;
   private final ZoneLists lists;
+
+  /** Hears of a watched zone whose verdicts may be told otherwise, though it has not changed. */
+  private final Consumer<Name> retelling;
+
   private final NavigableMap<String, NameSubscriber> subscribers = new TreeMap<>();
   private final Map<Name, Watched> watched = new HashMap<>();
   private int marksLeft;
@@ -61,7 +66,8 @@ final class Subscriptions implements Ledger.Listener {
   /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
   private final Set<Name> unmarkedZones = new TreeSet<>();
 
-  Subscriptions(Replica replica, Ledger ledger, ZoneLists lists) {
+  Subscriptions(Replica replica, Ledger ledger, ZoneLists lists, Consumer<Name> retelling) {
+    this.retelling = retelling;
     this.ledger = ledger;
     this.lists = lists;
     this.replica = replica;
@@ -167,6 +173,11 @@ final class Subscriptions implements Ledger.Listener {
 
   @Override
   public void replaced(Name apex) {
+    replaced(apex, !watched.isEmpty() && lists.isHidden(apex));
+  }
+
+  /** A hidden zone also changes what may be told of a resolver's zone above it. */
+  private void replaced(Name apex, boolean hiding) {
     if (watched.isEmpty()) {
       return;
     }
@@ -180,25 +191,42 @@ final class Subscriptions implements Ledger.Listener {
     for (Name above = apex; !above.isRoot(); ) {
       above = above.parent();
       if (watched.containsKey(above)) {
+        if (hiding && replica.format() > 2) {
+          retelling.accept(above);
+        }
         mark(Watches.within(above, apex));
       }
     }
   }
 
-  /** On entering format 3: a look at each subscription lets it watch its wildcard. */
+  /**
+   * On entering format 3: a look at each subscription lets it watch its wildcard, and takes back
+   * what a resolver told of a hidden zone.
+   */
   void markAll() {
     marksLeft = 0;
     watched.forEach(
         (apex, entry) -> {
-          if (entry.zone != null && entry.zone.whole()) {
+          if (entry.zone != null) {
             mark(Watches.within(apex, apex));
           }
         });
   }
 
-  /** What other islands may be told of a name in an own zone. */
+  /**
+   * What other islands may be told of a name in an own zone. A site's resolver can usually see the
+   * hidden zones, so what it says of their names is never told.
+   */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
-    return zone.verdict(name);
+    Zone nearest =
+        zone.whole() || replica.format() < 3 ? null : replica.zones().snapshot().enclosing(name);
+    return nearest != null && isHidden(nearest)
+        ? new Verdict(Verdict.Kind.ABSENT, List.of(), List.of())
+        : zone.verdict(name);
+  }
+
+  private boolean isHidden(Zone zone) {
+    return zone.info().origin().equals(replica.island()) && lists.isHidden(zone.apex());
   }
 
   /** Whether it is our own zone, and other islands may know of it. */
@@ -210,7 +238,7 @@ final class Subscriptions implements Ledger.Listener {
     subscribers.values().stream()
         .filter(subscriber -> subscriber.isSweeping(apex))
         .forEach(subscriber -> subscriber.setSweep(null));
-    replaced(apex);
+    replaced(apex, true);
   }
 
   private @Nullable Zone moved(Name apex, Watched entry) {

@@ -211,6 +211,21 @@ class OutsideTest {
   }
 
   @Test
+  void whatTheResolverSeesOfAHiddenZoneStaysOnItsIsland() {
+    publish("old.vault.earth. 5 IN A 10.66.0.1", "new.vault.earth. 5 IN A 10.66.0.2");
+    fetch(mars, "old.vault.earth.");
+    int before = mars.lookUp("old.vault.earth.").zones().getFirst().serial();
+    earth.hidden.add(Name.of("vault.earth."));
+    earth.create(
+        "vault.earth.", "old.vault.earth. 5 IN A 10.66.0.1", "new.vault.earth. 5 IN A 10.66.0.2");
+    fetch(mars, "new.vault.earth.");
+    assertThat(List.of("old.vault.earth.", "new.vault.earth."))
+        .allMatch(name -> status(name, Type.A) == Status.NXDOMAIN);
+    assertThat(mars.lookUp("old.vault.earth.").zones().getFirst().serial()).isGreaterThan(before);
+    assertThat(earth.records("new.vault.earth.")).hasSize(1);
+  }
+
+  @Test
   void anAliasExistsThoughItsTargetDoesNot() {
     publish("alias.earth. 5 IN CNAME gone.earth.");
     fetch(mars, "alias.earth.");

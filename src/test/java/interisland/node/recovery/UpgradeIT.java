@@ -1,9 +1,9 @@
 package interisland.node.recovery;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
