@@ -47,3 +47,10 @@ lookups a second on another lost none, and the slowest took 5.5 ms (one run).
 
 When dnsjava signs a reply, it writes the request's original ID into the caller's array. Behind a
 forwarder that changes IDs, the reply would have left with the wrong one. It is now given a copy.
+
+## Requests of over 2,048 bytes
+
+A worker's slots hold 2,048 bytes. A larger datagram got a bare header with TC set, and rcode 0. A client that ignores TC on an update took that for success.
+
+Slots of 64 KiB would be 16 MiB for each batch, and would put every query on a page of its own. A second vector for the overflow costs every receive. The port already had a one-instruction
+socket filter that chooses the first socket. It now has four instructions, and sends a long datagram to a second socket with a thread of its own. The lookup path lost a branch, and a flood of large datagrams fills only its own queue.
