@@ -262,10 +262,11 @@ final class Inspector {
   private static void checkCeded(Registry registry, Map<Key, String> alarms) {
     NavigableSet<Name> ceded = registry.moves.ceded;
     if (!ceded.isEmpty()) {
-      String owner = String.valueOf(registry.topology().owner(ceded.first()));
+      String owner =
+          Objects.requireNonNullElse(registry.topology().owner(ceded.first()), "no island");
       alarms.put(
           new Key("zone-moved", owner),
-          ("%d own zone(s), among them %s, are now under a suffix of %s. They are served only here, and take no updates."
+          ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
                   + " Add each there from `interisland zone export %2$s`, and then remove it here")
               .formatted(ceded.size(), ceded.first(), owner));
     }

@@ -15,7 +15,10 @@ import java.util.TreeSet;
  * it, as it may hold changes that the new origin lacks. The state loop owns it.
  */
 final class Moves {
-  /** Our own zones under another island's suffix. This follows from the zones and their claims. */
+  /**
+   * Our own zones under a suffix that is no longer ours. This follows from the zones and their
+   * claims.
+   */
   final NavigableSet<Name> ceded = new TreeSet<>();
 
   /** The ceded zones that were replaced or removed in this log entry. */
@@ -40,9 +43,12 @@ final class Moves {
     }
   }
 
-  private static boolean isDisowned(Zones zones, Zone zone) {
+  private boolean isDisowned(Zones zones, Zone zone) {
     Claim claim = zones.claim(zone.apex());
-    return claim != null && !claim.island().equals(zone.info().origin());
+    // There are no claims only while the island is being founded.
+    return claim == null
+        ? !registry.settings.claims.isEmpty()
+        : !claim.island().equals(zone.info().origin());
   }
 
   /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */

@@ -101,6 +101,21 @@ class MoveTest {
   }
 
   @Test
+  void aZoneThatIsLeftUnderNoSuffixRaisesTheAlarmToo() {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    List<Party> parties = new ArrayList<>(sea.federation.parties());
+    Party old = parties.getFirst();
+    parties.set(
+        0, new Party("earth", old.number(), old.kind(), List.of(Name.of("terra")), old.keys()));
+
+    sea.replan(new Federation(parties, sea.federation.contacts()));
+    sea.run(2000);
+
+    assertThat(earth.alarms()).singleElement().asString().startsWith("zone-moved no island");
+  }
+
+  @Test
   void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
     Move move = new Move(THROUGH_HUB, 3, 3);
     move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
