@@ -15,21 +15,22 @@ The simulation then showed the same with no alias: a zone that stops being whole
 | Store the answer in the ticket | It breaks P2 as soon as the zone moves on, and costs the answer's size for each of ten million tickets. |
 | Hold the alias's zone at its old serial until the target has come | One ticket would freeze a zone for a round trip, or for a blackout. |
 | An index from each alias to its tickets, looked at by each edit | It is prompt, but puts a store read on every edit and more writes on every ticket. Both paths are already far from their floors. It also misses a name that only later becomes an alias. |
-| **The leader walks the answered tickets** | Chosen. It needs no stored state and no new command, since `Refetch` existed. It looks at 2,500 tickets a second, and only while views change. |
+| **The leader walks the answered tickets** | Chosen. It needs no index, and `Refetch` existed. It looks at 2,500 tickets a second, and only while views change. |
 
 The walk is slow beside an index: seven minutes for a million tickets, by calculation. That is of the order of the light time, and there is always a moment in which a target is on its way. So
 the reply also had to be right in that moment. It is now 200 with the aliases that are held, and `awaiting`. DNS allows an answer that ends at an alias, and every record in it is current.
 
-Two things that the first version got wrong:
+Three things that the first versions got wrong:
 
-- It asked again at each walk for a target that its origin does not have. It now remembers the names that were missing in the last walk.
-- Asking for every missing first name would undo `names drop`, whose purpose is to get rid of a flood, and a flood's tickets are all answered. First names are therefore asked for only under a zone that was replaced since the last walk.
+- It asked again at each walk for a target that its origin does not have. It now asks once, and remembers that in a megabyte of bits.
+- Asking for every missing first name would undo `names drop`, whose purpose is to get rid of a flood, and a flood's tickets are all answered.
+- So the next version asked for first names only under a zone that had just been replaced, which it knew from memory. In 31,000 seeds, about 125 ended with a ticket that nothing asked for, as the leader had changed meanwhile.
+  Now it is the drop that is remembered, in the store: one row with the number of the last ticket before it. Every later ticket's name is asked for, whatever the cause.
 
 ## What is left
 
 If the first name itself is not held, there is nothing that P2 allows to be shown. The ticket gives 202 until the reply has come. We considered a 200 with a status such as `unavailable`. It would keep the
-letter of "answered", but a client that polls until 200 would then stop with no records, and one that is told 202 gets them. What the walk remembers is in memory, so after a restart of the leader such a name
-waits for the ticket's next read.
+letter of "answered", but a client that polls until 200 would then stop with no records, and one that is told 202 gets them.
 
 ## Inboxes after a restore
 

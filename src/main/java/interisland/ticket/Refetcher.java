@@ -3,35 +3,32 @@ package interisland.ticket;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.replication.partial.Partials;
+import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;
-import java.util.HashSet;
+import interisland.zone.lookup.Delegations;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A leader's walk over the answered tickets, for those that need a name which is not held: an alias
  * has moved, or a zone has been replaced or is no longer held whole. It asks for that name while
- * the link may still be open, so that the answer is there when the ticket is read. A name that was
- * dropped on purpose is left alone. It rests while no zone changes. The state loop owns it.
+ * the link may still be open, so that the answer is there when the ticket is read. It rests while
+ * no zone changes. The state loop owns it.
  */
 final class Refetcher {
   /** About a millisecond's work, which comes to a million tickets in seven minutes. */
   private static final int TICKETS_AT_ONCE = 250;
 
-  private static final int MAX_NAMES = 100_000;
+  private static final int HASH_BITS = 23;
 
   private final Replica replica;
   private final Partials partials;
 
-  /** The hashes of missing names. Each is asked for once, as its origin may not have it. */
-  private Set<Long> missing = new HashSet<>();
-
-  private Set<Long> missingInLastWalk = Set.of();
-
-  /** The zones that were replaced since this walk began, and between it and the one before. */
-  private Set<Name> replacedSince = new HashSet<>();
-
-  private Set<Name> replacedBefore = Set.of();
+  /**
+   * By their hashes, the names that were asked for. Each is asked for once, as its origin may not
+   * have it. One that shares a bit with another waits for its ticket to be read.
+   */
+  private BitSet asked = new BitSet();
 
   /** The ticket to go on from, or 0 between walks. */
   private long next;
@@ -43,8 +40,8 @@ final class Refetcher {
     this.partials = partials;
   }
 
-  void zoneReplaced(Name apex) {
-    replacedSince.add(replacedSince.size() < MAX_NAMES ? apex : Name.ROOT);
+  void zoneReplaced() {
+    asked = new BitSet();
   }
 
   void step(TicketStore store, long view) {
@@ -53,35 +50,47 @@ final class Refetcher {
         return;
       }
       viewOfLastWalk = view;
-      missingInLastWalk = missing;
-      missing = new HashSet<>();
-      replacedBefore = replacedSince;
-      replacedSince = new HashSet<>();
     }
     List<Ticket> tickets = store.from(next, TICKETS_AT_ONCE);
-    tickets.stream().filter(each -> each.answered() && !each.homeless()).forEach(this::look);
+    long unpinned = store.unpinnedThrough();
+    for (Ticket ticket : tickets) {
+      if (ticket.answered() && !ticket.homeless()) {
+        look(ticket, ticket.number() > unpinned);
+      }
+    }
     next = tickets.size() < TICKETS_AT_ONCE ? 0 : tickets.getLast().number() + 1;
   }
 
-  private void look(Ticket ticket) {
+  private void look(Ticket ticket, boolean pinned) {
     Question question = ticket.question();
     Answer answer = partials.lookUp(question.name(), question.type());
-    if (answer.status() != Answer.Status.MISS) {
+    Name name = answer.last();
+    int bit = (int) (name.hash() >>> (Long.SIZE - HASH_BITS));
+    if (answer.status() != Answer.Status.MISS
+        || asked.get(bit)
+        || partials.isComing(name, question.type())) {
       return;
     }
-    Name name = answer.last();
-    boolean moved =
-        answer.missesTarget()
-            && !name.equals(ticket.awaited())
-            && missing.size() < MAX_NAMES
-            && missing.add(name.hash())
-            && !missingInLastWalk.contains(name.hash());
-    if ((moved || wasReplaced(name)) && !partials.isComing(name, question.type())) {
-      var _ = replica.propose(new TicketCommand.Refetch(question.name(), question.type()));
+    boolean moved = answer.missesTarget() && !name.equals(ticket.awaited());
+    if (moved || (pinned && !mayHaveGivenWay(name))) {
+      asked.set(bit);
+      var _ =
+          replica
+              .propose(new TicketCommand.Refetch(question.name(), question.type()))
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      asked.clear(bit);
+                      viewOfLastWalk = -1;
+                    }
+                  },
+                  replica.loop());
     }
   }
 
-  private boolean wasReplaced(Name name) {
-    return replacedBefore.contains(name) || (!name.isRoot() && wasReplaced(name.parent()));
+  /** A resolver's zone pushes junk out to make room, and asking for that again would undo it. */
+  private boolean mayHaveGivenWay(Name name) {
+    Zone zone = replica.zones().snapshot().enclosing(name);
+    return zone != null && Delegations.isResolvers(zone);
   }
 }

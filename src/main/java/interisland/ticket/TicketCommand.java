@@ -48,6 +48,12 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Asks again for a name that an answered ticket needs, and that is no longer held. */
   record Refetch(Name name, int type) implements TicketCommand {}
 
+  /**
+   * Goes before an operator's drop of names, so that the tickets issued so far do not fetch them
+   * again unless they are read. Format 3.
+   */
+  record Unpin() implements TicketCommand {}
+
   /** Discards some of the tickets that were answered long ago. */
   record Expire() implements TicketCommand {}
 

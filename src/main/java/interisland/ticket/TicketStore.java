@@ -53,6 +53,14 @@ final class TicketStore {
     return store.get(inbox(inbox).u64(counts.inboxSize(inbox)).toBytes()) != null;
   }
 
+  void unpin() {
+    setNumber(TicketTable.UNPINNED.key().toBytes(), issued);
+  }
+
+  long unpinnedThrough() {
+    return number(store.get(TicketTable.UNPINNED.key().toBytes()));
+  }
+
   void saveTotals() {
     store.put(TOTALS, new ByteWriter().varint(issued).varint(open).toBytes());
   }

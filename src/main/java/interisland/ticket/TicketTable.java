@@ -41,7 +41,9 @@ enum TicketTable {
   /** The present {@link Era}. */
   ERA,
   /** The epoch that began with the last restore. */
-  RESTORED;
+  RESTORED,
+  /** The last ticket that was issued before an operator dropped names. */
+  UNPINNED;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -259,6 +259,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       case TicketCommand.Wake wake ->
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
+      case TicketCommand.Unpin _ -> book().unpin();
       case TicketCommand.Expire _ -> expire();
       case TicketCommand.Sweep _ -> sweep();
       case TicketCommand.Resume resume ->
@@ -448,7 +449,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       if (!stuck.isEmpty()) {
         replica.propose(new TicketCommand.Wake(stuck));
       }
-      if (built != null) {
+      if (built != null && replica.format() > 2) {
         refetcher.step(book(), built.get().position());
       }
     }
@@ -479,9 +480,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     public void zoneChanged(Name apex) {
       if (loaded != null) {
         loaded.resolution.wakeWithin(apex);
-        if (issued > open) {
-          refetcher.zoneReplaced(apex);
-        }
+        refetcher.zoneReplaced();
       }
     }
 

@@ -51,6 +51,7 @@ class AnsweredTicketsTest {
     world.settle();
     assertThat(mars.records("a.earth.")).hasSize(1);
 
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));
     var held = new HeldNames(mars.replica.state, Name.ROOT, false).read(null).names();
     mars.replica.await(
         mars.replica.state.propose(

@@ -11,6 +11,7 @@ import interisland.replication.partial.PartialCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
+import interisland.ticket.TicketCommand;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Overrides;
 import java.io.IOException;
@@ -70,6 +71,9 @@ public final class NameRoutes implements RouteGroup {
   private void drop(Call call) throws IOException {
     HeldNames choice = choice(call);
     requireFormat2();
+    if (island.state().format() > 2) {
+      var _ = orders.give(new TicketCommand.Unpin());
+    }
     long dropped = 0;
     String next = null;
     do {

@@ -32,7 +32,12 @@ public final class Delegations {
         || LocalZones.covers(Name.ROOT, name)) {
       return null;
     }
-    Rr soa = root.soa();
-    return soa == null || Name.fromWire(soa.data(), 0).equals(RESOLVER_SERVER) ? root : null;
+    return root.soa() == null || isResolvers(root) ? root : null;
+  }
+
+  /** Whether the zone's SOA shows that a recursive resolver fills it. */
+  public static boolean isResolvers(Zone zone) {
+    Rr soa = zone.soa();
+    return soa != null && Name.fromWire(soa.data(), 0).equals(RESOLVER_SERVER);
   }
 }
