@@ -360,7 +360,8 @@ public final class Partials implements StateModule<PartialCommand> {
    * too.
    */
   public void restored() {
-    if (replica.zones().snapshot().get(Overrides.APEX) != null) {
+    Zone overrides = replica.zones().snapshot().get(Overrides.APEX);
+    if (overrides != null && overrides.info().origin().isEmpty()) {
       Overrides.advance(replica.zones(), replica.time());
     }
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));

@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.zone.lookup.Overrides;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -196,7 +197,7 @@ final class ReplyReader {
     for (ReplySection section : reply.sections()) {
       Claim claim = zones.claim(section.apex());
       Zone zone = zones.get(section.apex());
-      if (claim == null
+      if (claim == null || (replica.format() > 2 && section.apex().equals(Overrides.APEX))
           || !claim.island().equals(origin.island)
           || (zone != null && !zone.info().origin().equals(origin.island))) {
         disown(origin, section);
