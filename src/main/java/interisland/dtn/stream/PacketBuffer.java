@@ -27,6 +27,7 @@ final class PacketBuffer implements Link.Keeper {
   private static final int MAX_WAITING = 32_768;
 
   private static final int BATCH = 128;
+  private static final int MAX_SCALE = 4;
   private static final long FOLLOWER_PATIENCE_MS = 1000;
   private static final long POLL_MS = 100;
 
@@ -149,7 +150,7 @@ final class PacketBuffer implements Link.Keeper {
   private void propose(Line line) {
     List<Arrival> batch =
         line.waiting.values().stream()
-            .limit(BATCH)
+            .limit((long) BATCH * scale(line))
             .filter(waiting -> leads() || isNeglected(waiting))
             .map(Waiting::arrival)
             .toList();
@@ -181,12 +182,22 @@ final class PacketBuffer implements Link.Keeper {
       return new TransportCommand.Receive(proposer, batch);
     }
     Reassembly assembly = new Reassembly(topology.get());
-    for (int i = 0; i < batch.size() && !assembly.hasMessagesOf(BATCH_FRAGMENTS); i++) {
+    for (int i = 0;
+        i < batch.size() && !assembly.hasMessagesOf(BATCH_FRAGMENTS * scale(line));
+        i++) {
       assembly.add(batch.get(i));
     }
     long recent = millis() - line.maxGatherMs;
     return assembly.finish(
         proposer, first -> requireNonNull(line.waiting.get(Id.of(first))).since > recent);
+  }
+
+  /**
+   * One command at a time takes in only a batch for each commit, which on a slow island is less
+   * than the link brings. Hosts wait for urgent packets, so their backlog goes in larger batches.
+   */
+  private int scale(Line line) {
+    return line.equals(urgent) ? Math.clamp(line.waiting.size() / BATCH, 1, MAX_SCALE) : 1;
   }
 
   private boolean isNeglected(Waiting waiting) {

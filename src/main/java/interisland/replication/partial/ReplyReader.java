@@ -1,6 +1,5 @@
 package interisland.replication.partial;
 
-import interisland.zone.lookup.Overrides;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -20,6 +19,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Overrides;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -197,7 +197,8 @@ final class ReplyReader {
     for (ReplySection section : reply.sections()) {
       Claim claim = zones.claim(section.apex());
       Zone zone = zones.get(section.apex());
-      if (claim == null || (replica.format() > 2 && section.apex().equals(Overrides.APEX))
+      if (claim == null
+          || (replica.format() > 2 && section.apex().equals(Overrides.APEX))
           || !claim.island().equals(origin.island)
           || (zone != null && !zone.info().origin().equals(origin.island))) {
         disown(origin, section);
