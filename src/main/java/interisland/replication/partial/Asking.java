@@ -31,7 +31,7 @@ final class Asking {
 
   private final Transport post;
   private final Holdings holdings;
-  private final Partials.Listener listener;
+
   private final ReplicaDrafts drafts;
   private final Recovery recovery;
   private final ReplyReader reader;
@@ -52,9 +52,9 @@ final class Asking {
     this.replica = replica;
     this.post = post;
     this.holdings = holdings;
-    this.listener = listener;
+
     drafts = new ReplicaDrafts(replica);
-    recovery = new Recovery(replica, post, lists, drafts);
+    recovery = new Recovery(replica, post, lists, drafts, listener);
     reader = new ReplyReader(replica, post, lists, holdings, drafts, recovery, listener);
     again = new AskingAgain(replica, post);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
@@ -161,7 +161,7 @@ final class Asking {
 
   void serveStale(String island, long time) {
     if (replica.format() > 2) {
-      recovery.serveStale(island, time, listener);
+      recovery.serveStale(island, time);
     }
   }
 

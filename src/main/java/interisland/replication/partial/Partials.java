@@ -15,7 +15,6 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Answer;
-import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.Lookup;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.xbill.DNS.Type;
 
 /**
  * An island's part in partial replicas, both as the one that asks and as an origin. The state loop
@@ -192,9 +190,9 @@ public final class Partials implements StateModule<PartialCommand> {
 
   private @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn, boolean newWaiter) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = anchor(zones, name, type);
-    Zone zone = source(zones, anchor);
-    String island = islandOf(zones, anchor);
+    Name anchor = Misses.anchor(zones, name, type);
+    Zone zone = Misses.source(zones, anchor, replica.format());
+    String island = Misses.islandOf(zones, anchor);
     if (island == null) {
       return null;
     }
@@ -204,7 +202,7 @@ public final class Partials implements StateModule<PartialCommand> {
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
     }
-    if (!confirm && isWithheld(zone, name)) {
+    if (!confirm && Misses.isWithheld(zone, name)) {
       return new Fetch(island);
     }
     if (zone != null && own) {
@@ -229,46 +227,14 @@ public final class Partials implements StateModule<PartialCommand> {
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
   public boolean isComing(Name name, int type) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = anchor(zones, name, type);
-    String island = islandOf(zones, anchor);
+    Name anchor = Misses.anchor(zones, name, type);
+    String island = Misses.islandOf(zones, anchor);
     Origin origin = island == null ? null : asking.find(island);
-    Zone zone = source(zones, anchor);
+    Zone zone = Misses.source(zones, anchor, replica.format());
     if (replica.island().equals(island)) {
       return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
     }
-    return isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
-  }
-
-  /** The zone that a missing name must come into. */
-  private @Nullable Zone source(Zones zones, Name anchor) {
-    Zone zone = zones.enclosing(anchor);
-    boolean shown = zone != null && !zone.info().withheld() && replica.format() > 1;
-    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
-    return resolver == null ? zone : resolver;
-  }
-
-  /** The name is here, and shows as soon as its zone has caught up. */
-  private static boolean isWithheld(@Nullable Zone zone, Name name) {
-    return zone != null && zone.info().withheld() && (zone.whole() || zone.verdict(name) != null);
-  }
-
-  /** The name whose zone is missed: for the DS set of an apex that is held, the zone above. */
-  private static Name anchor(Zones zones, Name name, int type) {
-    Zone zone = type == Type.DS ? zones.get(name) : null;
-    Zone above = zone == null ? null : zones.enclosing(name.parent());
-    return zone != null && shows(zone, name) && above != null && !shows(above, name)
-        ? name.parent()
-        : name;
-  }
-
-  private static boolean shows(Zone zone, Name name) {
-    return !zone.info().withheld() && zone.verdict(name) != null;
-  }
-
-  static @Nullable String islandOf(Zones zones, Name anchor) {
-    Zone zone = zones.enclosing(anchor);
-    Claim claim = zones.claim(anchor);
-    return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+    return Misses.isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
   }
 
   /** Keeps the held names of an answer for at least as long as an answered ticket is kept. */
@@ -318,7 +284,7 @@ public final class Partials implements StateModule<PartialCommand> {
    */
   public Expectation expectedAt(
       Zones zones, Name name, int type, LongSupplier pending, long unlogged) {
-    String island = islandOf(zones, anchor(zones, name, type));
+    String island = Misses.islandOf(zones, Misses.anchor(zones, name, type));
     if (island == null) {
       return Expectation.NO_ROUTE;
     }

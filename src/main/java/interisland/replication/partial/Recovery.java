@@ -3,16 +3,19 @@ package interisland.replication.partial;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.Floors;
 import interisland.replication.partial.AskingAgain.Scope;
 import interisland.replication.partial.Comparison.Finding;
 import interisland.replication.partial.Comparison.Result;
 import interisland.replication.partial.Repairs.Doubt;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +31,17 @@ final class Recovery {
   private final Transport post;
   private final ZoneLists lists;
   private final ReplicaDrafts drafts;
+  private final Partials.Listener listener;
   private final Repairs repairs;
   private final AskingAgain again;
 
-  Recovery(Replica replica, Transport post, ZoneLists lists, ReplicaDrafts drafts) {
+  Recovery(
+      Replica replica,
+      Transport post,
+      ZoneLists lists,
+      ReplicaDrafts drafts,
+      Partials.Listener listener) {
+    this.listener = listener;
     this.replica = replica;
     this.post = post;
     this.lists = lists;
@@ -52,7 +62,7 @@ final class Recovery {
   }
 
   /** Shows what a restore withheld, as if it had been confirmed no later than this. */
-  void serveStale(String island, long time, Partials.Listener listener) {
+  void serveStale(String island, long time) {
     for (Zone zone : zonesOf(island)) {
       ZoneInfo info = zone.info();
       // Without an SOA, it is withheld for being behind what a whole replica showed.
@@ -125,6 +135,7 @@ final class Recovery {
     Map<Name, Doubt> doubts = new LinkedHashMap<>();
     for (Zone zone : zonesOf(origin.island)) {
       stopFollowing(zone);
+      dropIfUnknown(zone);
       if (zone.size() > 0 && zone.soa() != null && comparable.test(zone)) {
         Doubt earlier = repairs.doubt(origin, zone.apex());
         doubts.put(
@@ -184,6 +195,21 @@ final class Recovery {
     }
   }
 
+  /**
+   * Drops an empty replica that the origin's list lacks, once the origin has stopped telling of it.
+   * Nothing else would remove it if its zone were gone, and the names below it would miss for ever.
+   */
+  void dropIfUnknown(Zone zone) {
+    if (replica.format() > 2 && zone.size() == 0 && !lists.isListed(zone.apex())) {
+      drop(zone);
+    }
+  }
+
+  void drop(Zone zone) {
+    new Floors(replica.store()).raise(zone);
+    replica.zones().remove(zone.apex());
+  }
+
   /** Keeps later replies from vouching for a zone, so that it ages. */
   void stopFollowing(Zone zone) {
     ZoneInfo info = zone.info();
@@ -195,8 +221,9 @@ final class Recovery {
   }
 
   private List<Zone> zonesOf(String island) {
-    return replica.zones().snapshot().all().stream()
-        .filter(zone -> !zone.whole() && zone.info().origin().equals(island))
-        .toList();
+    Stream<Zone> zones =
+        replica.zones().snapshot().all().stream()
+            .filter(zone -> !zone.whole() && zone.info().origin().equals(island));
+    return (replica.format() > 2 ? zones.sorted(Comparator.comparing(Zone::apex)) : zones).toList();
   }
 }

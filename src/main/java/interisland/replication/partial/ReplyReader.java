@@ -265,7 +265,7 @@ final class ReplyReader {
     return replica.format() > 2
         && claim != null
         && !claim.island().equals(origin.island)
-        && !origin.island.equals(Partials.islandOf(zones, name));
+        && !origin.island.equals(Misses.islandOf(zones, name));
   }
 
   private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt) {
@@ -327,6 +327,9 @@ final class ReplyReader {
     }
     if (zone.info().withheld() && !behind) {
       listener.zoneChanged(apex);
+    }
+    if (seal.last()) {
+      recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex)));
     }
   }
 
@@ -462,8 +465,7 @@ final class ReplyReader {
     if (lists.isListed(apex)) {
       replica.zones().installPartial(apex, zone.info().withConfirmedAt(0), zone.head());
     } else {
-      floors.raise(zone);
-      replica.zones().remove(apex);
+      recovery.drop(zone);
     }
     listener.zoneChanged(apex);
   }

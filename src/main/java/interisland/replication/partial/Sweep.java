@@ -16,7 +16,9 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,10 +121,40 @@ final class Sweep {
         }
       }
     }
+    if (next == null && replica.format() > 2) {
+      items.addAll(latecomers(replica, subscriptions, version, island, format));
+    }
     ByteWriter section = new ByteWriter();
     new ReplySection(apex, false, items, next == null ? seal(version, format) : null)
         .write(section);
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
+  }
+
+  /**
+   * The new names that were asked for during the sweep. They join its seal, since the next may be a
+   * whole sweep away. Their requests stay queued, and are answered as usual afterwards.
+   */
+  private List<Item> latecomers(
+      Replica replica, Subscriptions subscriptions, Zone zone, String island, int format) {
+    Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions, format);
+    Map<Name, Item> items = new LinkedHashMap<>();
+    long work = 0;
+    for (NameRequest request :
+        requireNonNull(subscriptions.find(island)).heldUp.peek(ReplyWriter.MAX_WORK)) {
+      Name name = request.name();
+      if (request.kind() == NameRequest.Kind.ASK
+          && work < ReplyWriter.MAX_WORK
+          && homes.of(name).stream().anyMatch(home -> home.apex().equals(apex))
+          && subscriptions.watches.get(new Subscription(island, apex, name)) == null) {
+        Verdict verdict = subscriptions.verdictToTell(zone, name);
+        byte[] encoded = ReplySection.encode(apex, name, verdict);
+        work += ReplyWriter.work(verdict, encoded);
+        if (verdict != null && ReplyWriter.canTell(verdict, encoded, format)) {
+          items.put(name, new Item(name, verdict, false));
+        }
+      }
+    }
+    return List.copyOf(items.values());
   }
 
   /** The version is as old as the sweep, and no heartbeat vouches for it. */
@@ -145,7 +177,11 @@ final class Sweep {
     Served served = subscriber.served(apex);
     for (Item item : section.items()) {
       Subscription subscription = new Subscription(subscriber.island, apex, item.name());
-      State state = requireNonNull(subscriptions.watches.get(subscription));
+      State state = subscriptions.watches.get(subscription);
+      if (state == null) {
+        served.names++;
+        state = new State(State.NOTHING, false, false, List.of());
+      }
       byte[] hash =
           item.verdict() == null
               ? State.NOTHING

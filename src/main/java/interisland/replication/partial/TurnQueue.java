@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Store;
 import interisland.base.store.StoredQueue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
@@ -45,6 +48,15 @@ final class TurnQueue {
 
   NameRequest take() {
     return NameRequest.read(new ByteReader(levels[nextLevel()].take()));
+  }
+
+  /** Up to so many of the next requests, which stay queued. */
+  List<NameRequest> peek(int limit) {
+    return Arrays.stream(levels)
+        .flatMap(level -> LongStream.range(0, Math.min(limit, level.size())).mapToObj(level::get))
+        .limit(limit)
+        .map(bytes -> NameRequest.read(new ByteReader(bytes)))
+        .toList();
   }
 
   long size() {

@@ -3,6 +3,7 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.ticket.Island;
 import java.io.IOException;
@@ -90,6 +91,26 @@ class BusyZoneTest {
       world.scheduler.runFor(1000);
     }
     assertCurrent("archive.earth.");
+  }
+
+  @Test
+  void aMissDuringASweepIsAnsweredByThatSweep() {
+    earth.create("cdn.earth.", wildcard("cdn.earth.", 0));
+    hold("h", 5000, "cdn.earth.");
+    world.network.bytesPerSecond = 5000;
+    String ticket = null;
+    for (int second = 0; Serials.of(mars.zone("cdn.earth.").soa()) == 1 && second < 60; second++) {
+      edit("cdn.earth.", second);
+      ticket = second == 12 ? mars.ask("new.cdn.earth") : ticket;
+      world.scheduler.runFor(1000);
+    }
+    world.scheduler.runFor(500);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+
+    world.scheduler.runFor(60_000);
+    assertCurrent("cdn.earth.");
+    assertThat(mars.partials.names()).isEqualTo(5001);
+    assertThat(mars.replica.state.alarms().active()).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,24 @@ class RecoveryTest {
     earth.edit("earth.", "+other.earth. 60 IN A 10.0.0.9");
     world.scheduler.runFor(10_000);
     assertStoppedAtFork();
+  }
+
+  @Test
+  void aReplicaThatNoListHasGoesWithItsLastName() {
+    PartialCommand.HeldName held = new PartialCommand.HeldName(APEX, Name.of("www.earth"));
+    mars.replica.await(mars.replica.state.propose(new PartialCommand.Drop(List.of(held))));
+    world.settle();
+    assertThat(mars.zone("earth.")).isNull();
+  }
+
+  @Test
+  void aReplicaThatNoListHasGoesIfItsOriginComesBackWithoutIt() {
+    earth.create("farm.earth.");
+    mars.ask("www.farm.earth");
+    world.settle();
+    rollBackTo(2, 3);
+    assertThat(mars.zone("farm.earth.")).isNull();
+    assertThat(mars.records("www.farm.earth")).hasSize(1);
   }
 
   @Test

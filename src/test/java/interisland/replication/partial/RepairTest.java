@@ -83,7 +83,7 @@ class RepairTest {
     world.link(true);
     world.scheduler.runFor(20_000);
 
-    assertThat(mars.zone("earth.").size()).isZero();
+    assertThat(mars.zone("earth.")).isNull();
     assertThat(alarms()).isEmpty();
   }
 

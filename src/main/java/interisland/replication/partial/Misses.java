@@ -1,0 +1,46 @@
+package interisland.replication.partial;
+
+import interisland.dns.Name;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** Finds the zone and the island from which a missing name must come. Any thread may call. */
+final class Misses {
+  private Misses() {}
+
+  /** The zone that a missing name must come into. */
+  static @Nullable Zone source(Zones zones, Name anchor, int format) {
+    Zone zone = zones.enclosing(anchor);
+    boolean shown = zone != null && !zone.info().withheld() && format > 1;
+    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
+    return resolver == null ? zone : resolver;
+  }
+
+  /** The name is here, and shows as soon as its zone has caught up. */
+  static boolean isWithheld(@Nullable Zone zone, Name name) {
+    return zone != null && zone.info().withheld() && (zone.whole() || zone.verdict(name) != null);
+  }
+
+  /** The name whose zone is missed: for the DS set of an apex that is held, the zone above. */
+  static Name anchor(Zones zones, Name name, int type) {
+    Zone zone = type == Type.DS ? zones.get(name) : null;
+    Zone above = zone == null ? null : zones.enclosing(name.parent());
+    return zone != null && shows(zone, name) && above != null && !shows(above, name)
+        ? name.parent()
+        : name;
+  }
+
+  private static boolean shows(Zone zone, Name name) {
+    return !zone.info().withheld() && zone.verdict(name) != null;
+  }
+
+  static @Nullable String islandOf(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    Claim claim = zones.claim(anchor);
+    return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+  }
+}
