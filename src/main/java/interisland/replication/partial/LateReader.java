@@ -8,6 +8,8 @@ import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.zone.Zone;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Brings {@link LateReply late replies} into the partial replicas. It is for the state loop. */
@@ -48,6 +50,8 @@ record LateReader(
   }
 
   private void take(Origin origin, LateReply reply) {
+    // In format 3, an apex may come with the verdicts of both its zones.
+    Map<Name, Arrival> arrivals = new LinkedHashMap<>();
     for (ReplySection section : reply.sections()) {
       Name apex = section.apex();
       Zone zone = replica.zones().snapshot().get(apex);
@@ -75,8 +79,13 @@ record LateReader(
           digest += ReplySection.digest(apex, name, item.verdict());
           holdings.put(new HeldName(apex, name), origin.island, replica.elapsed());
         }
-        origin.settle(name);
-        listener.arrived(name, right ? Arrival.REPLY : Arrival.OTHER);
+        arrivals.merge(
+            name,
+            right ? Arrival.REPLY : Arrival.OTHER,
+            (first, second) -> first == second ? first : Arrival.OTHER);
+        if (replica.format() < 3) {
+          settle(origin, arrivals);
+        }
       }
       if (shown) {
         drafts.setDigest(apex, digest);
@@ -84,7 +93,17 @@ record LateReader(
         section.items().forEach(item -> origin.forget(apex, item.name()));
       }
     }
+    settle(origin, arrivals);
     origin.applied.late = reply.number();
     origin.applied.save();
+  }
+
+  private void settle(Origin origin, Map<Name, Arrival> arrivals) {
+    arrivals.forEach(
+        (name, arrival) -> {
+          origin.settle(name);
+          listener.arrived(name, arrival);
+        });
+    arrivals.clear();
   }
 }

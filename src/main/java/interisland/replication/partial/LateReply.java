@@ -5,9 +5,9 @@ import interisland.base.codec.ByteWriter;
 import java.util.List;
 
 /**
- * First verdicts for requesters who await many, on the channel that replies overtake. Each was true
- * at its zone's last seal, and replies tell of any change since, so it is true whenever it arrives
- * unless they have spoken of its name.
+ * First verdicts that are very large, or are for requesters who await many, on the channel that
+ * replies overtake. Each was true at its zone's last seal, and replies tell of any change since, so
+ * it is true whenever it arrives unless they have spoken of its name.
  *
  * @param number counts the late replies to this island
  * @param after the number of the last reply before it

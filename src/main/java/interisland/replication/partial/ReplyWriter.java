@@ -41,6 +41,7 @@ final class ReplyWriter {
   /** A verdict past this, far more than any DNS message holds, is not served. */
   private static final int MAX_VERDICT_BYTES = 512 << 10;
 
+  private static final int BULKY_BYTES = 32 << 10;
   private static final int MAX_ALIAS_DEPTH = 16;
   private static final int WORK_A_COMPARISON = 10;
   private static final int SEAL_BYTES = 128;
@@ -216,6 +217,7 @@ final class ReplyWriter {
       return;
     }
     Zone sooner = asked ? shownSooner(homes) : null;
+    boolean late = asked && turn != null && mayBeLate(homes, name, turn);
     for (Zone zone : homes) {
       Subscription subscription = subscription(zone.apex(), name);
       State state = subscriptions.watches.get(subscription);
@@ -228,7 +230,7 @@ final class ReplyWriter {
         boolean answers =
             asked && (zone.apex().isRoot() || finder.resolving(homes.getFirst(), name) == null);
         Cause cause = zone.equals(sooner) ? Cause.COMPANION : answers ? Cause.ANSWER : Cause.CHANGE;
-        tell(subscription, zone, state, cause, turn, depth);
+        tell(subscription, zone, state, cause, late, turn, depth);
       }
     }
   }
@@ -255,9 +257,9 @@ final class ReplyWriter {
     List<Zone> homes = finder.of(subscription.name());
     for (Zone zone : homes) {
       if (zone.apex().equals(subscription.apex())) {
-        subscriber.change(zone.apex(), served -> served.marked--);
+        subscriber.change(zone.apex(), Served::looked);
         State unmarked = new State(state.sent(), state.owed(), false, state.others());
-        tell(subscription, zone, unmarked, Cause.CHANGE, null, 0);
+        tell(subscription, zone, unmarked, Cause.CHANGE, false, null, 0);
         if (homes.size() > 1) {
           // The name may just have become the apex of a new zone.
           subscribe(subscription.name(), false, null, 0);
@@ -276,6 +278,7 @@ final class ReplyWriter {
       Zone zone,
       @Nullable State before,
       Cause cause,
+      boolean mayBeLate,
       @Nullable Turn turn,
       int depth) {
     boolean asked = cause == Cause.ANSWER;
@@ -311,7 +314,7 @@ final class ReplyWriter {
     } else if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
       Name target = target(name, verdict);
       Item item = new Item(name, verdict, owed);
-      if (before == null && asked && target == null && mayBeLate(zone, name, turn)) {
+      if (before == null && target == null && mayBeLate) {
         // The seal of the version that it was read from goes first.
         items.computeIfAbsent(zone.apex(), _ -> new ArrayList<>());
         late.computeIfAbsent(zone.apex(), _ -> new ArrayList<>()).add(item);
@@ -327,16 +330,42 @@ final class ReplyWriter {
     }
   }
 
-  private boolean mayBeLate(Zone zone, Name name, @Nullable Turn turn) {
-    Served served = subscriber.served(zone.apex());
-    return format > 1
-        && turn != null
-        && turn.level() >= Turn.BULK
-        // A request of format 1 has the last turn, and no time for a late reply to echo.
-        && !turn.equals(Turn.LAST)
-        && served.checked
-        && isSettled(zone.apex())
-        && finder.of(name).size() == 1;
+  /** Whether a name's first verdicts go where other replies can overtake them. */
+  private boolean mayBeLate(List<Zone> homes, Name name, Turn turn) {
+    // A request of format 1 has the last turn, and no time for a late reply to echo.
+    if (format == 1
+        || turn.equals(Turn.LAST)
+        || !homes.stream().allMatch(this::takesLateVerdicts)) {
+      return false;
+    }
+    return (homes.size() == 1 && turn.level() >= Turn.BULK) || (format > 2 && isBulky(homes, name));
+  }
+
+  private boolean takesLateVerdicts(Zone zone) {
+    Served served = subscriber.zones().get(zone.apex());
+    return served == null
+        ? !subscriptions.hasUnmarked(zone.apex())
+        : served.checked && isSettled(zone.apex());
+  }
+
+  /** Whether its verdicts would hold up the replies behind them, and can all go in one late one. */
+  private boolean isBulky(List<Zone> homes, Name name) {
+    if (homes.stream().mapToLong(zone -> zone.entryBytes(name)).sum() < BULKY_BYTES) {
+      return false;
+    }
+    long size = bytes;
+    for (Zone zone : homes) {
+      Verdict verdict = zone.whole() ? subscriptions.verdictToTell(zone, name) : null;
+      byte[] encoded = ReplySection.encode(zone.apex(), name, verdict);
+      size += encoded.length;
+      if (verdict == null
+          || !canTell(verdict, encoded, format)
+          || target(name, verdict) != null
+          || subscriptions.watches.get(subscription(zone.apex(), name)) != null) {
+        return false;
+      }
+    }
+    return size < Transport.MAX_MESSAGE_BYTES - BULKY_BYTES;
   }
 
   private boolean isSettled(Name apex) {

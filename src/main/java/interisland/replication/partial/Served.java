@@ -31,6 +31,14 @@ final class Served {
   /** Counts seals, for the leader. It is not stored. */
   long seals;
 
+  /** How many marks were looked at since the last seal, for the leader. It is not stored. */
+  long looks;
+
+  void looked() {
+    marked--;
+    looks++;
+  }
+
   void startAfresh() {
     fresh = true;
     checked = true;
@@ -45,6 +53,7 @@ final class Served {
   /** Notes a seal, and adds the digest to it. */
   ReplySection.Seal seal(ReplySection.Seal seal) {
     seals++;
+    looks = 0;
     staleAfterMs = seal.staleAfterMs();
     confirmedAt = seal.confirmedAt();
     return checked ? seal.withDigest(digest) : seal;

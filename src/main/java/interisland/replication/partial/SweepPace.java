@@ -26,6 +26,7 @@ final class SweepPace {
   private final LinkShare share;
   private final Subscriptions subscriptions;
   private Map<Name, Trend> trends = new HashMap<>();
+  private @Nullable Name starved;
   private long lookedAt;
 
   SweepPace(Replica replica, Transport post, LinkShare share, Subscriptions subscriptions) {
@@ -47,7 +48,7 @@ final class SweepPace {
     boolean look = now - lookedAt >= LOOK_NANOS && !subscriber.due.isEmpty();
     // Requests that a sweep held up go before the next.
     boolean resend = format > 1 && !subscriber.unchecked.isEmpty() && subscriber.heldUp.isEmpty();
-    if (replica.format() == 1 || (sweep == null && !look && !resend)) {
+    if (replica.format() == 1 || (sweep == null && !look && !resend && starved == null)) {
       return null;
     }
     if (sweep != null) {
@@ -59,8 +60,11 @@ final class SweepPace {
     if (post.room(island, Transport.Channel.CONTROL) <= 0) {
       return null;
     }
-    Name apex = look ? starved(subscriber) : null;
+    starved = look ? findStarved(subscriber) : starved;
     lookedAt = look ? now : lookedAt;
+    // A version that was chosen while nothing can be sent would be old when it left.
+    Name apex = starved != null && share.room(subscriber) > 0 ? starved : null;
+    starved = apex == null ? starved : null;
     if (apex == null && resend) {
       apex = subscriber.unchecked.stream().filter(this::canSeal).findFirst().orElse(null);
     }
@@ -72,10 +76,10 @@ final class SweepPace {
   }
 
   /** The zone that has been starved for longest, if any is. */
-  private @Nullable Name starved(NameSubscriber subscriber) {
+  private @Nullable Name findStarved(NameSubscriber subscriber) {
     Map<Name, Trend> before = trends;
     trends = new HashMap<>();
-    Name starved = null;
+    Name worst = null;
     int longest = PATIENCE - 1;
     for (Name apex : subscriber.due) {
       Served served = subscriber.served(apex);
@@ -93,11 +97,14 @@ final class SweepPace {
       trends.put(apex, trend);
       // A zone that stands still will be sealed in its turn, unless others keep it from being
       // marked.
-      if (trend.looks > longest && (sequence != trend.sequence || served.marked == 0)) {
-        starved = apex;
-        longest = trend.looks;
+      boolean moves = sequence != trend.sequence || served.marked == 0;
+      // Once the looks since a seal have cost as much as a sweep, there is no need for patience.
+      int looks = served.looks > served.names ? trend.looks + PATIENCE : moves ? trend.looks : 0;
+      if (looks > longest) {
+        worst = apex;
+        longest = looks;
       }
     }
-    return starved;
+    return worst;
   }
 }

@@ -3,12 +3,14 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.ticket.Island;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +113,31 @@ class BusyZoneTest {
     assertCurrent("cdn.earth.");
     assertThat(mars.partials.names()).isEqualTo(5001);
     assertThat(mars.replica.state.alarms().active()).isEmpty();
+  }
+
+  @Test
+  void hugeVerdictsHoldUpNoOtherReply() {
+    earth.create("earth.", "big.earth. 60 IN NS ns.test.");
+    earth.create("big.earth.");
+    Name apex = Name.of("big.earth");
+    earth.edit("earth.", List.of(), List.of(new Rr(apex, Type.DS, 60, new byte[60_000])));
+    earth.edit("big.earth.", List.of(), List.of(new Rr(apex, 731, 60, new byte[60_000])));
+    world.network.bulkDelayMs = 10_000;
+    String huge = mars.ask("big.earth");
+    String small = mars.ask(Island.host(2), "www.earth", false);
+    world.settle();
+    assertThat(mars.isAnswered(small)).isTrue();
+    assertThat(mars.isAnswered(huge)).isFalse();
+
+    world.scheduler.runFor(10_000);
+    assertThat(mars.isAnswered(huge)).isTrue();
+    earth.edit("earth.", "+www.earth. 60 IN A 10.0.0.1");
+    earth.edit("big.earth.", "+www.big.earth. 60 IN A 10.0.0.1");
+    world.settle();
+    assertCurrent("earth.");
+    assertCurrent("big.earth.");
+    assertThat(mars.zone("earth.").verdict(apex)).isNotNull();
+    assertThat(mars.partials.requestsSent()).isEqualTo(2);
   }
 
   @Test
