@@ -32,6 +32,8 @@ involved, one name is marked; otherwise one subtree, or the parent's for a wildc
 the servers' names. Rows are keyed by name before island, so an edit costs one seek however many islands subscribe, and
 nothing in a zone without subscribers.
 
+A wildcard's parent later proved too wide a range; see [busy-zones](busy-zones.md).
+
 ## How it was checked
 
 `RandomEditsTest` edits a zone of four labels (`a`, `b`, `c`, `*`) while two islands ask, links close and nodes restart,
