@@ -30,7 +30,9 @@ final class Agreement {
           "old-epoch",
           "rolled-back",
           "entry-failed",
-          "entry-skipped");
+          "entry-skipped",
+          "astray",
+          "members-differ");
 
   private final Site site;
   private final Referee referee;

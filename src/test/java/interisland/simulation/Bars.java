@@ -108,8 +108,8 @@ final class Bars {
     judged = now;
     boolean rewound = false;
     for (Zone zone : state.zones().snapshot().all()) {
-      ZoneModel modelled = model.zone(zone.apex());
-      if (zone.soa() != null && !modelled.origin.equals(site.name())) {
+      ZoneModel modelled = model.has(zone.apex()) ? model.zone(zone.apex()) : null;
+      if (modelled != null && zone.soa() != null && !modelled.origin.equals(site.name())) {
         rewound |= judge(zone, requireNonNull(modelled.withSerial(Serials.of(zone.soa()))));
       }
     }

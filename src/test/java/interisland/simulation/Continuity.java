@@ -38,13 +38,15 @@ final class Continuity implements Ledger.Listener {
   private record Step(long position, Life life) {}
 
   private final Notes notes;
+  private final Model model;
   private final Machine machine;
   private final Life life;
   private final Island island;
   private final Referee referee;
 
   /** Watches the process that is running on a machine. */
-  Continuity(Notes notes, Machine machine, Referee referee) {
+  Continuity(Notes notes, Model model, Machine machine, Referee referee) {
+    this.model = model;
     this.notes = notes;
     this.machine = machine;
     this.referee = referee;
@@ -54,7 +56,7 @@ final class Continuity implements Ledger.Listener {
 
   @Override
   public void committed(Name apex, Head before, Ledger.Owners owners) {
-    if (isFirstToApply()) {
+    if (model.has(apex) && isFirstToApply()) {
       Zone zone = requireNonNull(island.state().zones().snapshot().get(apex));
       notes.reached.put(new Replica(log(), apex), zone.head().sequence());
     }
@@ -62,7 +64,7 @@ final class Continuity implements Ledger.Listener {
 
   @Override
   public void replaced(Name apex) {
-    if (isFirstToApply()) {
+    if (model.has(apex) && isFirstToApply()) {
       referee.guard(() -> judge(apex, island.state().zones().snapshot().get(apex)));
     }
   }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -40,9 +41,10 @@ final class Convergence {
   /** Allows a quarter of an hour of mission time, and in a fast world many contacts. */
   void await(Runnable eachPoll) {
     long end = world.millis() + Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
+    Supplier<String> busiest = world.space.meter();
     for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {
-        throw owed;
+        throw new Violation(owed, busiest.get());
       }
       eachPoll.run();
     }
@@ -60,6 +62,7 @@ final class Convergence {
       }
       trial.hosts(site).holders.collect(trial.layout.workload.pick(site.voters()));
     }
+    List<String> untold = trial.stories.stream().flatMap(story -> story.owed().stream()).toList();
     for (ZoneModel zone : List.copyOf(unwritten)) {
       trial.histories.write(
           trial.layout.workload.pick(world.site(zone.origin).voters()),
@@ -70,6 +73,9 @@ final class Convergence {
     if (!unwritten.isEmpty()) {
       return new Violation(
           Invariant.PROGRESS, unwritten.iterator().next().apex + " takes no update");
+    }
+    if (!untold.isEmpty()) {
+      return new Violation(Invariant.PROGRESS, untold.getFirst());
     }
     return world.sites().stream()
         .flatMap(site -> site.voters().stream())
@@ -131,6 +137,13 @@ final class Convergence {
               Invariant.P6_TICKET_ANSWERED_ONCE,
               machine + " never answers " + waiting.orElse("a ticket that nobody holds")));
     }
+    Optional<String> reopened = trial.hosts(machine.site).holders.anyReopened(machine);
+    if (reopened.isPresent()) {
+      return Optional.of(
+          new Violation(
+              Invariant.P6_TICKET_ANSWERED_ONCE,
+              machine + " has no answer left to " + reopened.get()));
+    }
     return machine.alarms().active().stream()
         .filter(alarm -> !LINGERING.contains(alarm.kind()))
         .findFirst()
@@ -148,7 +161,7 @@ final class Convergence {
     // The last change may have been applied this instant, before the peers have said so too.
     long applied = machine.gateway().island().state().view().position();
     Zones zones = world.await(machine.gateway().fence().readAtLeast(applied)).zones();
-    for (Zone zone : zones.all()) {
+    for (Zone zone : zones.all().stream().filter(each -> model.has(each.apex())).toList()) {
       Set<Rr> records = new HashSet<>();
       for (Name name : zone.names()) {
         if (zone.whole()) {

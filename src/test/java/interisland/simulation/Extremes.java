@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.xbill.DNS.Type;
@@ -90,6 +91,7 @@ final class Extremes {
     }
     askEverywhere(name("bystander"));
     long end = world.millis() + PATIENCE_MS;
+    Supplier<String> busiest = world.space.meter();
     Optional<String> waiting;
     do {
       churn();
@@ -101,7 +103,8 @@ final class Extremes {
     } while (waiting.isPresent() && world.millis() < end);
     if (waiting.isPresent()) {
       throw new Violation(
-          Invariant.P6_TICKET_ANSWERED_ONCE, "a hot wildcard starves " + waiting.get());
+          Invariant.P6_TICKET_ANSWERED_ONCE,
+          "a hot wildcard starves " + waiting.get() + busiest.get());
     }
   }
 

@@ -108,13 +108,16 @@ final class Histories {
 
   void watch(Machine machine) {
     var island = machine.gateway().island();
-    island.ledger().listen(new Continuity(continuity, machine, referee));
+    island.ledger().listen(new Continuity(continuity, model, machine, referee));
     island
         .ledger()
         .listen(
             new Ledger.Listener() {
               @Override
               public void committed(Name apex, Head before, Ledger.Owners owners) {
+                if (!model.has(apex)) {
+                  return;
+                }
                 referee.guard(
                     () -> {
                       long sequence = before.sequence();

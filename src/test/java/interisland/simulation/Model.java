@@ -28,6 +28,11 @@ final class Model {
     return zones.stream().filter(zone -> zone.apex.equals(apex)).findFirst().orElseThrow();
   }
 
+  /** False for {@link SideZones}. */
+  boolean has(Name apex) {
+    return zones.stream().anyMatch(zone -> zone.apex.equals(apex));
+  }
+
   Optional<ZoneModel> enclosing(Name name) {
     return zones.stream()
         .filter(zone -> name.isWithin(zone.apex))

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class Operator {
   private static final int MAX_RESTORES = 3;
 
-  private record Backup(Path checkpoint, Bars.Place taken) {}
+  /** It holds at least these tickets. */
+  private record Backup(Path checkpoint, Bars.Place taken, Set<String> tickets) {}
 
   private final Trial trial;
   private final World world;
@@ -132,31 +134,45 @@ final class Operator {
       return false;
     }
     if (backups.containsKey(site)) {
-      restore(site, requireNonNull(backups.get(site)), site.voters());
+      restore(site);
       return true;
     }
     if (machine.serves() && machine.disk.freeBytes() > 0 && world.random.nextInt(4) == 0) {
       return salvage(machine);
     }
     if (machine.serves()) {
-      trial.referee.expect(
-          machine,
-          machine.gateway().cluster().pinCheckpoint(),
-          pinned -> {
-            try (pinned) {
-              long epoch = machine.gateway().island().state().epoch();
-              backups.put(
-                  site,
-                  new Backup(copy(pinned.folder()), new Bars.Place(epoch, pinned.position())));
-              trial.referee.note(machine + " is backed up");
-            }
-          });
+      backUp(machine, () -> {});
     }
     return false;
   }
 
+  void backUp(Machine machine, Runnable done) {
+    Set<String> tickets = trial.hosts(machine.site).holders.kept();
+    trial.referee.expect(
+        machine,
+        machine.gateway().cluster().pinCheckpoint(),
+        pinned -> {
+          try (pinned) {
+            var taken =
+                new Bars.Place(machine.gateway().island().state().epoch(), pinned.position());
+            backups.put(machine.site, new Backup(copy(pinned.folder()), taken, tickets));
+            trial.referee.note(machine + " is backed up");
+            done.run();
+          }
+        });
+  }
+
+  /** From its last backup. */
+  void restore(Site site) {
+    restore(site, requireNonNull(backups.get(site)), site.voters());
+  }
+
+  boolean hasRestored() {
+    return restores > 0;
+  }
+
   /** Gives up if the survivor's log may end in transactions that the model never saw applied. */
-  private boolean salvage(Machine survivor) {
+  boolean salvage(Machine survivor) {
     Site site = survivor.site;
     long position = survivor.gateway().island().state().position();
     survivor.kill();
@@ -167,7 +183,7 @@ final class Operator {
       return false;
     }
     var taken = new Bars.Place(salvaged.epoch(), salvaged.position());
-    restore(site, new Backup(copy(salvaged.checkpoint()), taken), List.of(survivor));
+    restore(site, new Backup(copy(salvaged.checkpoint()), taken, Set.of()), List.of(survivor));
     return true;
   }
 
@@ -183,11 +199,14 @@ final class Operator {
     for (Restoration.Renewed renewed :
         site.restore(backup.checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR))
             .zones()) {
-      ZoneModel zone = trial.layout.model.zone(renewed.apex());
-      zone.restore(world.now(), requireNonNull(zone.withSerial(renewed.before())), renewed.after());
+      if (trial.layout.model.has(renewed.apex())) {
+        ZoneModel zone = trial.layout.model.zone(renewed.apex());
+        zone.restore(
+            world.now(), requireNonNull(zone.withSerial(renewed.before())), renewed.after());
+      }
     }
 
-    trial.hosts(site).holders.restored();
+    trial.hosts(site).holders.restored(backup.tickets);
     trial.histories.continuity.anyMaySkip = true;
     trial.requests.namesMayGo = true;
   }

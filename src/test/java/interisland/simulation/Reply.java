@@ -93,7 +93,7 @@ record Reply(
             ticket));
   }
 
-  private static Message parse(byte[] wire) {
+  static Message parse(byte[] wire) {
     try {
       return new Message(wire);
     } catch (IOException e) {

@@ -3,15 +3,20 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dtn.link.ConvergenceLayer;
+import interisland.federation.plan.Plan;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.tools.emulator.LinkModel;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** The links between parties, each direction under the emulator's model. */
@@ -89,6 +94,27 @@ public final class Space {
     directions.values().stream()
         .filter(each -> each.from.equals(party) || each.to.equals(party))
         .forEach(each -> each.down = down);
+  }
+
+  /**
+   * Notes what each direction has sent. The supplier names the one that has been busiest since,
+   * which tells a thin link from a stall.
+   */
+  Supplier<String> meter() {
+    long start = world.now();
+    Map<Direction, Long> before = new HashMap<>();
+    directions.values().forEach(each -> before.put(each, each.bytes));
+    ToLongFunction<Direction> percent =
+        each ->
+            new Plan(each.contacts.stream().map(NoisyContact::contact).toList())
+                .carry(each.from, each.to, start, each.bytes - before.getOrDefault(each, 0L))
+                .map(hop -> 100 * (hop.arrivalMs() - start) / (world.now() - start))
+                .orElse(0L);
+    return () -> {
+      Direction most = Collections.max(directions.values(), Comparator.comparingLong(percent));
+      return "; the busiest link, from %s to %s, was %d%% full"
+          .formatted(most.from, most.to, percent.applyAsLong(most));
+    };
   }
 
   /** The mission time at which a datagram last reached a party. */

@@ -11,8 +11,8 @@ import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import java.net.InetAddress;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +51,17 @@ final class TicketHolders {
   /** Tickets whose holder has not yet had both the inbox entry and the records. */
   private final Set<String> waiting = new LinkedHashSet<>();
 
+  /** Tickets whose holder has had the records. */
+  private final Set<String> fulfilled = new LinkedHashSet<>();
+
+  /** Tickets that their holder has found in its inbox. */
+  private final Set<String> delivered = new HashSet<>();
+
+  /** The numbers to which an inbox has skipped. It may do so once for each restore. */
+  private final Map<Requester, Set<Long>> skips = new HashMap<>();
+
+  private int restores;
+
   TicketHolders(Site site, Answers answers, Referee referee) {
     this.site = site;
     this.answers = answers;
@@ -61,10 +72,34 @@ final class TicketHolders {
     return issued.size();
   }
 
-  /** A restore loses tickets and renumbers inboxes, but must give no ID to another question. */
-  void restored() {
-    Stream.of(ids, waiting).forEach(Collection::clear);
-    Stream.of(latest, inboxes, places, readTo).forEach(Map::clear);
+  /** The tickets that the island must know. */
+  Set<String> kept() {
+    return Set.copyOf(ids);
+  }
+
+  /**
+   * A restore loses the tickets that its backup lacks, but must give no ID to another question.
+   * Readers know nothing of it, and go on from their last number.
+   */
+  void restored(Set<String> inBackup) {
+    ids.retainAll(inBackup);
+    waiting.retainAll(inBackup);
+    fulfilled.clear();
+    Stream.of(latest, inboxes, places).forEach(Map::clear);
+    restores++;
+  }
+
+  /** A ticket that has been shown with its answer, and that the island could not show now. */
+  Optional<String> anyReopened(Machine machine) {
+    Zones zones = machine.gateway().island().state().view().zones();
+    return fulfilled.stream()
+        .filter(id -> site.world.now() - requireNonNull(issued.get(id)).since < World.DAY * 20)
+        .filter(
+            id ->
+                Hosts.lookUp(machine, zones, requireNonNull(issued.get(id)).asked.question).status()
+                    == Answer.Status.MISS)
+        .findFirst()
+        .map(id -> id + " for " + issued.get(id));
   }
 
   Optional<String> anyWaiting() {
@@ -128,7 +163,7 @@ final class TicketHolders {
         collected -> {
           TicketReader.Slip slip = collected.slips().getFirst();
           require(slip.seq() > 0 || !wasAnswered, () -> id + " is pending again on " + machine);
-          take(machine, before, held.asked.requester, slip, collected.zones(), false);
+          take(machine, before, held.asked.requester, slip, collected.zones());
         },
         refusal -> {
           if (refusal.reason() == Refusal.Reason.NOT_FOUND) {
@@ -144,7 +179,7 @@ final class TicketHolders {
     Answers.Before before = answers.begin();
     long known = readTo.getOrDefault(requester, 0L);
     long after =
-        site.world.now() - World.START < Tickets.KEEP_ANSWERED_MS / 2
+        restores == 0 && site.world.now() - World.START < Tickets.KEEP_ANSWERED_MS / 2
             ? Math.max(0, known - site.world.random.nextInt(3))
             : known;
     long waitMs = site.world.random.nextInt(4) == 0 ? 300 : 0;
@@ -154,9 +189,16 @@ final class TicketHolders {
         collected -> {
           long seq = after;
           for (TicketReader.Slip slip : collected.slips()) {
+            Set<Long> skipped = skips.computeIfAbsent(requester, _ -> new HashSet<>());
+            if (slip.seq() != seq + 1) {
+              skipped.add(slip.seq());
+            }
             require(
-                slip.seq() == ++seq, () -> "the inbox on " + machine + " has a gap before " + slip);
-            take(machine, before, requester, slip, collected.zones(), true);
+                slip.seq() > seq && skipped.size() <= restores,
+                () -> "the inbox on " + machine + " has a gap before " + slip);
+            seq = slip.seq();
+            delivered.add(slip.id());
+            take(machine, before, requester, slip, collected.zones());
           }
           require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
           readTo.merge(requester, seq, Math::max);
@@ -168,8 +210,7 @@ final class TicketHolders {
       Answers.Before before,
       Requester requester,
       TicketReader.Slip slip,
-      Zones zones,
-      boolean fromInbox) {
+      Zones zones) {
     Held held = issued.get(slip.id());
     require(
         held == null || held.asked.equals(new Asked(requester, slip.question())),
@@ -190,8 +231,11 @@ final class TicketHolders {
     boolean missing = answer.status() == Answer.Status.MISS;
     if (missing && !slip.homeless()) {
       referee.expect(machine, machine.gateway().counter().expectedAt(slip), _ -> {});
-    } else if (fromInbox || slip.seq() <= readTo.getOrDefault(requester, 0L)) {
+    } else if (delivered.contains(slip.id())) {
       waiting.remove(slip.id());
+    }
+    if (!missing && held != null) {
+      fulfilled.add(slip.id());
     }
   }
 

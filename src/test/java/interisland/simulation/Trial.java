@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
@@ -29,7 +30,10 @@ final class Trial {
   /** Multiples of this go on to a year's {@link Exile}. */
   static final int EXILE_EVERY = 50;
 
-  /** Five seeds in so many go on to {@link Extremes}. */
+  /** One seed in so many draws each {@link Story}. */
+  private static final int STORY_ODDS = 4;
+
+  /** Five seeds in so many go on to {@link Extremes}, and two to a {@link Blackout}. */
   private static final int EXTREMES_EVERY = 25;
 
   final Layout layout;
@@ -39,6 +43,8 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
+  final List<Story> stories = new ArrayList<>();
+  private final SideZones sideZones;
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
   private final List<Agreement> agreements = new ArrayList<>();
   private final RandomGenerator random;
@@ -63,8 +69,23 @@ final class Trial {
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
     }
+    // The stories have a generator of their own, so a seed that draws none is not changed by them.
+    sideZones = new SideZones(this, new SplittableRandom(seed).split());
+    Servers servers = new Servers(sideZones);
+    for (Supplier<Story> story :
+        List.<Supplier<Story>>of(
+            () -> new Move(sideZones),
+            () -> new Hiding(sideZones),
+            () -> new Catalog(sideZones, servers))) {
+      if (sideZones.random.nextInt(STORY_ODDS) == 0) {
+        stories.add(story.get());
+      }
+    }
     world.starting =
         machine -> {
+          if (!stories.isEmpty()) {
+            machine.gateway().callOut(servers.dialer(machine.site));
+          }
           histories.watch(machine);
           hosts(machine.site).bars.watch(machine);
         };
@@ -79,7 +100,12 @@ final class Trial {
             hosts(site).race(zone);
           }
         };
-    log.accept(layout + "\n  faults " + faults.kinds);
+    log.accept(
+        layout
+            + "\n  faults "
+            + faults.kinds
+            + "\n  stories "
+            + stories.stream().map(story -> story.getClass().getSimpleName()).toList());
   }
 
   Hosts hosts(Site site) {
@@ -100,6 +126,7 @@ final class Trial {
         case 1, 2, 3 -> new Extremes(this).oddRecords();
         case 4 -> new Extremes(this).largeNames();
         case 5 -> new Extremes(this).hotWildcard();
+        case 6, 7 -> new Blackout(this).play();
         default -> {}
       }
       new Convergence(this).await(() -> {});
@@ -137,6 +164,14 @@ final class Trial {
       }
       if (withFaults && random.nextInt(faultOdds) == 0) {
         faults.strike();
+      }
+      for (Story story : stories) {
+        int draw = sideZones.random.nextInt(16);
+        if (draw == 0 && withFaults) {
+          story.order();
+        } else if (draw < 3) {
+          story.use();
+        }
       }
     }
     loaded = false;

@@ -9,6 +9,11 @@ final class Violation extends AssertionError {
     this.invariant = invariant;
   }
 
+  Violation(Violation cause, String remark) {
+    super(cause.getMessage() + remark);
+    invariant = cause.invariant;
+  }
+
   Violation(Throwable crash) {
     super(Invariant.NO_CRASH + ": " + crash, crash);
     invariant = Invariant.NO_CRASH;

@@ -1,0 +1,84 @@
+package interisland.simulation;
+
+import interisland.dns.Name;
+import interisland.replication.feed.FeedCommand;
+import interisland.ticket.Question;
+import interisland.zone.Zone;
+import interisland.zone.lookup.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import org.xbill.DNS.Type;
+
+/**
+ * An island is salvaged or restored while it is cut off, and told to serve what it holds. Every
+ * name that it had fetched must still be answered.
+ */
+final class Blackout {
+  /** Longer than any datagram is on its way. */
+  private static final long QUIET_MS = 2000;
+
+  private final Trial trial;
+  private final World world;
+  private final Site site;
+
+  Blackout(Trial trial) {
+    this.trial = trial;
+    world = trial.world;
+    site = trial.layout.workload.pick(world.sites());
+  }
+
+  void play() {
+    new Convergence(trial).await(() -> {});
+    trial.referee.note(site.name() + " is cut off");
+    world.space.cutOff(site.name(), true);
+    world.run(QUIET_MS);
+    Machine survivor = trial.layout.workload.pick(site.voters());
+    List<Question> fetched = fetched(survivor);
+    if (!(world.random.nextBoolean() && trial.operator.salvage(survivor))) {
+      List<Boolean> done = new ArrayList<>();
+      require(world.runUntil(survivor::serves, 30_000), survivor + " does not serve");
+      trial.operator.backUp(survivor, () -> done.add(true));
+      require(world.runUntil(() -> !done.isEmpty(), 30_000), survivor + " makes no backup");
+      trial.operator.restore(site);
+    }
+    require(world.runUntil(survivor::serves, 30_000), survivor + " does not serve again");
+    for (Site origin : world.sites()) {
+      var order = new FeedCommand.ServeStale(origin.name());
+      trial.referee.expect(survivor, survivor.gateway().island().state().propose(order), _ -> {});
+    }
+    world.run(QUIET_MS);
+
+    Answers answers = trial.hosts(site).answers;
+    Answers.Before before = answers.begin();
+    for (Question question : fetched) {
+      Answer answer = SideZones.lookUp(survivor, question.name());
+      if (answer.status() == Answer.Status.MISS) {
+        throw new Violation(
+            Invariant.NOTHING_IS_THROWN_AWAY, survivor + " no longer has " + question.name());
+      }
+      answers.judge(survivor, before, question, Reply.of(answer));
+    }
+    trial.load(1000, false);
+    world.space.cutOff(site.name(), false);
+  }
+
+  private List<Question> fetched(Machine machine) {
+    List<Question> fetched = new ArrayList<>();
+    for (Zone zone : machine.gateway().island().state().view().zones().all()) {
+      if (!zone.whole() && trial.layout.model.has(zone.apex())) {
+        for (Name name : zone.names()) {
+          if (SideZones.lookUp(machine, name).status() != Answer.Status.MISS) {
+            fetched.add(new Question(name, Type.A, false));
+          }
+        }
+      }
+    }
+    return fetched;
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new Violation(Invariant.PROGRESS, otherwise);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
+import interisland.zone.file.RecordText;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * An island follows a primary's catalog. Two members come and go. The others leave only when the
+ * catalog is emptied, and the island must keep them until that is confirmed.
+ */
+final class Catalog implements Story {
+  private static final int LASTING = 5;
+
+  /** Polls that a mended catalog is given. What is held after that is the sum of small removals. */
+  private static final int PATIENCE = 20;
+
+  private final SideZones zones;
+  private final Servers servers;
+  private final Site home;
+  private final Name apex;
+  private final List<Name> members;
+  private final Set<Name> listed = new HashSet<>();
+  private final Set<List<Object>> seen = new HashSet<>();
+
+  /** Whether the operator confirms a catalog that is empty in the end, or has it filled again. */
+  private final boolean meant;
+
+  private boolean emptied;
+  private boolean confirmed;
+  private int waited;
+  private int serial;
+
+  Catalog(SideZones zones, Servers servers) {
+    this.zones = zones;
+    this.servers = servers;
+    meant = zones.random.nextBoolean();
+    home = zones.pick(zones.world.sites());
+    apex = SideZones.name("catalog", home);
+    members = IntStream.range(0, LASTING + 2).mapToObj(i -> SideZones.name("m" + i, home)).toList();
+    members.forEach(this::edit);
+    listed.addAll(members);
+    publish();
+    zones.world.outside.repeat(50, this::watch);
+  }
+
+  @Override
+  public void order() {
+    if (!isFollowed()) {
+      return;
+    }
+    switch (zones.random.nextInt(4)) {
+      case 0 -> zones.changeSubscription(zones.pick(members));
+      case 1 -> emptied = !emptied;
+      default -> {
+        Name member = zones.pick(members.subList(LASTING, members.size()));
+        var _ = listed.add(member) || listed.remove(member);
+      }
+    }
+    publish();
+  }
+
+  @Override
+  public void use() {
+    if (zones.random.nextBoolean()) {
+      zones.askAnywhere(www(zones.pick(members)));
+    } else {
+      edit(zones.pick(members));
+    }
+  }
+
+  @Override
+  public Optional<String> owed() {
+    if (emptied && !meant) {
+      emptied = false;
+      publish();
+    }
+    if (home.leader().filter(Catalog::holdsRemoval).isPresent() && (meant || ++waited > PATIENCE)) {
+      confirmed = true;
+      zones.order(home, new UpstreamCommand.Rewind(List.of(new ZonePattern(apex))));
+    }
+    if (!isFollowed()) {
+      return Optional.of(home.name() + " never follows " + apex);
+    }
+    return members.stream().map(this::owed).toList().stream().flatMap(Optional::stream).findFirst();
+  }
+
+  private static boolean holdsRemoval(Machine machine) {
+    return machine.alarms().active().stream()
+        .anyMatch(alarm -> alarm.kind().equals("catalog-removal-held"));
+  }
+
+  private Optional<String> owed(Name member) {
+    if (emptied || !listed.contains(member)) {
+      return zones.world.sites().stream()
+          .flatMap(site -> site.voters().stream())
+          .filter(machine -> machine.gateway().island().state().view().zones().get(member) != null)
+          .findFirst()
+          .map(machine -> machine + " never forgets " + member);
+    }
+    Rr soa = requireNonNull(servers.primary.get(member)).getFirst();
+    if (zones.own(home, member).filter(zone -> soa.equals(zone.soa())).isEmpty()) {
+      return Optional.of(home.name() + " never has " + member + " at " + Serials.of(soa));
+    }
+    return zones.owedEverywhere(home, member, www(member));
+  }
+
+  /** Gives the order if it is missing. */
+  private boolean isFollowed() {
+    boolean followed =
+        zones.island(home).filter(island -> !island.upstream().sources().isEmpty()).isPresent();
+    if (!followed) {
+      zones.order(
+          home,
+          new UpstreamCommand.Follow(new Source(apex, Servers.PRIMARY, World.DAY, true, null)));
+    }
+    return followed;
+  }
+
+  /** A process never goes back in its log, so it must keep each lasting member that it has had. */
+  private void watch() {
+    for (Machine machine : home.machines().stream().filter(Machine::serves).toList()) {
+      for (Name member : members.subList(0, LASTING)) {
+        List<Object> sighting = List.of(machine.life(), member);
+        if (machine.gateway().island().state().view().zones().get(member) != null) {
+          seen.add(sighting);
+        } else {
+          zones.referee.require(
+              confirmed || !seen.contains(sighting),
+              Invariant.NOTHING_IS_THROWN_AWAY,
+              () -> machine + " has removed " + member + " with most of its catalog");
+        }
+      }
+    }
+  }
+
+  private void publish() {
+    List<Rr> records = new ArrayList<>();
+    records.add(RecordText.parse("version." + apex + " 300 IN TXT \"2\""));
+    for (Name member : emptied ? List.<Name>of() : members) {
+      if (listed.contains(member)) {
+        String entry = "e" + members.indexOf(member) + ".zones." + apex;
+        records.add(RecordText.parse(entry + " 300 IN PTR " + member));
+      }
+    }
+    serve(apex, records);
+  }
+
+  private void edit(Name member) {
+    serve(member, List.of(zones.newAddress(www(member))));
+  }
+
+  private void serve(Name zone, List<Rr> records) {
+    List<Rr> all = new ArrayList<>();
+    all.add(RecordText.parse(SideZones.soa(zone, ++serial)));
+    all.add(RecordText.parse(zone + " 300 IN NS ns.nowhere."));
+    all.addAll(records);
+    servers.primary.put(zone, all);
+  }
+
+  private static Name www(Name member) {
+    return Workload.below("www", member);
+  }
+}

@@ -1,0 +1,108 @@
+package interisland.simulation;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.external.xfr.Dialer;
+import interisland.external.xfr.ScriptedDialer;
+import interisland.external.xfr.Server;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
+/**
+ * The ordinary DNS servers beside each island: a primary, and a resolver that passes every query to
+ * the island's own gateways. Their addresses only tell them apart, and no socket is opened.
+ */
+final class Servers {
+  static final Server PRIMARY = new Server("10.0.0.53", 53, null);
+  static final Server RESOLVER = new Server("10.0.0.54", 53, null);
+
+  private static final long TIMEOUT_MS = 500;
+
+  /** The primary's zones, each with its SOA first. */
+  final Map<Name, List<Rr>> primary = new HashMap<>();
+
+  private final SideZones zones;
+
+  Servers(SideZones zones) {
+    this.zones = zones;
+  }
+
+  Dialer dialer(Site site) {
+    return new Dialer() {
+      @Override
+      public int newId() {
+        return zones.random.nextInt(1 << 16);
+      }
+
+      @Override
+      public CompletableFuture<byte[]> overUdp(
+          InetSocketAddress server, byte[] request, boolean asServer) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        zones.world.outside.schedule(
+            TIMEOUT_MS, () -> reply.completeExceptionally(new SocketTimeoutException("no reply")));
+        zones.world.outside.schedule(
+            zones.random.nextInt(20),
+            () -> {
+              if (server.equals(PRIMARY.socket())) {
+                reply.complete(transfer(Reply.parse(request)).toWire());
+              } else {
+                resolve(site, request, reply);
+              }
+            });
+        return reply;
+      }
+
+      @Override
+      public CompletableFuture<?> overTcp(
+          InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+        return overUdp(server, request, false).thenApply(reader::test);
+      }
+    };
+  }
+
+  /** An IXFR is answered with the whole zone. */
+  private Message transfer(Message request) {
+    List<Rr> zone = primary.get(Name.of(request.getQuestion().getName()));
+    if (zone == null) {
+      return ScriptedDialer.reply(request, Rcode.REFUSED, List.of());
+    }
+    List<Rr> answer =
+        new ArrayList<>(request.getQuestion().getType() == Type.SOA ? List.of() : zone);
+    answer.add(zone.getFirst());
+    return ScriptedDialer.reply(request, Rcode.NOERROR, answer);
+  }
+
+  private void resolve(Site site, byte[] request, CompletableFuture<byte[]> reply) {
+    zones
+        .desk(site)
+        .ifPresent(
+            machine ->
+                zones.referee.expect(
+                    machine,
+                    machine
+                        .gateway()
+                        .answerer()
+                        .answer(request, RESOLVER.socket().getAddress(), true),
+                    wire -> reply.complete(recursed(Reply.parse(wire)).toWire())));
+  }
+
+  /** What the island does not have itself is nowhere. */
+  private static Message recursed(Message local) {
+    Message reply =
+        local.getRcode() == Rcode.NOERROR
+            ? local
+            : ScriptedDialer.reply(local, Rcode.NXDOMAIN, List.of());
+    reply.getHeader().setFlag(Flags.RA);
+    return reply;
+  }
+}
