@@ -54,7 +54,7 @@ final class Blackout {
       Answer answer = SideZones.lookUp(survivor, question.name());
       if (answer.status() == Answer.Status.MISS) {
         throw new Violation(
-            Invariant.NOTHING_IS_THROWN_AWAY, survivor + " no longer has " + question.name());
+            Invariant.NOTHING_IS_THROWN_AWAY, survivor + " no longer has " + answer.chain());
       }
       answers.judge(survivor, before, question, Reply.of(answer));
     }

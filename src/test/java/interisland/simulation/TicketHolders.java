@@ -7,6 +7,7 @@ import interisland.ticket.Question;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketReader;
 import interisland.ticket.Tickets;
+import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -37,6 +39,9 @@ final class TicketHolders {
 
   /** Runs as soon as a ticket has been shown. */
   Runnable shown = () -> {};
+
+  /** Whether a name that was held may have gone, which leaves its tickets nothing to show. */
+  BooleanSupplier namesMayGo = () -> false;
 
   private final Site site;
   private final Answers answers;
@@ -150,7 +155,11 @@ final class TicketHolders {
   /** Reads every inbox, and fetches what was answered but could not yet be shown. */
   void collect(Machine machine) {
     REQUESTERS.forEach(requester -> readInbox(machine, requester));
-    waiting.stream().filter(places::containsKey).toList().forEach(id -> fetch(machine, id));
+    waiting.stream().filter(this::isAnswered).toList().forEach(id -> fetch(machine, id));
+  }
+
+  private boolean isAnswered(String id) {
+    return places.containsKey(id) || delivered.contains(id);
   }
 
   private void fetch(Machine machine, String id) {
@@ -168,7 +177,8 @@ final class TicketHolders {
         refusal -> {
           if (refusal.reason() == Refusal.Reason.NOT_FOUND) {
             require(
-                wasAnswered && site.world.now() - held.since > Tickets.KEEP_ANSWERED_MS - World.DAY,
+                isAnswered(id)
+                    && site.world.now() - held.since > Tickets.KEEP_ANSWERED_MS - World.DAY,
                 () -> machine + " has lost " + id + " for " + held);
             waiting.remove(id);
           }
@@ -234,6 +244,14 @@ final class TicketHolders {
     } else if (delivered.contains(slip.id())) {
       waiting.remove(slip.id());
     }
+    // A full copy that is older than the replies before it is withheld, to keep P2.
+    Zone home = zones.enclosing(slip.question().name());
+    require(
+        slip.isAnsweredBy(answer)
+            || (home != null && home.info().withheld())
+            || !fulfilled.contains(slip.id())
+            || namesMayGo.getAsBoolean(),
+        () -> slip + " was answered, and is pending again on " + machine);
     if (!missing && held != null) {
       fulfilled.add(slip.id());
     }

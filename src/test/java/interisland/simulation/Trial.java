@@ -66,6 +66,7 @@ final class Trial {
     for (Site site : world.sites()) {
       Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
       its.holders.shown = () -> faults.promised(site);
+      its.holders.namesMayGo = () -> requests.namesMayGo;
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
     }
