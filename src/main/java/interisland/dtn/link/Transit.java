@@ -18,11 +18,15 @@ public final class Transit {
   /** Several times the longest pause of a source that keeps sending a packet again. */
   public static final long QUIET_MS = 6 * 3_600_000;
 
+  /** Plans differ while a new one spreads. If they still do later, the sources' repeats show it. */
+  private static final long SPREADING_MS = 3_600_000;
+
   private final Custody custody;
   private final BiConsumer<CustodyQueue, Long> offer;
   private final Alarms alarms;
   private final MissionClock clock;
   private final FadingAlarms undeliverable;
+  private long settledAt = Long.MIN_VALUE;
 
   /** The consumer hears the lane and index of each packet that is to leave. */
   public Transit(
@@ -102,8 +106,10 @@ public final class Transit {
       return false;
     }
     if (hops >= Packet.MAX_HOPS) {
-      undeliverable.raise(
-          destination, "its packets go in circles; compare contact plans", clock.now());
+      if (clock.elapsed() >= settledAt) {
+        undeliverable.raise(
+            destination, "its packets go in circles; compare contact plans", clock.now());
+      }
       return false;
     }
     alarms.clear(UNDELIVERABLE, destination);
@@ -133,6 +139,7 @@ public final class Transit {
 
   /** For when the federation has changed, which is the cure for an unknown destination. */
   public void clearAlarms() {
+    settledAt = clock.elapsed() + SPREADING_MS;
     alarms.active().stream()
         .filter(alarm -> alarm.kind().equals(UNDELIVERABLE))
         .forEach(alarm -> alarms.clear(UNDELIVERABLE, alarm.subject()));

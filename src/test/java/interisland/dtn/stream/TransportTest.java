@@ -246,6 +246,23 @@ class TransportTest {
   }
 
   @Test
+  void packetsThatCircleWhileANewPlanSpreadsRaiseNoAlarmUnlessTheyGoOn() {
+    Space space = new Space(1, 100).islands("a", "b").relays("r");
+    space.link("a", "r", ALWAYS, RATE, 0, CLEAN).link("r", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    Orbiter relay = new Orbiter(space, "r");
+    Packet weary = new Packet(1, 2, Packet.NOTICE_PRIORITY, true, 32, new byte[1]);
+    space.link("a", "b", ALWAYS, RATE, 0, CLEAN).publish();
+    space.run(MINUTE);
+
+    relay.relay.arrived(new Arrival("a", 1, 0, weary.toBytes()));
+    assertThat(relay.alarms.active()).isEmpty();
+
+    space.run(HOUR);
+    relay.relay.arrived(new Arrival("a", 1, 1, weary.toBytes()));
+    assertThat(relay.alarms.active()).hasSize(1);
+  }
+
+  @Test
   void aRelayHoldsOneCopyOfWhatIsSentAgainWhileItsReportsAreLost() {
     Space space = neverUpTogether();
     Island a = new Island(space, "a");
