@@ -331,7 +331,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         || Serials.of(standing.soa) != confirmed.serial()) {
       return;
     }
-    long at = Math.max(standing.confirmedAt, confirmed.at());
+    long at = Math.max(lastConfirmed(standing), confirmed.at());
     Catalogs.Catalog catalog = catalogs.get(apex);
     if (catalog != null) {
       catalogs.put(apex, catalog.soa(), at, catalog.ignored());
@@ -344,9 +344,15 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   /** A report may be overtaken by a later check that made a command of its own. */
   private void fail(Failed failed) {
     Source source = sources.get(failed.apex());
-    if (source != null && standing(source, replica.zones().snapshot()).confirmedAt <= failed.at()) {
+    if (source != null
+        && lastConfirmed(standing(source, replica.zones().snapshot())) <= failed.at()) {
       troubles.set(source, failed.trouble());
     }
+  }
+
+  /** A confirmation in the future was timed by a wrong clock, and must not outrank later news. */
+  private long lastConfirmed(Standing standing) {
+    return replica.format() > 2 && standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
   }
 
   private void requireUncatalogued(Name apex) {

@@ -53,6 +53,18 @@ class FollowingTest {
   }
 
   @Test
+  void aConfirmationUnderAFastClockGivesWayToTheNext() {
+    begin(1, A);
+    rig.skippedMs = 1000 * Rig.BOUND_MS;
+    rig.scheduler.runFor(3000);
+    rig.skippedMs = 0;
+
+    rig.notifyOf("earth.");
+
+    assertThat(rig.ageMs()).isLessThan(5000);
+  }
+
+  @Test
   void zeroIsAnOrdinarySerialAcrossARestart(@TempDir Path folder) {
     begin(0);
     rig.replica.restart(folder);
