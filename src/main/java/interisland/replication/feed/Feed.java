@@ -44,6 +44,10 @@ final class Feed {
     /** What is held whole: our own patterns and our subscribers'. */
     List<ZonePattern> wanted = List.of();
 
+    /** The patterns of the subscribers from before a restore, until the feed is heard again. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<ZonePattern> inherited = List.of();
+
     @Nullable String upstream;
     long session;
     boolean open;

@@ -147,6 +147,13 @@ final class FeedFounding {
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
     for (Feed feed : registry.all()) {
+      if (!feed.own && context.replica().format() > 2) {
+        // Our own hosts use the zones that we held for others, and may be cut off from their
+        // origin.
+        List<ZonePattern> patterns = new ArrayList<>(feed.state.inherited);
+        feed.subscribers.values().forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
+        feed.state.inherited = new Choice(patterns).patterns();
+      }
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         registry.settings.orphans.add(
             new Registry.Orphan(subscriber.island, feed.origin, subscriber.state.session));

@@ -171,15 +171,7 @@ final class Registry {
   @SuppressWarnings("ReferenceEquality") // as in topology()
   void reconcile(Replicas replicas) {
     moves.finishEntry(replicas);
-    for (Feed feed : inEntry.values()) {
-      for (FeedSubscriber spent :
-          feed.subscribers.values().stream()
-              .filter(each -> each.isStandIn() && each.cursors.rows().isEmpty())
-              .toList()) {
-        feed.dropSubscriber(spent.island);
-        changed(feed.origin);
-      }
-    }
+    inEntry.values().forEach(this::dropPlaceholders);
     FeedTopology now = topology();
     if (reconciled == now.federation && unreconciled.isEmpty()) {
       return;
@@ -208,6 +200,22 @@ final class Registry {
     }
     unreconciled.clear();
     updateClaims(replicas);
+  }
+
+  /** Ends what only stood in for subscribers, once it has done its job. */
+  private void dropPlaceholders(Feed feed) {
+    Feed.State state = feed.state;
+    if (!state.inherited.isEmpty() && state.open && state.beating && !state.unconfirmed) {
+      state.inherited = List.of();
+      changed(feed.origin);
+    }
+    for (FeedSubscriber spent :
+        feed.subscribers.values().stream()
+            .filter(each -> each.isStandIn() && each.cursors.rows().isEmpty())
+            .toList()) {
+      feed.dropSubscriber(spent.island);
+      changed(feed.origin);
+    }
   }
 
   /** Nobody would take a copy that a retired key sealed, so it is made again when one is owed. */
@@ -243,6 +251,7 @@ final class Registry {
 
   private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
     List<ZonePattern> patterns = new ArrayList<>(ours);
+    patterns.addAll(feed.state.inherited);
     String upstream = topology().upstream(feed.origin);
     feed.subscribers.values().stream()
         .filter(subscriber -> !subscriber.island.equals(upstream))

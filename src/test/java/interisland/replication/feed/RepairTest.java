@@ -118,6 +118,25 @@ class RepairTest {
   }
 
   @Test
+  void aRestoredHubKeepsWhatItHeldForOthersUntilItHearsTheOrigin() {
+    Archipelago chain = new Archipelago("earth-hub", "hub-ceres");
+    Island origin = chain.found("earth");
+    Island hub = chain.found("hub");
+    chain.awaitEqual("earth", origin, chain.found("ceres", "earth."));
+    chain.network.open = (from, to) -> false;
+
+    hub.restore();
+    hub.restart();
+    hub.order(new FeedCommand.ServeStale("earth"));
+    chain.run(60_000);
+    assertThat(hub.shows("earth", origin.zone("earth").head())).isTrue();
+
+    chain.network.open = (from, to) -> !from.equals("ceres");
+    chain.run(120_000);
+    assertThat(hub.zone("earth").whole()).as("nobody is known to want it now").isFalse();
+  }
+
+  @Test
   void aRestoredIslandInABlackoutSaysSoAndServesStaleOnOrder() {
     assertThatThrownBy(() -> mars.order(new FeedCommand.ServeStale("earth")))
         .hasMessageContaining("no zones of earth are withheld");
