@@ -135,7 +135,9 @@ final class FeedOrders {
 
   Feed unconfirmed(String origin) {
     Feed feed = registry.get().find(origin);
-    if (feed == null || feed.own || !feed.state.unconfirmed || !feed.listed()) {
+    // Names can be fetched before their origin's list has come.
+    boolean mayHold = feed != null && (feed.listed() || context.replica().format() > 2);
+    if (feed == null || feed.own || !feed.state.unconfirmed || !mayHold) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
     }

@@ -174,6 +174,26 @@ class MissesTest {
   }
 
   @Test
+  void namesThatCameBeforeTheirOriginsListAreServedStaleToo() {
+    Archipelago pair = new Archipelago("earth-luna");
+    pair.network.lost = message -> message.channel() == Transport.Channel.CONTROL;
+    var _ = pair.found("earth").addPartials();
+    Island luna = pair.found("luna");
+    Partials partials = luna.addPartials();
+    luna.replica.entry(() -> partials.want(HOST, Type.A, false));
+    pair.run(5000);
+    assertThat(luna.feeds.isListed(Name.of("earth"))).isFalse();
+
+    pair.network.open = (from, to) -> false;
+    luna.restore();
+    luna.replica.entry(partials::restored);
+    luna.order(new FeedCommand.ServeStale("earth"));
+    Answer answer = Lookup.answer(luna.zones(), HOST, Type.A, pair.now());
+    assertThat(answer.status()).isEqualTo(Answer.Status.OK);
+    assertThat(answer.stale()).isTrue();
+  }
+
+  @Test
   void aRestoredOriginsRepliesWaitForTheAdoption() {
     sea.network.open = (from, to) -> false;
     earth.edit("earth");
