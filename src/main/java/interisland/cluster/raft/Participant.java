@@ -378,9 +378,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     leaveIfAstray();
     compareIfDue();
     recover();
-    if (standing.ownDiskNearlyFull()) {
-      makeRoom();
-    }
+    makeRoom();
     if (restamper != null) {
       restamper.tick(applier.applied());
     }
@@ -390,11 +388,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void makeRoom() {
-    trimLog();
-    around.state().execute(applier.effects()::trim);
-    if (raft != null) {
+    if (raft != null && standing.wantsRoom()) {
       reclaimer.tick(requireNonNull(log).store(), shelf.bytesToWrite());
-      if (standing.majorityHasRoom(raft.voters())) {
+    }
+    if (standing.ownDiskNearlyFull()) {
+      trimLog();
+      around.state().execute(applier.effects()::trim);
+      if (raft != null && standing.majorityHasRoom(raft.voters())) {
         raft.stepAside();
       }
     }

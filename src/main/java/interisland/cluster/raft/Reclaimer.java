@@ -8,10 +8,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives back the space of what has been deleted, while the disk is nearly full. That would
- * otherwise wait for more writes, which a full disk refuses. A pass compacts the state's store,
- * writes a checkpoint so that the last one's links to old tables go, and then compacts the log,
- * which that checkpoint has cut. The raft loop owns it.
+ * Gives back the space of what has been deleted, once the disk is nearly full. That would otherwise
+ * wait for more writes, which a full disk refuses. A pass compacts the state's store, writes a
+ * checkpoint so that the last one's links to old tables go, and then compacts the log, which that
+ * checkpoint has cut. The raft loop owns it.
  */
 final class Reclaimer {
   private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);

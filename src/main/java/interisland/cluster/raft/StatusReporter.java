@@ -22,6 +22,7 @@ final class StatusReporter {
   private final CheckpointStore shelf;
   private long freeBytes;
   private boolean ownDiskNearlyFull;
+  private boolean wantsRoom;
   private volatile boolean diskNearlyFull;
   private volatile ClusterStatus status =
       new ClusterStatus(
@@ -74,13 +75,20 @@ final class StatusReporter {
     return hello != null && hello.diskNearlyFull();
   }
 
+  /** Whether the disk has been nearly full, and has yet to get well clear of that. */
+  boolean wantsRoom() {
+    return wantsRoom;
+  }
+
   boolean hasRoomToStart() {
     return freeBytes >= RESUME_BYTES;
   }
 
   void measureDisk() {
     freeBytes = around.disk().freeBytes();
-    ownDiskNearlyFull = freeBytes < RESERVE_BYTES + 2 * shelf.bytesToWrite();
+    long reserve = RESERVE_BYTES + 2 * shelf.bytesToWrite();
+    ownDiskNearlyFull = freeBytes < reserve;
+    wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
     NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, around.alarms(), self, freeBytes >> 20);
   }
 
