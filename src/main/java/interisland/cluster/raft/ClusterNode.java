@@ -57,6 +57,11 @@ public final class ClusterNode implements ReplicatedLog {
               public long applied() {
                 return started().applier().applied();
               }
+
+              @Override
+              public boolean isHalted() {
+                return started().isHalted();
+              }
             });
   }
 

@@ -134,7 +134,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     return applier;
   }
 
-  /** Any thread may call this and the next five. */
+  /** Any thread may call this and the next six. */
   Condition condition() {
     return condition;
   }
@@ -146,6 +146,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** Whether this node leads, and has applied all that earlier leaders committed. */
   boolean leads() {
     return applier.applied() >= leadsFrom;
+  }
+
+  /** A node that is returning waits for a leader's effects, even where its log is committed. */
+  boolean isHalted() {
+    return condition != Condition.RUNNING || (leader == null && applier.isReturning());
   }
 
   boolean majorityKeepsUp() {

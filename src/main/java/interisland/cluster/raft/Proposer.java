@@ -48,6 +48,9 @@ final class Proposer {
     long committed();
 
     long applied();
+
+    /** Whether nothing more will be applied until the node's disk or its island comes back. */
+    boolean isHalted();
   }
 
   private final Member self;
@@ -234,10 +237,10 @@ final class Proposer {
     return first;
   }
 
-  /** Counts only time in which the log had nothing more for us to apply. */
+  /** Does not count time in which the node was working through the log. */
   private void tick() {
     ticking = false;
-    if (progress.applied() >= awaitedPosition) {
+    if (progress.applied() >= awaitedPosition || progress.isHalted()) {
       awaitedPosition = progress.committed();
       idleTicks++;
       if (idleTicks >= PATIENCE_TICKS) {

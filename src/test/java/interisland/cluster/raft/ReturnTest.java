@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.cluster.raft.SimulatedIsland.Node;
 import java.io.IOException;
@@ -88,6 +89,21 @@ class ReturnTest {
     leader.kill();
     follower.state.resume();
     island.assertConverges();
+  }
+
+  @Test
+  void aNodeThatReturnsToNoMajorityRefusesItsCommandsInTime() {
+    island.assertConverges();
+    Node lone = island.followers().getFirst();
+    island.write(lone, 40);
+    island.run(1000);
+    island.nodes.forEach(Node::kill);
+    Folders.delete(effects(lone));
+    lone.start();
+    island.run(1000);
+    assertThat(lone.log.status().committed()).isGreaterThan(lone.log.status().applied());
+    assertThat(ClusterNodeTest.refusalOf(island, lone.propose(10)).reason())
+        .isEqualTo(Refusal.Reason.UNAVAILABLE);
   }
 
   private Node miss() {
