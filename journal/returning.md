@@ -48,7 +48,7 @@ We had guessed 0.5 µs for an entry and 8 ns for a byte. A new process took 2.3 
 | Effects were counted by their bytes, but tickets are many small writes. The drain that answered a flood came with no checkpoint since the founding, and cost more to redo than to fetch. | Each write counts for 160 bytes more. | 8.8 s to 4.2. It gave back all the saving in bytes written, and we chose the time. |
 
 A mapping is checked whole at the start, and each shard again as it is copied into memory. Checking at first touch would be flat in the size, but it puts a test in every lookup, and under load all
-shards are touched within a second anyway. The mapping is temporary because an evicted page would come back slowly and unchecked.
+shards are touched within a second anyway. The mapping is temporary because an evicted page would come back slowly and unchecked. It has [since been dropped](damaged-files.md).
 
 ## What stops it now
 
