@@ -25,8 +25,8 @@ final class Refetcher {
   private final Partials partials;
 
   /**
-   * By their hashes, the names that were asked for. Each is asked for once, as its origin may not
-   * have it. One that shares a bit with another waits for its ticket to be read.
+   * By their hashes, the names that were asked for. Each is asked for once until it comes, as its
+   * origin may not have it. One that shares a bit with another waits for its ticket to be read.
    */
   private BitSet asked = new BitSet();
 
@@ -42,6 +42,15 @@ final class Refetcher {
 
   void zoneReplaced() {
     asked = new BitSet();
+  }
+
+  /** The origin has this name, so if it goes missing once more it is worth asking for again. */
+  void replied(Name name) {
+    asked.clear(bit(name));
+  }
+
+  private static int bit(Name name) {
+    return (int) (name.hash() >>> (Long.SIZE - HASH_BITS));
   }
 
   void step(TicketStore store, long view) {
@@ -65,7 +74,7 @@ final class Refetcher {
     Question question = ticket.question();
     Answer answer = partials.lookUp(question.name(), question.type());
     Name name = answer.last();
-    int bit = (int) (name.hash() >>> (Long.SIZE - HASH_BITS));
+    int bit = bit(name);
     if (answer.status() != Answer.Status.MISS
         || asked.get(bit)
         || partials.isComing(name, question.type())) {

@@ -474,6 +474,9 @@ public final class Tickets implements StateModule<TicketCommand> {
     @Override
     public void arrived(Name name, Partials.Arrival arrival) {
       loaded().resolution.wake(name, arrival);
+      if (arrival == Partials.Arrival.REPLY) {
+        refetcher.replied(name);
+      }
     }
 
     @Override

@@ -63,6 +63,23 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void aTargetThatCameAndWentIsFetchedAgain() {
+    mars.ask("www.mars.");
+    world.settle();
+    moveAlias("a.earth.", "b.earth.");
+    world.settle();
+
+    var held = new HeldNames(mars.replica.state, Name.ROOT, false).read(null).names();
+    mars.replica.await(
+        mars.replica.state.propose(
+            new PartialCommand.Drop(held.stream().map(HeldNames.Held::name).toList())));
+    world.settle();
+    world.settle();
+
+    assertThat(mars.records("www.mars.")).contains("b.earth. 60 IN A 10.0.0.2");
+  }
+
+  @Test
   void aTargetThatItsOriginLacksIsAskedForOnce() {
     new Island(world, "luna");
     mars.ask("www.mars.");
