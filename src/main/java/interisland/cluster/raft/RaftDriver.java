@@ -178,9 +178,14 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     }
   }
 
-  /** Appends a change of voters, unless one is under way. */
+  /**
+   * Appends a change of voters, unless one is under way, or a hand-over is. MicroRaft would let the
+   * successor be removed, and then fail on it.
+   */
   void change(List<Member> voters, Member changed) {
-    node.replicate(RaftModels.change(new Operation.Voters(voters, changed)));
+    if (state.leadershipTransferState() == null) {
+      node.replicate(RaftModels.change(new Operation.Voters(voters, changed)));
+    }
   }
 
   /** Asks a voter to take over as leader. */
@@ -245,6 +250,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         state.leaderState().getFollowerStateOrNull(RaftModels.endpoint(member));
     return follower != null
         && follower.matchIndex() >= committed() - MAX_UNCOMMITTED_ENTRIES
+        && clock.millis() - follower.responseTimestamp() < silenceMillis()
         && owner.hasRoom(member);
   }
 

@@ -178,6 +178,18 @@ class DiskFaultTest {
     assertThat(island.nodes).noneMatch(node -> node.log.diskNearlyFull());
   }
 
+  @Test
+  void aMemberIsRemovedWhileTheLeadIsBeingHandedToIt() {
+    island.network.cut(a.member.address(), b.member.address());
+    island.write(a, 1);
+    a.disk.setFreeBytes(200 << 20);
+    island.await("the warning", a.log::diskNearlyFull, 1000);
+    assertThat(island.await(a.log.remove(b.member.name())))
+        .containsExactlyInAnyOrder(a.member, c.member);
+    island.run(5000);
+    island.assertConverges();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void everyNodeRefusesWhileNoMajorityHasRoom(boolean leaderIsFull) {
