@@ -55,5 +55,6 @@ We logged each reply's age and each command, and mended what was slowest, one ru
 
 The third run broke no rule, but the checker's test of itself failed. That test reads no UDP lookups, so it saw a zone's first serial at 35 s where the replica had had it at about 20.
 
-The runs shared a machine with other work, and lasted from 213 to 887 s, so the rows are not a controlled comparison. The margin is smallest in the first minute, while everything is cold.
+The runs shared a machine with other work, and lasted from 213 to 887 s, so the rows are not a controlled comparison: a second run of the old code, beside the last two, passed with a longest lag of 24 s.
+The new code's longest lags, by the checker's own measure without UDP lookups, were 14 to 22 s against its limit of 30. They come in the first minute, while everything is cold.
 There, two of three datagrams to the island are repairs of packets that it has already got, which we have not mended.
