@@ -19,6 +19,9 @@ A start mapped a large zone's file, checked it, and copied it into memory over t
 
 The usual cost is 40 ms and 150 ms. We take the slow runs for memory that the host had not yet given to the machine.
 
+An idle follower with 2 million names, on two cores, gave its first answer after 1.15, 1.20, 1.16, 1.53 and 1.21 s on 9793e0a, and after 1.29, 1.67, 1.39, 1.37 and 1.45 s on e41483b.
+The later commit has many other changes too, and other tests were running.
+
 Since the zones are in memory, a file that goes bad later can be written afresh, even on an island of one. So the check that followed a start now repeats, and tries that first.
 
 ## A damaged log
@@ -46,6 +49,7 @@ It also shows damage to the newest record, which used to pass for a torn write.
 ## A full disk
 
 A nearly full leader made the whole island refuse writes. It now hands over, but only if a majority has room. Otherwise the new leader would fill the disk of a node that every commit needs.
+The more frequent hand-overs showed a fault in MicroRaft, in 3 of 31,000 seeds: it lets the successor be removed meanwhile, and then throws. Changes of members now wait for a hand-over.
 
 Deleting history gave no space back, because RocksDB compacts only as more is written. A compaction writes before it frees, and we found no safe estimate of how much: its input is mostly dead in just the case that matters.
 So the node starts one, looks at the free space every 20 ms, and cancels if that runs low. In one trial a compaction of 2.8 s ended 25 ms after it was cancelled. Dropping whole files in a deleted range needs no space, but would
