@@ -8,7 +8,10 @@ import interisland.base.health.Refusal;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Earth loses its state at serial 278, and is restored, or formed again as if it were new. */
@@ -97,6 +101,54 @@ class EarlierLifeTest {
             machine ->
                 assertThat(machine.alarms().active().toString())
                     .contains("formed-again", "--rebuilt"));
+  }
+
+  @Test
+  void soDoesOneWhoseClockGaveItAnEpochBeforeTheLast() {
+    start(Neighbour.WHOLE);
+
+    formAgain(0, gateway("earth").island().state().epoch() - 1000);
+
+    assertThat(answer("earth").status()).isEqualTo(Answer.Status.MISS);
+    assertThat(alarms("earth")).contains("formed-again", "old-epoch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestForOneOfItsNamesWaitsUntilTheZoneIsShown(boolean rewound) {
+    start(Neighbour.NOTHING);
+    formAgain(0);
+
+    ask("mars");
+    world.run(20_000);
+    assertThat(answer("mars").status()).isEqualTo(Answer.Status.MISS);
+    assertThat(gateway("mars").island().tickets().open()).isOne();
+
+    if (rewound) {
+      order("earth", new Rewind(ALL));
+    } else {
+      restore(backUp());
+      order("mars", new FeedCommand.Adopt("earth"));
+    }
+    world.run(20_000);
+    assertThat(serial("mars")).isEqualTo(rewound ? 1 : 1001);
+    assertThat(gateway("mars").island().tickets().open()).isZero();
+  }
+
+  @Test
+  void aResolversZoneLeapsAsSoonAsTheIslandFindsOut() {
+    start(Neighbour.WHOLE);
+    Name outside = Name.of("outside.earth.");
+    world.site("mars").machines().forEach(Machine::kill);
+    formAgain(0);
+    var way = new WayOut(outside, Servers.RESOLVER, World.DAY, 300, 99, List.of());
+    order("earth", new OutsideCommand.Open(way));
+
+    world.site("mars").machines().forEach(Machine::start);
+    world.run(40_000);
+
+    Zone zone = gateway("earth").fence().latest().zones().get(outside);
+    assertThat(Serials.of(zone.soa())).isEqualTo(1_000_000_001);
   }
 
   @Test
@@ -194,6 +246,10 @@ class EarlierLifeTest {
   }
 
   private void formAgain(int leap) {
+    formAgain(leap, world.now());
+  }
+
+  private void formAgain(int leap, long epoch) {
     Site earth = world.site("earth");
     for (Machine machine : earth.machines()) {
       machine.kill();
@@ -203,7 +259,7 @@ class EarlierLifeTest {
     earth.found(
         new Genesis(
             "earth",
-            world.now(),
+            epoch,
             old.voters(),
             old.federation(),
             old.keys(),

@@ -295,9 +295,8 @@ final class StreamState {
     if (streamFrame.theirEpoch() != 0 && streamFrame.theirEpoch() != them.announcedEpoch()) {
       // It was meant for an earlier life of ours, and an acknowledgement tells them of this one.
       them.owesAck |= streamFrame.theirEpoch() < them.announcedEpoch();
-      if (streamFrame.theirEpoch() < them.announcedEpoch()) {
-        announceEarlierEpoch(them);
-      }
+      // A wrong clock can give an earlier life the later epoch.
+      announceEarlierEpoch(them);
       if (streamFrame.theirEpoch() > them.announcedEpoch()) {
         replica
             .alarms()

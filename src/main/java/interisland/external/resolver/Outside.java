@@ -100,12 +100,13 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     return standings;
   }
 
-  /**
-   * At a restore, once the new epoch has begun: moves each serial past any that may have been
-   * shown.
-   */
-  public void restored(int leap) {
-    zones.values().forEach(zone -> zone.leap(leap));
+  /** Moves each serial past any that the island may have shown and forgotten. */
+  @Override
+  public void leap(int leap) {
+    for (OutsideZone zone : zones.values()) {
+      zone.leap(leap);
+      partials.changed(zone.apex, List.of());
+    }
   }
 
   Collection<OutsideZone> zones() {

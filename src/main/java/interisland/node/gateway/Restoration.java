@@ -135,7 +135,7 @@ public record Restoration(
               made.feeds().restored();
               made.partials().restored();
               made.tickets().restored();
-              made.outside().restored(leap);
+              made.outside().leap(leap);
               new Endings(state, made.ledger()).leap(leap);
               state.finishEntry();
               state.checkpoint(folder).run();

@@ -41,6 +41,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     /** The origin's zone list has come, and its claims say so. */
     default void listed(String origin) {}
 
+    /** The island has found out that it ran before it was formed, and has forgotten its serials. */
+    default void formedAgain() {}
+
     /** An operator has adopted the origin's side of its forks, or its new epoch. */
     default void adopted(String origin) {}
 
@@ -89,7 +92,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
     reporter = new Reporter(context, serving, inbox, () -> registry().topology());
-    sessions = new Sessions(context, this::registry, serving, replicas, inbox);
+    sessions = new Sessions(context, this::registry, serving, replicas, inbox, new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -150,6 +153,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     public void listed(String origin) {
       registry().updateClaims(replicas);
       listeners.forEach(listener -> listener.listed(origin));
+    }
+
+    @Override
+    public void formedAgain() {
+      listeners.forEach(Listener::formedAgain);
     }
   }
 

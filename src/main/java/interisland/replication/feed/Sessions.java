@@ -23,18 +23,21 @@ final class Sessions implements Transport.Reader {
   private final Serving serving;
   private final Replicas replicas;
   private final Inbox inbox;
+  private final Feeds.Listener listener;
 
   Sessions(
       Context context,
       Supplier<Registry> registry,
       Serving serving,
       Replicas replicas,
-      Inbox inbox) {
+      Inbox inbox,
+      Feeds.Listener listener) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
     this.replicas = replicas;
     this.inbox = inbox;
+    this.listener = listener;
   }
 
   Transport.Reader reader(SessionStream lane) {
@@ -96,7 +99,7 @@ final class Sessions implements Transport.Reader {
         context.spendOnZones(open.positions().size());
         if (origin.equals(context.island())
             && open.epoch() != SignedHeartbeat.NO_EPOCH
-            && open.epoch() < context.replica().epoch()) {
+            && open.epoch() != context.replica().epoch()) {
           knewEarlierEpoch(from);
         }
         if (!origin.equals(from)) {
@@ -176,6 +179,7 @@ final class Sessions implements Transport.Reader {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Endings(context.replica(), context.ledger()).holdBackAll();
+      listener.formedAgain();
     }
   }
 

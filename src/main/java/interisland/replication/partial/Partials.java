@@ -8,6 +8,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
+import interisland.origin.zones.Endings;
 import interisland.replication.feed.Feeds;
 import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.zone.Claim;
@@ -64,6 +65,9 @@ public final class Partials implements StateModule<PartialCommand> {
     /** Called in a command to give a zone a new serial, if it is one of the resolver's. */
     default void advance(Name apex) {}
 
+    /** Called in a command to move the serials of all its zones this far on. */
+    default void leap(int leap) {}
+
     /** Called in a command for a held name that no island has used for a long time. */
     default void unused(Name apex, Name name) {}
   }
@@ -107,7 +111,13 @@ public final class Partials implements StateModule<PartialCommand> {
           @Override
           public void zoneChanged(Name apex) {
             asking.refill(apex);
+            subscriptions.released(apex);
             Partials.this.zoneChanged(apex);
+          }
+
+          @Override
+          public void formedAgain() {
+            resolver.leap(Endings.REBUILT_LEAP);
           }
 
           @Override

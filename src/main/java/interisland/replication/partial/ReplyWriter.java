@@ -290,7 +290,7 @@ final class ReplyWriter {
     if (verdict == null) {
       State awaiting = new State(NOTHING, owed, marked, List.of());
       replace(subscription, before, awaiting);
-      if (!resolver.wanted(zone.apex(), name, turn)) {
+      if (!subscriptions.isHeldBack(zone) && !resolver.wanted(zone.apex(), name, turn)) {
         end(subscription, awaiting);
         refuse(name);
       } else if (sent.length > 0) {
@@ -475,7 +475,7 @@ final class ReplyWriter {
     return sections;
   }
 
-  /** Null for a zone that awaits its first verdict from a resolver. */
+  /** Null for a zone that is held back, or awaits its first verdict from a resolver. */
   private ReplySection.@Nullable End ending(Name apex, Served served) {
     Zone zone = finder.own(zones.get(apex));
     if (zone == null) {
@@ -483,7 +483,7 @@ final class ReplyWriter {
     }
     served.staleAfterMs = zone.info().staleAfterMs();
     served.confirmedAt = zone.info().confirmedAt();
-    return zone.soa() == null
+    return zone.soa() == null || subscriptions.isHeldBack(zone)
         ? null
         : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0, format));
   }

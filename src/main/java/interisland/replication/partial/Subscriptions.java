@@ -8,6 +8,7 @@ import interisland.base.store.Store;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.serial.SerialGuard;
 import interisland.replication.partial.Watches.Range;
 import interisland.replication.partial.Watches.State;
 import interisland.replication.partial.Watches.Subscription;
@@ -218,11 +219,27 @@ final class Subscriptions implements Ledger.Listener {
    * hidden zones, so what it says of their names is never told.
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
+    if (isHeldBack(zone)) {
+      return null;
+    }
     Zone nearest =
         zone.whole() || replica.format() < 3 ? null : replica.zones().snapshot().enclosing(name);
     return nearest != null && isHidden(nearest)
         ? new Verdict(Verdict.Kind.ABSENT, List.of(), List.of())
         : zone.verdict(name);
+  }
+
+  /** Whether requests for its names must wait, because the island was formed again. */
+  boolean isHeldBack(Zone zone) {
+    return SerialGuard.isHeldBack(replica.island(), zone);
+  }
+
+  /** Answers the requests that waited, if this is an own zone that is shown again. */
+  void released(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (replica.format() > 2 && zone != null && zone.whole() && isOffered(zone)) {
+      replaced(apex, false);
+    }
   }
 
   private boolean isHidden(Zone zone) {

@@ -76,7 +76,10 @@ final class Sweep {
   }
 
   static boolean canSeal(Subscriptions subscriptions, @Nullable Zone zone) {
-    return zone != null && zone.soa() != null && subscriptions.isOffered(zone);
+    return zone != null
+        && zone.soa() != null
+        && subscriptions.isOffered(zone)
+        && !subscriptions.isHeldBack(zone);
   }
 
   static Sweep read(byte[] row) {
