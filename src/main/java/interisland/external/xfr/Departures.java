@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.external.xfr.UpstreamCommand.Hold;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Guards against a catalog that was emptied by mistake. Members leave it unasked only while, with
- * those that left in the last day, they are at most half of it, or its only member gives way to
- * another. The state loop owns it, and it changes only from format 3 on.
+ * those that left in the last day, they are at most half of it, and it keeps half of its greatest
+ * size. Its only member may give way to another. The state loop owns it, and it changes only from
+ * format 3 on.
  */
 final class Departures {
   private static final String ALARM = "catalog-removal-held";
@@ -25,10 +27,14 @@ final class Departures {
    * What is known of one catalog.
    *
    * @param left how many members left unasked, by the hour of elapsed time
+   * @param shrunk how far it has fallen short of its greatest size, unasked
    * @param held the removal that waits for an operator
    * @param confirmed whether the operator has allowed it
    */
-  private record Row(SortedMap<Long, Integer> left, @Nullable Hold held, boolean confirmed) {}
+  private record Row(
+      SortedMap<Long, Integer> left, int shrunk, @Nullable Hold held, boolean confirmed) {}
+
+  private static final Row NOTHING = new Row(Collections.emptySortedMap(), 0, null, false);
 
   private final Replica replica;
   private final MirroredTable<Name, Row> rows;
@@ -53,41 +59,41 @@ final class Departures {
         || (row.confirmed && row.held != null && leaving <= row.held.leaving())) {
       return false;
     }
-    long left =
+    long lately =
         recent(row, replica.clock().elapsed()).values().stream().mapToLong(count -> count).sum();
+    long left = Math.max(lately, row.shrunk);
     return 2 * (left + leaving) > left + members && (emptied || left + leaving > 1);
   }
 
-  /**
-   * Counts members that have been removed. What an operator has allowed is not held against later
-   * ones.
-   */
-  void left(Name catalog, int count) {
+  /** Counts members that came and went. What an operator has allowed is not held against others. */
+  void count(Name catalog, int removed, int added) {
     Row row = row(catalog);
-    if (replica.format() > 2 && count > 0 && !row.confirmed) {
+    if (replica.format() > 2 && !row.confirmed) {
       SortedMap<Long, Integer> left = recent(row, replica.elapsed());
-      left.merge(replica.elapsed() / HOUR_MS, count, Integer::sum);
-      put(catalog, new Row(left, row.held, false));
+      if (removed > 0) {
+        left.merge(replica.elapsed() / HOUR_MS, removed, Integer::sum);
+      }
+      put(catalog, new Row(left, Math.max(0, row.shrunk + removed - added), row.held, false));
     }
   }
 
   /** A version of the catalog has been taken, apart from this removal if there is one. */
   void hold(Name catalog, @Nullable Hold held) {
-    SortedMap<Long, Integer> left = row(catalog).left;
-    put(catalog, held == null && left.isEmpty() ? null : new Row(left, held, false));
+    Row row = row(catalog);
+    put(catalog, new Row(row.left, row.shrunk, held, false));
   }
 
   /** Allows the removal that is held. Returns whether there is one. */
   boolean confirm(Name catalog) {
     Hold held = row(catalog).held;
     if (held != null) {
-      put(catalog, new Row(new TreeMap<>(), held, true));
+      put(catalog, new Row(new TreeMap<>(), 0, held, true));
     }
     return held != null;
   }
 
   void forget(Name catalog) {
-    put(catalog, null);
+    put(catalog, NOTHING);
   }
 
   private static SortedMap<Long, Integer> recent(Row row, long now) {
@@ -95,11 +101,12 @@ final class Departures {
   }
 
   private Row row(Name catalog) {
-    return Objects.requireNonNullElse(rows.get(catalog), new Row(new TreeMap<>(), null, false));
+    return Objects.requireNonNullElse(rows.get(catalog), NOTHING);
   }
 
-  private void put(Name catalog, @Nullable Row row) {
-    if (!Objects.equals(rows.put(catalog, row), row)) {
+  private void put(Name catalog, Row row) {
+    if (!row.equals(row(catalog))) {
+      rows.put(catalog, row.equals(NOTHING) ? null : row);
       show(catalog);
     }
   }
@@ -114,7 +121,7 @@ final class Departures {
           .raise(
               ALARM,
               catalog.toString(),
-              ("most of its members have left it within a day. %d zone(s), among them %s, are still followed and served."
+              ("most of its members have left it. %d zone(s), among them %s, are still followed and served."
                       + " Mend the catalog at its primary, or remove them from every island with `interisland rewind %s`")
                   .formatted(row.held.leaving(), row.held.example(), catalog));
     }

@@ -314,12 +314,13 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         unfollow(apex, true);
       }
     }
-    departures.left(enrol.catalog().apex(), before - sourceCount);
+    int kept = sourceCount;
     for (Source member : enrol.added()) {
       if (obstacle(member) == null) {
         follow(member);
       }
     }
+    departures.count(enrol.catalog().apex(), before - kept, sourceCount - kept);
   }
 
   private void confirm(Confirmed confirmed) {

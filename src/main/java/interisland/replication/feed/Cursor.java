@@ -24,6 +24,17 @@ record Cursor(
   static final long NONE = -1;
 
   /**
+   * From format 3, this follows the name of an island that has confirmed nothing of a zone yet. Its
+   * sequence is then the one after which it needs the history.
+   */
+  static final String UNCONFIRMED = "?";
+
+  /** The island that a key of {@link #confirmed} stands for. */
+  static String island(String key) {
+    return key.replace(UNCONFIRMED, "");
+  }
+
+  /**
    * What has been handed to the transport.
    *
    * @param sent the last sequence, or NONE until a full copy has gone

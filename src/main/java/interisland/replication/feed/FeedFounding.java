@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.dns.ZonePattern;
+import interisland.federation.Party;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.stream.Collectors;
 
 /** The state that feeds start from, written offline before an island's log runs. */
 final class FeedFounding {
+  private static final int ISLANDS_GREETED = 8;
+
   private final Context context;
   private final Registry registry;
   private final Serving serving;
@@ -30,6 +33,25 @@ final class FeedFounding {
     this.serving = serving;
     this.heartbeats = heartbeats;
     this.reporter = reporter;
+  }
+
+  /**
+   * Has the nearest islands that would take our feed from us told of a session that never was. One
+   * that knew an earlier life of ours then says so at once, and not after its next long silence.
+   */
+  void greet() {
+    if (context.replica().format() < 3) {
+      return;
+    }
+    String self = context.island();
+    FeedTopology topology = registry.topology();
+    topology.federation.parties().stream()
+        .map(Party::name)
+        .filter(party -> topology.isIsland(party) && !party.equals(self))
+        .filter(island -> topology.upstream(self, island).equals(self))
+        .sorted(Comparator.comparingLong(topology::lightMs))
+        .limit(ISLANDS_GREETED)
+        .forEach(island -> registry.settings.orphans.add(new Registry.Orphan(island, self, 0)));
   }
 
   /** Every island works out the same sessions from the same facts, so no message is needed. */

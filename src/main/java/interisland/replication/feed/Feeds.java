@@ -230,6 +230,11 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** At founding, once our zones and the directory are there: sets our subscriptions. */
   public void found(List<ZonePattern> patterns) {
+    begin(patterns);
+    founding().greet();
+  }
+
+  private void begin(List<ZonePattern> patterns) {
     context.editor().setConfirmedAt(context.island(), Zones.ALWAYS);
     registry().choose(patterns);
     registry().settings.firstLife = context.replica().format() > 2;
@@ -244,7 +249,7 @@ public final class Feeds implements StateModule<FeedCommand> {
    * @param zones every other island's zones; ours are ignored
    */
   public void seed(Map<String, List<ZonePattern>> patterns, List<SeedZone> zones) {
-    found(patterns.getOrDefault(context.island(), List.of()));
+    begin(patterns.getOrDefault(context.island(), List.of()));
     founding().seed(patterns, zones);
     finishEntry();
   }

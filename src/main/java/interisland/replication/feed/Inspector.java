@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the feeds for an operator: status, traces and alarms. The state loop owns it. */
@@ -152,7 +153,15 @@ final class Inspector {
                             + " of "
                             + listing.apex()
                             + " is not in the history kept here"));
-    SortedMap<String, Long> reached = serving.confirmed(feed, listing.id());
+    SortedMap<String, Long> reached = new TreeMap<>();
+    serving
+        .confirmed(feed, listing.id())
+        .forEach(
+            (key, at) ->
+                reached.merge(
+                    Cursor.island(key),
+                    key.endsWith(Cursor.UNCONFIRMED) ? Cursor.NONE : at,
+                    Math::max));
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       if (subscriber.wants(listing.apex())) {
         reached.putIfAbsent(subscriber.island, Cursor.NONE);

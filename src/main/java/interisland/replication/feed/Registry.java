@@ -47,7 +47,7 @@ final class Registry {
     List<Orphan> orphans = new ArrayList<>();
   }
 
-  /** A subscriber's session that a restore ended, of which it has not been told. */
+  /** A session that a restore or a founding ended, of which its island has not been told. */
   record Orphan(String island, String origin, long session) {}
 
   final Settings settings;

@@ -6,6 +6,7 @@ import interisland.dtn.stream.Transport;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Supplier;
 
@@ -107,7 +108,7 @@ final class Reporter {
       send(feed, upstream, state.session, new Control.Widen(Opening.patterns(feed)));
     } else {
       state.reportedAt = context.replica().time();
-      send(feed, upstream, state.session, acknowledge(feed));
+      send(feed, upstream, state.session, acknowledge(feed, upstream));
       inbox.awaited(feed).forEach(await -> send(feed, upstream, state.session, await));
     }
   }
@@ -158,7 +159,7 @@ final class Reporter {
     }
   }
 
-  private Control.Acknowledge acknowledge(Feed feed) {
+  private Control.Acknowledge acknowledge(Feed feed, String upstream) {
     List<Control.Progress> zones = new ArrayList<>();
     SortedSet<Long> unreported = feed.state.unreported;
     int confirmations = 0;
@@ -168,8 +169,11 @@ final class Reporter {
       long id = unreported.removeFirst();
       Zone zone = feed.held(id);
       if (zone != null) {
-        zones.add(
-            new Control.Progress(id, serving.confirmed(feed, id), copyToAskFor(feed, zone, id)));
+        SortedMap<String, Long> confirmed = serving.confirmed(feed, id);
+        if (context.replica().format() > 2 && context.post().format(upstream) < 3) {
+          confirmed.keySet().removeIf(key -> key.endsWith(Cursor.UNCONFIRMED));
+        }
+        zones.add(new Control.Progress(id, confirmed, copyToAskFor(feed, zone, id)));
         confirmations += zones.getLast().confirmed().size();
       }
     }

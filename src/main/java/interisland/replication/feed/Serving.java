@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -96,7 +97,11 @@ final class Serving {
   }
 
   private FeedSubscriber admit(Feed feed, String island, long session, Control.Open open) {
-    SortedMap<Long, Cursor> needs = needsBehind(feed.subscribers.get(island), open.epoch());
+    FeedSubscriber before = feed.subscribers.get(island);
+    if (before != null) {
+      before.cursors.keys().forEach(id -> standInPastRemoved(feed, before, id));
+    }
+    SortedMap<Long, Cursor> needs = needsBehind(before, open.epoch());
     feed.dropSubscriber(island);
     FeedSubscriber.State state = new FeedSubscriber.State();
     state.session = session;
@@ -150,29 +155,43 @@ final class Serving {
    * here, which keeps that history until the island subscribes or a hub reports on it.
    */
   void standIn(Feed feed, FeedSubscriber hub) {
-    needsBehind(hub, feed.epoch())
-        .forEach(
-            (id, needs) ->
-                needs
-                    .confirmed()
-                    .forEach(
-                        (island, sequence) -> {
-                          if (topology.get().isIsland(island) && !island.equals(context.island())) {
-                            FeedSubscriber standIn =
-                                feed.subscribers.computeIfAbsent(
-                                    island, _ -> newStandIn(feed, hub, island));
-                            if (standIn.isStandIn()) {
-                              standIn.cursors.put(
-                                  id,
-                                  new Cursor(
-                                      Cursor.Spot.PAUSED,
-                                      0,
-                                      sequence,
-                                      new TreeMap<>(Map.of(island, sequence)),
-                                      false));
-                            }
-                          }
-                        }));
+    hub.cursors.keys().forEach(id -> standIn(feed, hub, id));
+  }
+
+  private void standIn(Feed feed, FeedSubscriber hub, long id) {
+    if (context.replica().format() < 3 || hub.state.epoch != feed.epoch()) {
+      return;
+    }
+    for (var behind : requireNonNull(hub.cursors.get(id)).confirmed().entrySet()) {
+      String island = Cursor.island(behind.getKey());
+      if (topology.get().isIsland(island)
+          && !island.equals(context.island())
+          && !island.equals(hub.island)) {
+        FeedSubscriber standIn =
+            feed.subscribers.computeIfAbsent(island, _ -> newStandIn(feed, hub, island));
+        if (standIn.isStandIn()) {
+          standIn.cursors.put(
+              id,
+              new Cursor(
+                  Cursor.Spot.PAUSED,
+                  0,
+                  behind.getValue(),
+                  new TreeMap<>(Map.ofEntries(behind)),
+                  false));
+        }
+      }
+    }
+  }
+
+  /**
+   * Before a hub's report on a zone is replaced. If it names an island that has since been removed,
+   * that may have been a further hub, and the islands behind it may now be served by nobody.
+   */
+  private void standInPastRemoved(Feed feed, FeedSubscriber hub, long id) {
+    Set<String> reported = requireNonNull(hub.cursors.get(id)).confirmed().keySet();
+    if (feed.own && !reported.stream().map(Cursor::island).allMatch(topology.get()::isIsland)) {
+      standIn(feed, hub, id);
+    }
   }
 
   private FeedSubscriber newStandIn(Feed feed, FeedSubscriber hub, String island) {
@@ -251,6 +270,7 @@ final class Serving {
     for (Control.Progress progress : acknowledge.zones()) {
       Cursor cursor = subscriber.cursors.get(progress.id());
       if (cursor != null && !cursor.forked()) {
+        standInPastRemoved(feed, subscriber, progress.id());
         Cursor.Spot spot = cursor.spot();
         if (progress.copyFrom() > spot.copyFrom()) {
           spot = spot.withCopyFrom(progress.copyFrom());
@@ -261,8 +281,8 @@ final class Serving {
             progress.id(),
             new Cursor(spot, cursor.bulkMessages(), least, progress.confirmed(), false));
         feed.touched.add(progress.id());
-        for (String island : progress.confirmed().keySet()) {
-          FeedSubscriber behind = feed.subscribers.get(island);
+        for (String key : progress.confirmed().keySet()) {
+          FeedSubscriber behind = feed.subscribers.get(Cursor.island(key));
           if (behind != null && behind.isStandIn()) {
             behind.cursors.remove(progress.id());
           }
@@ -413,15 +433,21 @@ final class Serving {
   /** The durable sequence of a zone here and at each island behind us. */
   SortedMap<String, Long> confirmed(Feed feed, long id) {
     SortedMap<String, Long> confirmed = new TreeMap<>();
+    Zone zone = feed.held(id);
     for (FeedSubscriber subscriber : feed.served()) {
       Cursor cursor = subscriber.cursors.get(id);
       if (cursor != null && !subscriber.island.equals(feed.state.upstream)) {
         cursor
             .confirmed()
             .forEach((island, sequence) -> confirmed.merge(island, sequence, Math::max));
+        if (context.replica().format() > 2
+            && cursor.confirmed().isEmpty()
+            && !cursor.forked()
+            && !cursor.spot().equals(Cursor.Spot.PAUSED)) {
+          confirmed.put(subscriber.island + Cursor.UNCONFIRMED, cursor.keptFrom());
+        }
       }
     }
-    Zone zone = feed.held(id);
     if (zone != null) {
       confirmed.put(context.island(), zone.head().sequence());
     }

@@ -151,12 +151,28 @@ class CatalogTest {
   }
 
   @Test
-  void removalsThatAreDaysApartAreNot() {
+  void soAreRemovalsThatAreDaysApartUntilAnOperatorConfirmsThem() {
     list(2, 10);
     list(3, 5);
     rig.skippedMs += 2 * 86_400_000;
-    list(4, 3);
-    assertThat(members()).isEqualTo(3);
+    list(4, 4);
+    assertThat(members()).isEqualTo(5);
+
+    rig.rewind("cat.");
+    list(5, 2);
+    assertThat(members()).isEqualTo(2);
+  }
+
+  @Test
+  void membersMayComeAndGoOverTheDays() {
+    list(2, 10);
+    for (int day = 0; day < 3; day++) {
+      list(3 + 2 * day, 5);
+      assertThat(members()).isEqualTo(5);
+      list(4 + 2 * day, 10);
+      rig.skippedMs += 2 * 86_400_000;
+    }
+    assertThat(rig.alarms()).isEmpty();
   }
 
   @Test

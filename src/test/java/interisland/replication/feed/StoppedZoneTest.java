@@ -169,6 +169,60 @@ class StoppedZoneTest {
     sea.awaitEqual(BAD, earth, hub);
   }
 
+  @Test
+  void anIslandThatALostHubNeverHeardConfirmItsCopySkipsNothing() {
+    earth = sea.found("earth");
+    hub = sea.found("hub", "*.earth.");
+    earth.add(BAD, 3);
+    earth.edit(BAD);
+    sea.awaitEqual(BAD, earth, hub);
+    mars = sea.found("mars", "*.earth.");
+    sea.awaitEqual(BAD, earth, mars);
+    sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
+    List<Name> copies = copiesAt(mars);
+    sea.run(30_000);
+    assertThat(earth.feeds.trace(APEX, 2).confirmed()).containsExactly("earth", "hub");
+    assertThat(earth.feeds.trace(APEX, 2).waiting()).containsExactly("mars");
+    writeLongHistory();
+    sea.awaitEqual(BAD, earth, hub);
+    sea.run(60_000);
+
+    sea.found("hub", "*.earth.");
+
+    assertMarsCatchesUpWithNo(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneBehindARemovedHubThatWasItselfBehindAHub(boolean firstHoldsIt) {
+    sea.federation = Archipelago.federation("earth-hub", "hub-outer", "outer-mars");
+    earth = sea.found("earth");
+    hub = sea.found("hub", firstHoldsIt ? BAD : "earth.");
+    Island outer = sea.found("outer");
+    mars = sea.found("mars", BAD);
+    earth.add(BAD, 3);
+    sea.awaitEqual(BAD, earth, mars);
+    sea.run(60_000);
+    List<Name> copies = copiesAt(mars);
+    sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
+    writeLongHistory();
+    sea.awaitEqual(BAD, earth, outer);
+
+    remove("outer", "earth-hub", "hub-mars");
+
+    assertMarsCatchesUpWithNo(copies);
+  }
+
+  private void remove(String island, String... linksLeft) {
+    sea.islands.remove(island);
+    sea.replan(
+        new Federation(
+            sea.federation.parties().stream()
+                .filter(party -> !party.name().equals(island))
+                .toList(),
+            Archipelago.federation(linksLeft).contacts()));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theHistoryThatALostHubKeptIsKeptByTheOrigin(boolean removed) {
@@ -181,17 +235,16 @@ class StoppedZoneTest {
     sea.run(60_000);
 
     if (removed) {
-      Federation direct = Archipelago.federation("earth-mars");
-      sea.islands.remove("hub");
-      sea.replan(
-          new Federation(
-              sea.federation.parties().stream()
-                  .filter(party -> !party.name().equals("hub"))
-                  .toList(),
-              direct.contacts()));
+      remove("hub", "earth-mars");
     } else {
       sea.found("hub", "*.earth.");
     }
+
+    assertMarsCatchesUpWithNo(copies);
+  }
+
+  private void assertMarsCatchesUpWithNo(List<Name> copies) {
+    Head held = mars.zone(BAD).head();
     sea.run(60_000);
     earth.restart();
     earth.edit(BAD);
@@ -202,6 +255,6 @@ class StoppedZoneTest {
     assertThat(copies).isEmpty();
     sea.run(60_000);
     assertThat(earth.feeds.status().subscribers()).allMatch(each -> each.backlogBytes() == 0);
-    assertThat(earth.ledger.oldestSequence(APEX)).isGreaterThan(before.sequence());
+    assertThat(earth.ledger.oldestSequence(APEX)).isGreaterThan(held.sequence());
   }
 }
