@@ -63,7 +63,7 @@ final class Refetcher {
     List<Ticket> tickets = store.from(next, TICKETS_AT_ONCE);
     long unpinned = store.unpinnedThrough();
     for (Ticket ticket : tickets) {
-      if (ticket.answered() && !ticket.homeless()) {
+      if (ticket.answered()) {
         look(ticket, ticket.number() > unpinned);
       }
     }
@@ -76,6 +76,7 @@ final class Refetcher {
     Name name = answer.last();
     int bit = bit(name);
     if (answer.status() != Answer.Status.MISS
+        || (ticket.homeless() && name.equals(ticket.awaited()))
         || asked.get(bit)
         || partials.isComing(name, question.type())) {
       return;

@@ -80,6 +80,20 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void anAliasThatLedNowhereIsFollowedOnceItMoves() {
+    new Island(world, "luna");
+    moveAlias("a.earth.", "nowhere.luna.");
+    String id = mars.ask("www.mars.");
+    world.settle();
+    assertThat(mars.slip(id).homeless()).isTrue();
+
+    moveAlias("nowhere.luna.", "b.earth.");
+    world.settle();
+
+    assertThat(mars.records("www.mars.")).contains("b.earth. 60 IN A 10.0.0.2");
+  }
+
+  @Test
   void aTargetThatItsOriginLacksIsAskedForOnce() {
     new Island(world, "luna");
     mars.ask("www.mars.");
