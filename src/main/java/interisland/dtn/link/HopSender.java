@@ -338,7 +338,8 @@ final class HopSender implements OutboundSession.Outcomes {
       if (packet != null) {
         taken++;
         schedule.sent(1);
-        lastWasUncoded = timing.isDeep(backlog.count(lane), packet.length, now);
+        lastWasUncoded =
+            !timing.isShort() && timing.isDeep(queuedUntilEndOf(lane), packet.length, now);
         if (lastWasUncoded) {
           Frame source = uncoded.send(lane, index.getAsLong(), packet, now);
           uncoded.encoder.retireBelow(Ranges.LIMIT);
@@ -350,6 +351,17 @@ final class HopSender implements OutboundSession.Outcomes {
       released(lane, index.getAsLong(), index.getAsLong() + 1);
     }
     return null;
+  }
+
+  /** How many packets leave before a lane is empty, as lanes of equal priority take turns. */
+  private long queuedUntilEndOf(CustodyQueue lane) {
+    long own = backlog.count(lane);
+    return own < TURN
+        ? own
+        : lanes.stream()
+            .filter(each -> each.priority() == lane.priority())
+            .mapToLong(each -> Math.min(own, backlog.count(each)))
+            .sum();
   }
 
   private @Nullable Frame tail(boolean ending, boolean quiet, long now) {

@@ -74,11 +74,11 @@ final class Timing {
   }
 
   /**
-   * Whether a long hop will still be sending these packets well after a loss now has been found.
+   * Whether the hop will still be sending these packets well after a loss now has been found.
    * Sending that packet again then delays the end by one packet, and coding would by several.
    */
   boolean isDeep(long packets, int bytesEach, long now) {
-    if (packets < FEWEST_IN_DEEP || isShort() || window.isEmpty()) {
+    if (packets < FEWEST_IN_DEEP || window.isEmpty()) {
       return false;
     }
     if (deepBytes < 0) {
