@@ -185,7 +185,7 @@ A fixed window of unacknowledged bytes was rejected on paper. It would leave a r
 times, and stop for good if the way back failed. The bound therefore adds the gaps of the earlier links, and grows at the narrow link's
 rate while nothing is acknowledged.
 
-**Seeds 5579, 12954 and 13229 still fail.** They converge after 101.5, 105.5 and 105 s, and have 100. Seed 5579 sends 2.1 MB over a link that carries 3.0 MB in that
+**Seeds 5579, 12954 and 13229 still failed on 9793e0a,** and [Thin links](#thin-links) has what was done. They converge after 101.5, 105.5 and 105 s, and have 100. Seed 5579 sends 2.1 MB over a link that carries 3.0 MB in that
 time, before framing and the repair for an assumed loss of 5%. The other two were the only failures among 475 seeds of large names and hot wildcards, and each has a thin link
 that loses 23%. The limit takes no account of a plan's capacity. It was left as it is.
 
@@ -216,3 +216,101 @@ The origin's last seal of such a zone now starts afresh.
 
 Four more seeds on thin links miss only a time limit, which was lifted in a scratch copy to see: 1000679 (109.5 s), 1005305 (113.5 s), 1004479 (157 s) and 1009580.
 In the last, a ticket takes 209 s, as three subscribers are swept through one link of 25 kB/s. Each is allowed its own queue at the relay.
+
+## The seeds that failed on 9793e0a
+
+| seed | cause, from its trace | outcome |
+|---|---|---|
+| 1056581, 1109112 | Keys never agreed. A relay whose lives had run ahead of its clock lost its store, was told its life by one neighbour, and took the next number. Its other neighbour knew that number from the lost store, and went on from there. | The step to the next life is now random: `WorldTest.aWipedRelayTakesNoLife…`, which fails on 9793e0a. The cause was found in a lab, and both seeds pass since. |
+| 1116576, 1181344 | They fail on a000221, with a partial replica that stands still after a plan change and an unsubscribe. | They pass on 9793e0a, whose only later change to the product is 7d2902d, [the repair that the origin forgot](#a-repair-that-the-origin-forgot). |
+| 5579, 12954, 13229, 1000679, 1004479, 1005305 | A thin link was full throughout. | See below. |
+| 1009580 | Three subscribers behind one thin link were each allowed a queue of changes at the relay. | They now share one. In `BottleneckTest` the longest queue for three islands fell from 1,517 packets to 446, against 412 for one, with the link as busy as before. |
+
+### Thin links
+
+Every datagram of these runs was sorted by kind. On the link that decided each, in the 100 s that it had:
+
+| seed | loss | first copies of large messages, kB | repairs, kB | sent again, kB | in all, kB |
+|---|---|---|---|---|---|
+| 5579 | 0 | 2,343 | 462 | 14 | 2,951 |
+| 12954 | 24% | 1,653 | 658 | 387 | 2,837 |
+| 13229 | 23% | 2,328 | 1,092 | 436 | 4,160 |
+| 1004479 | 23% | 1,989 | 750 | 531 | 3,430 |
+
+The first guess was that the estimate of the loss rose too slowly, so that the repairs were too few to decode and were wasted. Each option below was switched on
+only when the large names were written, so the runs are the same until then. The figures are seconds to converge, with the limit lifted.
+
+| option | 5579 | 12954 | 13229 | 1004479 |
+|---|---|---|---|---|
+| as it was | 101.5 | 105.5 | 105 | 157 |
+| an estimate that follows the reports after 64 packets | 94 | 102.5 | 110 | 159.5 |
+| no share of repairs at all | 86.5 | 87.5 | 88 | 130.5 |
+| none for a queue that outlasts three waits for a report | 94 | 96.5 | 99.5 | 146 |
+| the same, with one wait | 90.5 | 90 | 92.5 | 136 |
+
+So the guess was wrong: a good estimate buys its reserve as dearly as a poor one pays in resending. Coding saves a round trip only at the end of a backlog, since an earlier loss is
+sent again before the end anyway. A *deep* backlog now goes uncoded, in a session of its own so that whatever overtakes it keeps its repairs. Two waits were chosen, because a message within
+the backlog is delayed by a round trip when a packet before it is lost, and with one wait that would be most of its time. Short hops were left alone, as the catch-up figures rest on them.
+In `DeepBacklogTest`, 2.6 MB took 784 s in place of 860 on a clean link, and 1,016 s in place of 1,272 at 23% loss.
+
+This does not end such failures. The thinnest link that a seed can draw carries about 1.6 MB in 100 s, and the large names can need 1.1 MB for each island behind it. Seed 1004479 would
+have failed on 9793e0a with no repair at all. The limit was left as it is, and a failure now says how full the busiest link was. Two more wastes were seen and left: an apex's reply carries
+its parent's verdict to an island that holds the parent whole, and a name that was fetched before its zone became whole is sent once more by reply when it first changes (1.2 MB in 13229).
+
+## The operator's orders
+
+Moves, hiding and catalogs take several orders, and add and remove zones, which the model of the main zones cannot follow. Teaching it would have loosened every check of those zones.
+So each is a [story](../docs/design/testing.md#the-simulation) with zones and checks of its own, on the same feeds. An order may be lost or undone by a restore, so the operator
+of a story looks at what is missing and orders that, in any order, as a person would.
+
+### What they find on 9793e0a
+
+Commit 3c7f39a changes only the simulation, and applies to 9793e0a: check that out, run `git show 3c7f39a | git apply`, and then `bin/simulate SEED`.
+
+| fault | seeds |
+|---|---|
+| A hidden zone is read through the island's resolver | 34, 37 |
+| A moved zone is refused for good | 252, 306 |
+| A move never finishes | 219, 349 |
+| An emptied catalog removes its zones | 4, 5, 11 |
+| An answered ticket has lost its answer, and nothing asks for it | 2, 3, 9 |
+| An inbox's reader misses an answer after a restore | 0, 139 |
+| A restore or salvage throws fetched names away | 56, 82, 106, 131 |
+
+### What they found afterwards
+
+Each was met once the faults above were mended. Some ran on working copies, so a test pins each, and not its seed.
+
+| cause | cure |
+|---|---|
+| A clock that was ahead and then set right stopped all checks of primaries for as long as its error. | Their agenda leaves out steps back: `AgendaTest`. |
+| A primary's confirmation under such a clock outranked all later ones, so the zone stayed stale. | One in the future counts for nothing: `FollowingTest`. |
+| A restored authority gave a suffix to a second island. Each party rejected whichever statement it heard later, so they disagreed for good. | The newer wins, in any order: `GossipTest`. Taking the suffix from the loser's stored entry would not do, as the result would again depend on the order. |
+| Packets circled while a new plan spread, and the alarm stood for six hours. | None is raised in the first hour: `TransportTest`. |
+| An answered ticket's name was asked for again only under the leader that saw it go, only once, and never if its alias had once led nowhere. | `AnsweredTicketsTest` |
+| A partial replica of a zone that was published and hidden again stayed for good, as no list ever had it. | It goes with its last name. |
+| A restored hub dropped the zones that it held for others, though its own hosts used them. | It keeps them until it hears their feed. |
+| A hand-over of the lead was tried again after its target had been removed, and the process stopped. | No member changes meanwhile. |
+
+Three checks were wrong at first. A ticket that was delivered before a restore was never fetched again, and might not expire. A ticket may rightly be pending while a full copy that is older than
+its reply is withheld. And `foreign-zone` is right during a move, and lasts ten minutes, so a seed with a move may end with it.
+
+### Campaigns
+
+These ran on machines of 8 cores, 650 seeds on each, which took under four minutes.
+
+| commit | seeds | failed | as |
+|---|---|---|---|
+| e8a96e3 | 0 to 31199 | 155 | the hub 64, `foreign-zone` 45, answered tickets 41, the hand-over 3, thin links 2 |
+| 3251c00 | the same | 8 | answered tickets 3, the hand-over 3, thin links 2 |
+| c00d968 | 100000 to 141599 | 7 | see below |
+
+Of the second row, all but 27179 pass on c00d968. These failed there:
+
+| seed | what is known |
+|---|---|
+| 27179, 120230, 136879 | A link was 93% to 97% full. In 27179 it is a short hop that loses 24%, and must carry 6 MB. |
+| 118745, 124768 | The members' digests differed, in the numbering of the island's own zone list. Both hide and publish a zone, and restart a node. |
+| 105829 | Not explained: after a restore, one ticket stays open on an idle link. |
+| 108605 | Not explained: a partial replica is still behind 100 s after a hot wildcard, though no link was over 61% full. |
+| 133525 | Not explained: a node that was behind missed the 50 ms, just after its leader had stopped on a full disk. |
