@@ -305,12 +305,12 @@ These ran on machines of 8 cores, 650 seeds on each, which took under four minut
 | 3251c00 | the same | 8 | answered tickets 3, the hand-over 3, thin links 2 |
 | c00d968 | 100000 to 141599 | 7 | see below |
 
-Of the second row, all but 27179 pass on c00d968. These failed there:
+All of the second row pass on c00d968. These failed there:
 
 | seed | what is known |
 |---|---|
-| 27179, 120230, 136879 | A link was 93% to 97% full. In 27179 it is a short hop that loses 24%, and must carry 6 MB. |
-| 118745, 124768 | The members' digests differed, in the numbering of the island's own zone list. Both hide and publish a zone, and restart a node. |
+| 120230, 136879 | A link was 97% and 93% full, under a hot wildcard and large names. |
+| 118745, 124768 | The members' digests differed in the island's own zone list. A log entry that hid or published a zone was cut short on one node, which went back to its checkpoint, still remembered the zone as changed, and made a heartbeat of its own. A reload now forgets that: `PublisherTest`. |
 | 105829 | Not explained: after a restore, one ticket stays open on an idle link. |
 | 108605 | Not explained: a partial replica is still behind 100 s after a hot wildcard, though no link was over 61% full. |
 | 133525 | Not explained: a node that was behind missed the 50 ms, just after its leader had stopped on a full disk. |

@@ -400,6 +400,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   @Override
   public void reload() {
     loaded = new Registry(context, serving);
+    publisher.reload();
     leader.reload();
   }
 

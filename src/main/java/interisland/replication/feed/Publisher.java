@@ -30,6 +30,12 @@ final class Publisher {
     this.heartbeats = heartbeats;
   }
 
+  /** A full disk can cut a log entry short, and what it had noted is then no part of the state. */
+  void reload() {
+    replaced.clear();
+    unreleased.clear();
+  }
+
   void replaced(Feed own, Name apex) {
     if (own.catalog.get(apex) != null || ownZone(apex) != null) {
       replaced.add(apex);
