@@ -311,6 +311,6 @@ All of the second row pass on c00d968. These failed there:
 |---|---|
 | 120230, 136879 | A link was 97% and 93% full, under a hot wildcard and large names. |
 | 118745, 124768 | The members' digests differed in the island's own zone list. A log entry that hid or published a zone was cut short on one node, which went back to its checkpoint, still remembered the zone as changed, and made a heartbeat of its own. A reload now forgets that: `PublisherTest`. |
-| 105829 | Not explained: after a restore, one ticket stays open on an idle link. |
+| 105829 | Not mended: after a restore, the island's partial replica of a resolver's zone stays withheld for good, so a ticket for one of its names stays open. |
 | 108605 | Not explained: a partial replica is still behind 100 s after a hot wildcard, though no link was over 61% full. |
 | 133525 | Not explained: a node that was behind missed the 50 ms, just after its leader had stopped on a full disk. |

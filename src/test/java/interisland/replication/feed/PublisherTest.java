@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class PublisherTest {
     byte[] before = ownFeed(earth);
 
     // As on a full disk, the entry never finishes, and the node goes back to its checkpoint.
-    earth.feeds.apply(new FeedCommand.Hide(Archipelago.patterns("vault.earth.")));
+    earth.ledger.remove(Name.of("vault.earth."));
     state.restore(folder, state.position(), state.view().voters());
     earth.replica.entry(() -> {});
     earth.feeds.flush();
