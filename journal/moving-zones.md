@@ -45,3 +45,12 @@ The subscriber could refuse a copy that it did not ask for, but it cannot tell t
 what it knew of the islands behind a hub across the hub's openings, and gives each of them a stand-in subscriber when the hub's streams restart.
 
 The first version failed 13 of `ChaosTest`'s 20 seeds: a hub whose subscribers had all left sent no acknowledgement, so the carried positions pinned the history until the zone next changed. Every opening but the first is now followed by an acknowledgement.
+
+Two cases were left. A hub named only the islands that had confirmed something, so one that took its first copy and then fell silent was unknown upstream. It is now reported with a mark after its name, since under its plain name `trace` would say that it held the copy.
+And when the removed hub was itself behind a hub, nobody stood in. The inner hub cannot, as the island may never come to it again, and nothing would end the wait. So the origin does, when it replaces a report that names a removed island.
+Doing it when the federation changes would have been simpler, but that step runs again after a restart, and would then bring back a stand-in on one node only.
+
+## Moving back
+
+A random run of moves on real processes met NXDOMAIN from the parent zone between two orders: one that took a suffix from an island, and one that gave it to another. One order with both entries was refused if the taker came first in the file.
+Entries that give up a suffix now go first. The same runs showed that the documented steps published a hidden zone, because hiding belongs to the island. The new origin cannot know, so the old one's alarm says it.

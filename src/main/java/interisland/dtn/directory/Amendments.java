@@ -46,6 +46,20 @@ final class Amendments {
     return new Federation(parties, contacts, versions);
   }
 
+  /** Puts the terms that give up a suffix first, so that one order can hand it to another party. */
+  static List<Statement.Body> giversFirst(Federation federation, List<Statement.Body> bodies) {
+    return bodies.stream()
+        .sorted(Comparator.comparing(body -> !givesUpSuffix(federation, body)))
+        .toList();
+  }
+
+  private static boolean givesUpSuffix(Federation federation, Statement.Body body) {
+    return body instanceof Statement.Terms(String name, Party party)
+        && party != null
+        && federation.party(name) instanceof Party old
+        && !party.suffixes().containsAll(old.suffixes());
+  }
+
   /** Refuses terms that claim another party's suffix. */
   static void requireFreeSuffixes(Federation federation, Statement.Body body) {
     if (body instanceof Statement.Terms(String name, Party party) && party != null) {

@@ -185,7 +185,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
                 + "`");
       }
     }
-    return bodies;
+    return replica.format() > 2 ? Amendments.giversFirst(federation(), bodies) : bodies;
   }
 
   private void state(List<Statement.Body> bodies, boolean local, Federation source) {

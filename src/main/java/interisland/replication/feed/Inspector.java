@@ -273,11 +273,22 @@ final class Inspector {
     if (!ceded.isEmpty()) {
       String owner =
           Objects.requireNonNullElse(registry.topology().owner(ceded.first()), "no island");
+      String warning =
+          ceded.stream()
+              .filter(registry::isHidden)
+              .findFirst()
+              .map(
+                  apex ->
+                      ". "
+                          + apex
+                          + " is hidden here, and that does not move: first `interisland hide` it there")
+              .orElse("");
       alarms.put(
           new Key("zone-moved", owner),
           ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
-                  + " Add each there from `interisland zone export %2$s`, and then remove it here")
-              .formatted(ceded.size(), ceded.first(), owner));
+                      + " Add each there from `interisland zone export %2$s`, and then remove it here")
+                  .formatted(ceded.size(), ceded.first(), owner)
+              + warning);
     }
   }
 

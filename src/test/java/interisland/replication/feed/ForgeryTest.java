@@ -1,19 +1,24 @@
 package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.base.codec.MalformedException;
+import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Head;
 import interisland.zone.Zones;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.delta.DeltaCodec;
+import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -175,6 +180,61 @@ class ForgeryTest {
     Zones before = ceres.zones();
     hand(real, new FeedMessage.CopyEnds(List.of(group)).encode());
     assertRejectedAndRecovers(before, "not what earth signed");
+  }
+
+  @Test
+  void aHubsPartsAreNotUnpackedBeforeTheirSealHasBeenChecked() {
+    sea.network.damage =
+        message -> {
+          FeedEnvelope old =
+              message.channel() == Transport.Channel.COPY
+                  ? FeedEnvelope.decode(message.bytes())
+                  : null;
+          if (old == null
+              || !message.to().equals("ceres")
+              || !(FeedMessage.decode(old.body()) instanceof FeedMessage.Part part)) {
+            return message;
+          }
+          byte[] junk = new FeedMessage.Part(part.id(), part.index(), new byte[9]).encode();
+          byte[] bytes =
+              new FeedEnvelope("earth", old.session(), old.after(), false, junk).encode();
+          return new MemoryTransport.StreamMessage(
+              message.from(), "ceres", message.channel(), bytes);
+        };
+    earth.add("big.earth", 40_000);
+
+    assertThat(sea.scheduler.runUntil(() -> !ceres.alarms().isEmpty(), 60_000)).isTrue();
+
+    assertThat(ceres.alarms()).singleElement().asString().contains("not what earth signed");
+    assertThat(ceres.zone("big.earth").whole()).isFalse();
+    sea.network.damage = message -> message;
+    sea.awaitEqual("big.earth", earth, hub, ceres);
+  }
+
+  @Test
+  void noIslandCanHaveOrOfferAZoneAtTheOverridesApex() {
+    Archipelago pair = new Archipelago("invalid-luna");
+    Island owner = pair.found("invalid");
+    Island luna = pair.found("luna", "*.");
+    IslandState state = owner.replica.state;
+    state.add(new OwnZones(state, owner.ledger, owner.directory::federation, _ -> {}, _ -> false));
+    String apex = Overrides.APEX.toString();
+    byte[] part = CopyCodec.encode(Archipelago.zone(apex, 3, 1)).next();
+
+    assertThatThrownBy(
+            () ->
+                owner.order(
+                    new OwnZoneCommand.Add(Overrides.APEX, 1, 0, part, true, 60_000, false)))
+        .hasMessageContaining("reserved for overrides");
+
+    // An earlier version took it.
+    owner.add(apex, 3);
+    owner.edit(apex);
+    owner.edit("invalid");
+    pair.awaitEqual("invalid", owner, luna);
+    pair.run(70_000);
+    assertThat(luna.zone(apex)).isNull();
+    assertThat(luna.alarms()).isEmpty();
   }
 
   @Test

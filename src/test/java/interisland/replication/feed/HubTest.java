@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HubTest {
   private final Archipelago sea = new Archipelago("earth-hub", "hub-ceres", "hub-vesta");
@@ -76,6 +78,32 @@ class HubTest {
     sea.awaitEqual("earth", earth, hub, ceres);
     assertThat(ceres.ledger.oldestSequence(Name.of("earth"))).isZero();
     assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfManyPartsPassesAHubWhoseBackgroundWorkIsLostOrNot(boolean restarts) {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "big.earth.");
+    earth.add("big.earth", 40_000);
+    long[] position = {0};
+
+    BooleanSupplier installed =
+        () -> {
+          if (restarts && hub.replica.state.position() != position[0]) {
+            position[0] = hub.replica.state.position();
+            hub.restart();
+          }
+          return hub.shows("big.earth", earth.zone("big.earth").head());
+        };
+    assertThat(sea.scheduler.runUntil(installed, 60_000)).isTrue();
+
+    sea.awaitEqual("big.earth", earth, hub, ceres);
+    assertThat(sea.network.sent)
+        .filteredOn(sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.COPY)
+        .hasSizeGreaterThan(1);
+    assertThat(hub.alarms()).isEmpty();
   }
 
   @Test

@@ -116,6 +116,35 @@ class MoveTest {
   }
 
   @Test
+  void oneOrderHandsASuffixOverAndTheAlarmNamesAZoneThatWasHidden() {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island luna = sea.found("luna");
+    Island earth = sea.found("earth");
+    luna.order(new FeedCommand.Hide(Archipelago.patterns("luna.")));
+    List<Party> parties = new ArrayList<>();
+    for (Party old : earth.directory.federation().parties()) {
+      List<Name> suffixes =
+          old.name().equals("earth")
+              ? List.of(Name.of("earth"), Name.of("luna"))
+              : List.of(Name.of("moon"));
+      parties.add(
+          new Party(old.name(), old.number(), old.kind(), suffixes, old.keys(), old.authority()));
+    }
+    Federation takerFirst = new Federation(parties, List.of());
+
+    earth.order(new DirectoryCommand.Introduce(takerFirst, false, false));
+    luna.order(new DirectoryCommand.Introduce(takerFirst, false, true));
+    sea.run(2000);
+
+    assertThat(earth.zones().claim(Name.of("luna")).island()).isEqualTo("earth");
+    assertThat(luna.alarms())
+        .singleElement()
+        .asString()
+        .startsWith("zone-moved earth")
+        .contains("luna. is hidden here");
+  }
+
+  @Test
   void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
     Move move = new Move(THROUGH_HUB, 3, 3);
     move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
