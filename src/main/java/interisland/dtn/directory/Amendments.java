@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement makes of a federation. A refusal says why it cannot stand. */
@@ -56,8 +57,8 @@ final class Amendments {
   private static boolean givesUpSuffix(Federation federation, Statement.Body body) {
     return body instanceof Statement.Terms(String name, Party party)
         && party != null
-        && federation.party(name) instanceof Party old
-        && !party.suffixes().containsAll(old.suffixes());
+        && Stream.ofNullable(federation.party(name))
+            .anyMatch(old -> !party.suffixes().containsAll(old.suffixes()));
   }
 
   /** Refuses terms that claim another party's suffix. */

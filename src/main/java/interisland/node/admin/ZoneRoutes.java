@@ -203,8 +203,13 @@ public final class ZoneRoutes implements RouteGroup {
 
   private Zone shownWhole(Name apex) {
     Zone zone = Call.await(views.read()).zones().get(apex);
-    if (zone == null || !zone.whole() || zone.info().withheld()) {
+    if (zone == null || !zone.whole()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
+    }
+    if (zone.info().withheld()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "the zone " + apex + " is withheld here; `interisland status` says why");
     }
     return zone;
   }

@@ -213,6 +213,10 @@ final class Feed {
         && !state.forked.contains(id);
   }
 
+  List<Long> stopped() {
+    return state.failed.keySet().stream().filter(this::isStopped).toList();
+  }
+
   boolean isChangingEpoch() {
     return state.intake != null
         && state.intake.beat != null

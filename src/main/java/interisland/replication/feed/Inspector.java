@@ -255,7 +255,7 @@ final class Inspector {
   }
 
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
-    List<Long> stopped = feed.state.failed.keySet().stream().filter(feed::isStopped).toList();
+    List<Long> stopped = feed.stopped();
     if (!stopped.isEmpty()) {
       alarms.put(
           new Key("zone-stopped", feed.origin),
@@ -301,8 +301,7 @@ final class Inspector {
             && feed.state.offeredEpoch <= Math.max(feed.epoch(), feed.state.adoptedEpoch)
             && (!feed.listed()
                 || !feed.state.refills.isEmpty()
-                || origin(feed, topology).zonesBehind()
-                    > feed.state.failed.keySet().stream().filter(feed::isStopped).count());
+                || origin(feed, topology).zonesBehind() > feed.stopped().size());
     if (waits) {
       stalls.waiting(
           feed.origin,
