@@ -64,6 +64,20 @@ under updates and misses, left no difference.
 
 A refill uses the path for an untrusted folder, although the log is sound. Replacing only the state would keep the node voting, but would be a second way to recover, with its own crash states.
 
+## A copy is no second opinion
+
+A returning node takes the leader's effects or checkpoint. If the leader had gone astray, the two then outvoted the third, which gave up the only right state.
+The likely way there needs no bad luck: with one member down the other two dispute, and the alarm tells the operator to start the third.
+
+| option | verdict |
+|---|---|
+| Give only effects that a comparison has covered | Every return would apply several seconds of a busy log itself, which effects exist to avoid. It does nothing for an empty folder. |
+| Compare all of the state before giving any | That takes hours at full size, and cannot be done while only one other member is up. |
+| **Give no effects during a dispute, and let a copy say that it is one** | Chosen. The first lets the returning node settle the dispute. The second leaves an alarm where nothing can settle it. |
+
+The mark is in the data folder, since a restart would otherwise make a copy an original. It lasts for one pass over the zones' slices, because the first comparison may not reach the wrong record.
+The price is that a member which strays in that time may raise `members-differ` and not be refilled. Differences in the store alone are still judged by numbers: the tie of an upgraded island is broken by making copies, and would never end otherwise.
+
 ## What went wrong
 
 - The leader first logged a new comparison each second until it had applied one. A leader with a slow command then kept its log growing, looked slower than its followers, and handed over. It now has one under way at most.
@@ -78,4 +92,4 @@ A refill uses the path for an untrusted folder, although the log is sound. Repla
 
 - An island of one compares nothing. It could check its whole zones against the digests in their heads.
 - What a leader sent to other islands before it was outvoted is not taken back.
-- A node that returns takes the leader's effects or checkpoint. If the leader has gone astray and has yet to be found out, the two can then outvote the third.
+- A leader whose store alone has gone astray, and a copy of it, still outvote the third member.

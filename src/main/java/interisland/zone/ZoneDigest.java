@@ -2,6 +2,7 @@ package interisland.zone;
 
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -9,7 +10,7 @@ import java.util.List;
  * zone's description, and one slice of the entries as they lie in memory. Successive turns take
  * successive slices. It does not depend on how the tables are packed. Any one thread may use it.
  */
-final class ZoneDigest {
+public final class ZoneDigest {
   private static final long NAMES_A_TURN = 1 << 18;
 
   /** A smaller zone is read whole, in one of the turns. */
@@ -25,7 +26,7 @@ final class ZoneDigest {
     ZoneDigest digest = new ZoneDigest();
     digest.add(Origins.of(zones).write(digest.scratch));
     List<TableZone> all = zones.zones();
-    int turnBits = bitsFor(all.stream().mapToLong(Zone::size).sum(), NAMES_A_TURN);
+    int turnBits = turnBits(all);
     for (TableZone zone : all) {
       digest.add(Description.of(zone).write(digest.scratch));
       int bits = Math.min(turnBits, bitsFor(zone.size(), NAMES_A_SLICE));
@@ -35,6 +36,15 @@ final class ZoneDigest {
       }
     }
     return digest.sum;
+  }
+
+  /** How many successive turns cover every entry. */
+  public static int turns(Zones zones) {
+    return 1 << turnBits(zones.all());
+  }
+
+  private static int turnBits(Collection<? extends Zone> zones) {
+    return bitsFor(zones.stream().mapToLong(Zone::size).sum(), NAMES_A_TURN);
   }
 
   /** How many bits of their hashes cut so many names into slices of at most this size. */

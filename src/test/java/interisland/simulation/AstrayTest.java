@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
+import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -84,6 +85,54 @@ class AstrayTest {
     await(() -> alarms(odd).contains("astray"));
     assertAllRight();
     assertThat(nodes).noneMatch(node -> alarms(node).contains("members-differ"));
+  }
+
+  @Test
+  void aLeaderInDisputeLetsTheThirdApplyTheLogAndIsOutvoted() {
+    start(3);
+    Machine odd = site.leader().orElseThrow();
+    Machine down = follower();
+    down.kill();
+    changeRecord(odd);
+    await(() -> alarms(odd).contains("members-differ"));
+    down.start();
+    await(() -> nodes.stream().anyMatch(node -> alarms(node).contains("astray")));
+    assertThat(nodes).filteredOn(node -> alarms(node).contains("astray")).containsExactly(odd);
+    assertAllRight();
+  }
+
+  @Test
+  void aCopyOfTheLeadersStateOutvotesNobodyEvenAfterARestart() {
+    start(3);
+    Machine odd = site.leader().orElseThrow();
+    Machine copy = follower();
+    Machine right =
+        nodes.stream().filter(node -> !List.of(odd, copy).contains(node)).findAny().orElseThrow();
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    changeRecord(odd);
+    for (int start = 0; start < 2; start++) {
+      copy.start();
+      world.run(2 * PATIENCE_MS);
+      assertThat(shown(copy)).containsExactly(WRONG);
+      assertThat(shown(right)).containsExactly(RIGHT);
+      assertThat(nodes).allMatch(node -> alarms(node).equals(List.of("members-differ")));
+      copy.kill();
+    }
+  }
+
+  @Test
+  void aCopyThatAllHaveConfirmedVotesAgain() {
+    start(3);
+    Machine copy = follower();
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    copy.start();
+    world.run(PATIENCE_MS);
+    Machine odd = site.leader().orElseThrow();
+    changeRecord(odd);
+    await(() -> alarms(odd).contains("astray"));
+    assertAllRight();
   }
 
   @Test

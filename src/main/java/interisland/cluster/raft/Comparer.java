@@ -40,11 +40,12 @@ final class Comparer {
   private static final Logger LOG = LoggerFactory.getLogger(Comparer.class);
 
   /** A digest of this node's. */
-  private record Own(Mark at, Operation.Compare slice, StateDigest digest, long nanos) {}
+  private record Own(Mark at, Operation.Compare slice, int turns, StateDigest digest, long nanos) {}
 
   private final Member self;
   private final Environment around;
   private final Peers peers;
+  private final Provenance provenance;
   private final Consumer<String> astray;
   private final NavigableMap<Long, Comparison> comparisons = new TreeMap<>();
   private @Nullable Own own;
@@ -52,6 +53,7 @@ final class Comparer {
   private long digestNanos;
   private long ignoredThrough;
   private long proposedAfter;
+  private boolean disputed;
 
   // The state loop writes these.
   private volatile long comparedAt;
@@ -60,10 +62,16 @@ final class Comparer {
   private volatile boolean digesting;
 
   /** {@code astray} hears in what this node differs, each time that it is outvoted. */
-  Comparer(Member self, Environment around, Peers peers, Consumer<String> astray) {
+  Comparer(
+      Member self,
+      Environment around,
+      Peers peers,
+      Provenance provenance,
+      Consumer<String> astray) {
     this.self = self;
     this.around = around;
     this.peers = peers;
+    this.provenance = provenance;
     this.astray = astray;
     comparedNanos = around.raft().nanos();
   }
@@ -73,6 +81,11 @@ final class Comparer {
     ignoredThrough = position;
     proposedAfter = 0;
     own = null;
+  }
+
+  /** Whether a peer differs from this node, and nothing has said yet who is right. */
+  boolean isDisputed() {
+    return disputed;
   }
 
   /** For the leader: the entry that is to follow the last one now, if any. */
@@ -99,17 +112,18 @@ final class Comparer {
       comparedNanos = around.state().nanos();
       if (!digesting) {
         Supplier<StateDigest> work = state.beginDigest(slice);
+        int turns = state.digestTurns();
         digesting = true;
-        around.background().execute(() -> digest(at, slice, work));
+        around.background().execute(() -> digest(at, slice, turns, work));
       }
     }
   }
 
-  private void digest(Mark at, Operation.Compare slice, Supplier<StateDigest> work) {
+  private void digest(Mark at, Operation.Compare slice, int turns, Supplier<StateDigest> work) {
     long start = around.raft().nanos();
     try {
       StateDigest digest = work.get();
-      Own made = new Own(at, slice, digest, around.raft().nanos() - start);
+      Own made = new Own(at, slice, turns, digest, around.raft().nanos() - start);
       around.raft().execute(() -> tell(made));
     } catch (UncheckedIOException e) {
       // The store has been replaced, or has reported its damage.
@@ -128,7 +142,8 @@ final class Comparer {
     // One slow digest, such as a new process's first, says little about the next.
     digestNanos = own == null ? 0 : Math.min(own.nanos(), made.nanos());
     own = made;
-    PeerMessage.Digest message = new PeerMessage.Digest(position, made.digest().parts());
+    PeerMessage.Digest message =
+        new PeerMessage.Digest(position, provenance.isCopy(), made.digest().parts());
     made.at().voters().stream()
         .filter(voter -> !voter.equals(self))
         .forEach(voter -> peers.send(voter, message));
@@ -137,7 +152,7 @@ final class Comparer {
   }
 
   void heard(Member from, PeerMessage.Digest digest) {
-    comparisons.computeIfAbsent(digest.position(), _ -> new Comparison()).add(from, digest.parts());
+    comparisons.computeIfAbsent(digest.position(), _ -> new Comparison()).add(from, digest);
     if (comparisons.size() > KEPT_COMPARISONS) {
       comparisons.pollFirstEntry();
     }
@@ -160,16 +175,30 @@ final class Comparer {
     switch (finding) {
       case ASTRAY -> {
         own = null;
-        NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
+        endDispute();
         astray.accept("differs from the other members' in " + detail);
       }
-      case AGREES -> NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
+      case AGREES -> {
+        boolean confirmed = comparison.confirms(self, own.at().voters());
+        if (confirmed) {
+          provenance.confirm(own.slice().turn(), own.turns());
+        }
+        if (confirmed || late) {
+          endDispute();
+        }
+      }
       case DISPUTED -> {
+        disputed = true;
         if (late) {
           NodeAlarm.MEMBERS_DIFFER.raise(around.alarms(), self, detail);
         }
       }
       case NONE -> {}
     }
+  }
+
+  private void endDispute() {
+    disputed = false;
+    NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
   }
 }

@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,8 +25,14 @@ final class Comparison {
 
   private final Map<Member, Map<String, Long>> digests = new HashMap<>();
 
-  void add(Member member, Map<String, Long> parts) {
-    digests.put(member, parts);
+  /** Those whose state is an unconfirmed copy; see {@link Provenance}. */
+  private final Set<Member> copies = new HashSet<>();
+
+  void add(Member member, PeerMessage.Digest digest) {
+    digests.put(member, digest.parts());
+    if (digest.copy()) {
+      copies.add(member);
+    }
   }
 
   /** The voters are those at the position, and this node's own digest must have been added. */
@@ -34,13 +41,37 @@ final class Comparison {
     int majority = voters.size() / 2 + 1;
     if (!digests.containsKey(self)) {
       return Finding.NONE;
-    } else if (alike(self) >= majority) {
+    } else if (prevails(self, majority)) {
       return Finding.AGREES;
-    } else if (voters.stream().anyMatch(voter -> alike(voter) >= majority)
+    } else if (voters.stream().anyMatch(voter -> prevails(voter, majority))
         || breaksTie(self, voters)) {
       return Finding.ASTRAY;
     }
     return differences().isEmpty() ? Finding.NONE : Finding.DISPUTED;
+  }
+
+  /**
+   * Whether a majority has this member's digest. Where zones differ, it must outnumber the others
+   * even without its copies, which may all have one source. Stores are judged by numbers alone,
+   * since {@link #breaksTie} builds its majority from copies.
+   */
+  private boolean prevails(Member member, int majority) {
+    int alike = alike(member);
+    return alike >= majority
+        && (!differences().contains(StateDigest.MACHINE)
+            || originalsLike(member) > digests.size() - alike);
+  }
+
+  /** Whether every voter, or two that are no copies, have this member's digest. */
+  boolean confirms(Member member, List<Member> voters) {
+    return alike(member) == voters.size() || originalsLike(member) > 1;
+  }
+
+  private long originalsLike(Member member) {
+    return digests.entrySet().stream()
+        .filter(each -> each.getValue().equals(digests.get(member)))
+        .filter(each -> !copies.contains(each.getKey()))
+        .count();
   }
 
   /**

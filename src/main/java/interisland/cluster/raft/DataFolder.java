@@ -32,6 +32,7 @@ final class DataFolder {
   private final Path checkpoints;
   private final Path scratch;
   private final Path unchecked;
+  private final Path copied;
   private final AtomicLong scratchNames = new AtomicLong();
 
   DataFolder(Disk disk) {
@@ -41,6 +42,7 @@ final class DataFolder {
     checkpoints = disk.root().resolve("checkpoints");
     scratch = disk.root().resolve("scratch");
     unchecked = disk.root().resolve("unchecked");
+    copied = disk.root().resolve("copied");
   }
 
   Path effects() {
@@ -143,6 +145,22 @@ final class DataFolder {
 
   void checked() {
     Folders.delete(unchecked);
+  }
+
+  /** See {@link Provenance}. */
+  boolean isMarkedAsCopy() {
+    return Files.exists(copied);
+  }
+
+  void markAsCopy() {
+    if (!isMarkedAsCopy()) {
+      Folders.create(copied);
+      disk.sync(disk.root());
+    }
+  }
+
+  void unmarkAsCopy() {
+    Folders.delete(copied);
   }
 
   /**

@@ -58,6 +58,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final SideJournal sideJournal;
   private final LongConsumer withholder;
   private final Applier applier;
+  private final Provenance provenance;
   private final Comparer comparer;
   private final Scrubber scrubber;
   private final Reclaimer reclaimer;
@@ -124,7 +125,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
     standing = new StatusReporter(self, around, peers, shelf);
     alarms = around.alarms();
-    comparer = new Comparer(self, around, peers, this::outvoted);
+    provenance = new Provenance(data);
+    comparer = new Comparer(self, around, peers, provenance, this::outvoted);
     this.applier = applier.apply(comparer, this);
     scrubber = new Scrubber(data, around, this.applier, this::pin);
     reclaimer = new Reclaimer(around, this.applier.store(), this::pinNew);
@@ -513,11 +515,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void install(Checkpoint copy, boolean fresh) {
     if (fresh && condition == Condition.RECOVERING) {
+      provenance.copying();
       data.begin(copy, random.nextLong());
       damagedBefore = false;
     } else if (!fresh
         && raft != null
         && copy.position() > (proposer.isCurrent() ? raft.committed() : reached())) {
+      provenance.copying();
       data.publish(copy);
     } else {
       return;
@@ -558,8 +562,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
       case PeerMessage.WantEffects want -> peers.send(from, answer(want));
-      case PeerMessage.EffectFrames(long after, byte[] frames) ->
-          applier.onReturn(way -> way.received(after, frames));
+      case PeerMessage.EffectFrames(long after, byte[] frames) -> {
+        if (frames.length > 0 && applier.isReturning()) {
+          provenance.copying();
+        }
+        applier.onReturn(way -> way.received(after, frames));
+      }
       case PeerMessage.Shortcut(long checkpoint)
           when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
@@ -576,6 +584,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private PeerMessage answer(PeerMessage.WantEffects want) {
+    if (comparer.isDisputed() || astray != null) {
+      // A node that applies the log itself can settle who is right.
+      return new PeerMessage.EffectFrames(want.after(), new byte[0]);
+    }
     EffectLog effects = applier.effects();
     return want.mayFetch() && want.after() < shelf.position() && effects.isTooFarBack(want.after())
         ? new PeerMessage.Shortcut(shelf.position())

@@ -134,13 +134,13 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {
-    out.varint(digest.position());
+    out.varint(digest.position()).u8(bit(digest.copy()));
     digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
     return out;
   }
 
   private static PeerMessage.Digest digest(ByteReader in) {
-    PeerMessage.Digest digest = new PeerMessage.Digest(in.varint(), new TreeMap<>());
+    PeerMessage.Digest digest = new PeerMessage.Digest(in.varint(), in.u8() != 0, new TreeMap<>());
     while (in.remaining() > 0) {
       digest.parts().put(in.text(), in.u64());
     }

@@ -71,6 +71,10 @@ sealed interface PeerMessage {
 
   record Present(long nonce) implements PeerMessage {}
 
-  /** The sender's {@link StateDigest#parts} at an {@link Operation.Compare}. */
-  record Digest(long position, Map<String, Long> parts) implements PeerMessage {}
+  /**
+   * The sender's {@link StateDigest#parts} at an {@link Operation.Compare}.
+   *
+   * @param copy see {@link Provenance}
+   */
+  record Digest(long position, boolean copy, Map<String, Long> parts) implements PeerMessage {}
 }

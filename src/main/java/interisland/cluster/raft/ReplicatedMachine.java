@@ -56,6 +56,11 @@ public interface ReplicatedMachine {
    */
   LongSupplier beginDigest(long turn);
 
+  /** How many turns of {@link #beginDigest} cover all that is outside the store. */
+  default int digestTurns() {
+    return 1;
+  }
+
   /** About the size of what {@link #takeChanges} would give. */
   long changedBytes();
 

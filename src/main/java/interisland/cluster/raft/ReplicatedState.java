@@ -218,6 +218,10 @@ final class ReplicatedState {
     };
   }
 
+  int digestTurns() {
+    return machine.digestTurns();
+  }
+
   /** Fixes the present state. The supplier, which must be called, reads it on any thread. */
   Supplier<StateDigest> beginDigest(Operation.Compare slice) {
     LongSupplier outside = machine.beginDigest(slice.turn());

@@ -14,6 +14,7 @@ import interisland.base.time.MissionClock;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.raft.ReplicatedMachine;
+import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
 import interisland.zone.Zones;
 import java.nio.file.Path;
@@ -260,6 +261,11 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public LongSupplier beginDigest(long turn) {
     flush();
     return zones.digest(turn);
+  }
+
+  @Override
+  public int digestTurns() {
+    return ZoneDigest.turns(zones.snapshot());
   }
 
   @Override

@@ -65,7 +65,7 @@ class PeerEnvelopeTest {
           new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
-          new PeerMessage.Digest(9, new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
+          new PeerMessage.Digest(9, true, new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
           new PeerMessage.RollCall(-7),
           new PeerMessage.Present(-7),
           new PeerMessage.Change(1, List.of(MEMBER), MEMBER, true),
