@@ -18,6 +18,10 @@ Only a new `hide` pattern is carried out. It is the one edit whose neglect canno
 
 A folder with no record (a new member, an emptied disk, the first start after an upgrade) cannot tell an edit from an old line. Hiding there could withdraw a zone that was published on purpose from every island, so it only raises the alarm.
 
+A restore at first left the record as it was. With a backup from before an edit of `hide`, the config and the record then agreed, the island did not, and another island read the zone with no alarm.
+A restore now writes a record without the items that can be compared, so each that the backup lacks is an edit. That may hide a zone which an order had published, but this can be undone.
+Hiding inside the restore itself was rejected, because every gateway must make the same first checkpoint and their configs may differ. A `hide` that was only an order is lost with the other later orders.
+
 `zones`, the members, the party's keys and the federation file are named in the log but raise no alarm. To learn whether a zone file is in force, a gateway would have to parse it, and the other three differ from the island's state after every ordinary rotation or new plan.
 
 ## Hidden zones and the resolver

@@ -9,6 +9,7 @@ import interisland.cluster.raft.Founding;
 import interisland.federation.trust.Curves;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
+import interisland.node.config.SettingsFile;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
 import interisland.ticket.Tickets;
@@ -37,7 +38,7 @@ public final class Founder {
     try (RocksDisk disk = disk(config)) {
       genesis.found(disk, Curves.REAL, List.of());
     }
-    SettingsWatch.formed(config);
+    SettingsFile.formed(config);
     return genesis.epoch();
   }
 
@@ -71,7 +72,7 @@ public final class Founder {
                     Founding.foundLike(disk, first);
                   }
                 }
-                SettingsWatch.formed(config);
+                SettingsFile.formed(config);
               }
             });
   }

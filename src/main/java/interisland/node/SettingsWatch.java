@@ -1,6 +1,5 @@
 package interisland.node;
 
-import interisland.base.codec.Json;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Failures;
@@ -11,13 +10,11 @@ import interisland.external.xfr.Source;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.Setting;
+import interisland.node.config.SettingsFile;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.FeedCommand;
 import interisland.replication.feed.FeedStatus;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,7 +23,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /**
  * Finds the edits to a gateway's {@link Setting}s, also those made while it was stopped. Orders
@@ -38,7 +34,6 @@ import tools.jackson.core.JacksonException;
 final class SettingsWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsWatch.class);
   private static final long PAUSE_MS = 2000;
-  private static final String FILE = "settings.json";
 
   private final Island island;
   private final Path folder;
@@ -56,16 +51,7 @@ final class SettingsWatch {
     folder = config.data();
     alarms = new Conditions(island.state().alarms(), 1);
     configured = Setting.allOf(config);
-    try {
-      settled = Set.of(Json.MAPPER.readValue(folder.resolve(FILE), Setting[].class));
-    } catch (JacksonException _) {
-      settled = null;
-    }
-  }
-
-  /** Notes the settings that an island has just been formed with. */
-  static void formed(NodeConfig config) {
-    save(config.data(), Setting.allOf(config));
+    settled = SettingsFile.read(folder);
   }
 
   /** Call it on the state loop, once the gateway has joined its island. */
@@ -122,7 +108,7 @@ final class SettingsWatch {
     alarms.set(found);
     if ((settled != null || found.isEmpty()) && !next.equals(settled)) {
       settled = next;
-      save(folder, next);
+      SettingsFile.save(folder, next);
     }
   }
 
@@ -167,15 +153,5 @@ final class SettingsWatch {
     island.upstream().secondaries().forEach(each -> all.add(Setting.secondary(each)));
     island.outside().standings().forEach(each -> all.add(Setting.resolver(each.way())));
     return all;
-  }
-
-  private static void save(Path folder, Set<Setting> settings) {
-    try {
-      Path draft =
-          Files.write(folder.resolve(FILE + ".new"), Json.MAPPER.writeValueAsBytes(settings));
-      Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      LOG.warn("the config's settings could not be noted in {}: {}", folder, e.getMessage());
-    }
   }
 }

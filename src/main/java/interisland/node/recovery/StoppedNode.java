@@ -8,6 +8,7 @@ import interisland.cluster.raft.Member;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
 import interisland.node.config.NodeConfig;
+import interisland.node.config.SettingsFile;
 import interisland.node.gateway.Restoration;
 import interisland.ticket.Journal;
 import java.io.IOException;
@@ -79,7 +80,9 @@ public final class StoppedNode implements AutoCloseable {
     Folders.delete(unpacked);
     try {
       BackupFile.Label label = BackupFile.unpack(backup, unpacked);
-      return renew(unpacked, label.takenAt(), members, choices);
+      Renewal renewal = renew(unpacked, label.takenAt(), members, choices);
+      SettingsFile.restored(config);
+      return renewal;
     } finally {
       Folders.delete(unpacked);
     }

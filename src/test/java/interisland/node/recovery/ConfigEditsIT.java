@@ -3,9 +3,12 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** No edit of a config is ignored in silence, whether or not its node was running. */
 class ConfigEditsIT {
@@ -15,6 +18,29 @@ class ConfigEditsIT {
     String config = Files.readString(drill.config(NODE));
     assertThat(config).containsPattern(old);
     Files.writeString(drill.config(NODE), config.replaceFirst(old, text));
+  }
+
+  @Test
+  void aBackupFromBeforeTheEditsDoesNotUndoThemInSilence(@TempDir Path folder) throws Exception {
+    try (Drill drill = Drill.up("config-restored", 1, 1)) {
+      Path backup = folder.resolve("backup");
+      drill.lab().command("backup", backup.toString(), "--island=earth").ok();
+      drill.lab().command("subscribe", "*.tharsis.", "--island=earth").ok();
+      edit(
+          drill,
+          "(?m)^replicate = .*",
+          "replicate = ['tharsis.', '*.tharsis.']\nhide = ['library.earth.']");
+      drill.await("tharsis-1", "films.library.earth.", "referral");
+
+      drill.kill(NODE);
+      Shell.run(Shell.LAUNCHER, "restore", backup, drill.config(NODE), "--replace").ok();
+      drill.lab().restart(NODE);
+      drill.awaitAlarm(NODE, "replicate (*.tharsis.)");
+      eventually(
+          () ->
+              assertThat(drill.client(NODE).get("/v1/status").body().at("/feeds/hidden").toString())
+                  .contains("library.earth."));
+    }
   }
 
   @Test
