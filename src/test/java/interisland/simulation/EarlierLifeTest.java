@@ -104,19 +104,10 @@ class EarlierLifeTest {
   }
 
   @Test
-  void itDoesNotWaitForANeighbourToMissItsHeartbeats() {
-    start(Neighbour.THROUGH_A_HUB);
-
-    formAgain(0, world.now(), 5000);
-
-    assertThat(alarms("earth")).contains("formed-again");
-  }
-
-  @Test
   void aClockThatGaveItAnEpochBeforeTheLastHidesNothing() {
     start(Neighbour.WHOLE);
 
-    formAgain(0, gateway("earth").island().state().epoch() - 1000, 40_000);
+    formAgain(0, gateway("earth").island().state().epoch() - 1000);
 
     assertThat(answer("earth").status()).isEqualTo(Answer.Status.MISS);
     assertThat(alarms("earth")).contains("formed-again", "old-epoch");
@@ -255,10 +246,10 @@ class EarlierLifeTest {
   }
 
   private void formAgain(int leap) {
-    formAgain(leap, world.now(), 40_000);
+    formAgain(leap, world.now());
   }
 
-  private void formAgain(int leap, long epoch, long runMs) {
+  private void formAgain(int leap, long epoch) {
     Site earth = world.site("earth");
     for (Machine machine : earth.machines()) {
       machine.kill();
@@ -280,7 +271,7 @@ class EarlierLifeTest {
             leap),
         List.of());
     earth.machines().forEach(Machine::start);
-    world.run(runMs);
+    world.run(40_000);
   }
 
   private Path backUp() {

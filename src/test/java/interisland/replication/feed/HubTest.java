@@ -107,6 +107,17 @@ class HubTest {
   }
 
   @Test
+  void aNewIslandWritesAtOnceToThoseThatWouldTakeItsFeedFromIt() {
+    Archipelago chain = new Archipelago("earth-hub", "hub-ceres");
+    List.of("earth", "hub", "ceres").forEach(chain::found);
+
+    chain.run(2000);
+
+    assertThat(chain.bytes("earth", "hub")).isPositive();
+    assertThat(chain.bytes("earth", "ceres")).isZero();
+  }
+
+  @Test
   void aLateSubscriberGetsTheOriginsCopyAndASubsetThroughTheHub() {
     Island earth = sea.found("earth");
     Island hub = sea.found("hub", "*.earth.");
