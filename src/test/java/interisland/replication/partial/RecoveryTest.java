@@ -6,6 +6,7 @@ import interisland.base.time.Scheduler;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.ticket.Island;
+import interisland.ticket.TicketCommand;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
 import java.io.IOException;
@@ -116,6 +117,7 @@ class RecoveryTest {
   @Test
   void aReplicaThatNoListHasGoesWithItsLastName() {
     PartialCommand.HeldName held = new PartialCommand.HeldName(APEX, Name.of("www.earth"));
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));
     mars.replica.await(mars.replica.state.propose(new PartialCommand.Drop(List.of(held))));
     world.settle();
     assertThat(mars.zone("earth.")).isNull();

@@ -10,6 +10,7 @@ import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.ticket.Island;
+import interisland.ticket.TicketCommand;
 import interisland.zone.lookup.Answer.Status;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,6 +78,7 @@ class RepairTest {
     assertThat(alarms()).containsExactly("replica-repairing");
 
     HeldName held = new HeldName(Name.of("earth."), Name.of("www.earth."));
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));
     mars.replica.await(mars.replica.state.propose(new PartialCommand.Drop(List.of(held))));
     world.network.open = (from, _) -> from.equals("mars");
     world.scheduler.runFor(2000);
