@@ -10,8 +10,13 @@ import interisland.external.xfr.DnsClient;
 import interisland.replication.partial.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Overrides;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +110,9 @@ final class Fetcher {
               }
               Verdict held = zone.zone().verdict(name);
               String cause =
-                  failure != null ? DnsClient.explain(failure) : fault(finding, held, failures);
+                  failure != null
+                      ? DnsClient.explain(failure)
+                      : fault(name, finding, held, failures);
               if (cause != null) {
                 return fail(name, now, cause);
               }
@@ -120,8 +127,11 @@ final class Fetcher {
   /**
    * Why a finding will not do, or null. What is known of a name is never given up for a failure.
    */
-  private static @Nullable String fault(
-      Inquiry.Finding finding, @Nullable Verdict held, int failures) {
+  private @Nullable String fault(
+      Name name, Inquiry.Finding finding, @Nullable Verdict held, int failures) {
+    if (repeatsOverride(name, finding.verdict())) {
+      return "it repeats this island's override";
+    }
     Rr known =
         held == null
             ? null
@@ -137,6 +147,28 @@ final class Fetcher {
       }
     }
     return null;
+  }
+
+  /**
+   * A site's resolver asks the gateway about names in the island's zones, delegated ones too. It
+   * may then have an override, which must not leave the island.
+   */
+  private boolean repeatsOverride(Name name, Verdict verdict) {
+    Zones zones = replica.zones().snapshot();
+    Zone around = zones.enclosing(name);
+    if (around == null || around.apex().equals(zone.apex)) {
+      return false;
+    }
+    for (Rr record : verdict.records()) {
+      Answer own = Lookup.answer(zones, name, record.type(), replica.clock().now());
+      if (own.zones().stream()
+              .limit(1)
+              .anyMatch(first -> first.zone().apex().equals(Overrides.APEX))
+          && own.records().stream().anyMatch(each -> Arrays.equals(each.data(), record.data()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private CompletableFuture<Agenda.Next> succeed(

@@ -28,8 +28,8 @@ import org.xbill.DNS.Type;
 /**
  * Makes one name's verdict out of a resolver's replies, a type at a time. The reply for A settles
  * whether the name is an alias. Some servers deny a whole name for a type that it lacks (RFC 4074),
- * so it is absent only if no other type has records either. Otherwise the verdict lists the types
- * that got a sound reply, so that no other is ever denied. Any thread may call.
+ * so it is absent only if it is denied for every type. Otherwise the verdict lists the types that
+ * got a sound reply, so that no other is ever denied. Any thread may call.
  */
 record Inquiry(DnsClient client, WayOut way, Name name) {
   /** A type whose records would take a name past this is left unknown. */
@@ -69,17 +69,18 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
                     type, type == Type.A ? CompletableFuture.completedFuture(first) : ask(type));
               }
               return CompletableFuture.allOf(parts.values().toArray(CompletableFuture[]::new))
-                  .handle((_, _) -> join(first.absent, parts));
+                  .handle((_, _) -> join(parts));
             });
   }
 
-  private Finding join(boolean denied, Map<Integer, CompletableFuture<Part>> parts) {
+  private Finding join(Map<Integer, CompletableFuture<Part>> parts) {
     List<Rr> records = new ArrayList<>();
     SortedSet<Integer> known = new TreeSet<>(List.of(Type.CNAME));
     SortedMap<Integer, String> failures = new TreeMap<>();
     long ttlS = WayOut.MAX_TTL_S;
     int bytes = 0;
     boolean stale = false;
+    boolean denied = true;
     for (var entry : parts.entrySet()) {
       int type = entry.getKey();
       if (entry.getValue().isCompletedExceptionally()) {
@@ -100,10 +101,11 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
         records.addAll(part.records);
         bytes += size;
         stale |= part.stale;
+        denied &= part.absent;
         ttlS = Math.min(ttlS, part.ttlS);
       }
     }
-    if (denied && records.isEmpty() && failures.isEmpty()) {
+    if (denied && failures.isEmpty()) {
       return new Finding(
           new Verdict(Verdict.Kind.ABSENT, records, List.of()), ttlS, failures, stale);
     }

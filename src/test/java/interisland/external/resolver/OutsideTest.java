@@ -10,8 +10,10 @@ import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.replication.partial.PartialCommand;
 import interisland.replication.partial.Turn;
 import interisland.ticket.Island;
+import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer.Status;
@@ -46,7 +48,8 @@ class OutsideTest {
   private final ScriptedDialer dialer = new ScriptedDialer();
   private final Federation federation =
       new Federation(
-          List.of(new Party("earth", 1, Party.Kind.ISLAND, List.of(APEX), List.of())), List.of());
+          List.of(new Party("earth", 1, Party.Kind.ISLAND, List.of(APEX, Name.ROOT), List.of())),
+          List.of());
   private final Outside outside =
       earth.replica.state.add(
           new Outside(
@@ -68,9 +71,13 @@ class OutsideTest {
   }
 
   private void open(int maxNames) {
+    open(APEX, maxNames);
+  }
+
+  private void open(Name apex, int maxNames) {
     var way =
         new WayOut(
-            APEX,
+            apex,
             new Server("192.0.2.53", 53, null),
             BOUND_MS,
             60,
@@ -180,6 +187,45 @@ class OutsideTest {
     assertThat(status("mail.earth.", Type.MX)).isEqualTo(Status.OK);
     assertThat(status("mail.earth.", Type.A)).isEqualTo(Status.NODATA);
     assertThat(status("unsure.earth.", Type.MX)).isEqualTo(Status.UNKNOWN_TYPE);
+  }
+
+  @Test
+  void aNameThatIsDeniedForAAloneExists() {
+    publish("bare.earth. 5 IN TXT unfetched");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getQuestion().getType() == Type.A) {
+            reply.getHeader().setRcode(Rcode.NXDOMAIN);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "bare.earth.");
+    assertThat(status("bare.earth.", Type.MX)).isEqualTo(Status.NODATA);
+    assertThat(status("bare.earth.", Type.TXT)).isEqualTo(Status.UNKNOWN_TYPE);
+  }
+
+  @Test
+  void anOverrideThatTheResolverLearntFromTheGatewayStaysOnItsIsland() {
+    for (Island island : List.of(earth, mars)) {
+      Claim root = new Claim(Name.ROOT, "earth", island.equals(earth));
+      island.replica.entry(() -> island.zones.setClaims(List.of(root)));
+    }
+    open(Name.ROOT, 100);
+    earth.create("site.", "lab.site. 60 IN NS ns.test.");
+    Rr secret = RecordText.parse("printer.lab.site. 300 IN A 10.7.7.7");
+    earth.replica.await(
+        earth.replica.state.propose(
+            new PartialCommand.SetOverride(secret.owner(), List.of(secret))));
+    publish(secret.toString());
+    String ticket = mars.ask("printer.lab.site.");
+    world.scheduler.runFor(30_000);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    publish("printer.lab.site. 5 IN A 10.0.0.9");
+    world.scheduler.runFor(90_000);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.records("printer.lab.site.")).singleElement().asString().endsWith("10.0.0.9");
   }
 
   @Test
