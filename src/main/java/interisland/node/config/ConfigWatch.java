@@ -1,11 +1,13 @@
 package interisland.node.config;
 
+import interisland.base.codec.Sha256;
 import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,13 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads a node's config again whenever it, its secrets or its federation file changes. One thread
- * polls.
- */
+/** Reads a node's config again whenever it, or a file that it names, changes. One thread polls. */
 public final class ConfigWatch {
   public static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -46,7 +46,8 @@ public final class ConfigWatch {
   }
 
   public void poll() {
-    List<Object> stamps = config.sources().stream().map(ConfigWatch::stamp).toList();
+    List<Object> stamps =
+        Stream.concat(config.sources().stream(), tlsFiles(config)).map(ConfigWatch::stamp).toList();
     if (stamps.equals(seen)) {
       return;
     }
@@ -99,10 +100,23 @@ public final class ConfigWatch {
             gateway -> {
               values.put("dns", gateway.dns());
               values.put("peer", gateway.peer());
-              values.put("http_tls", gateway.httpTls());
+              values.put("http_tls", tlsFiles(config).map(ConfigWatch::contents).toList());
               values.put("workers", gateway.workers());
             });
     return values;
+  }
+
+  private static Stream<Path> tlsFiles(NodeConfig config) {
+    return config.gateway().flatMap(GatewayConfig::httpTls).stream()
+        .flatMap(tls -> Stream.of(tls.certificate(), tls.key()));
+  }
+
+  private static Object contents(Path file) {
+    try {
+      return ByteBuffer.wrap(Sha256.of(Files.readAllBytes(file)));
+    } catch (IOException missing) {
+      return "missing";
+    }
   }
 
   /** The change time also moves when a file is replaced, or its mode is put right. */

@@ -94,7 +94,8 @@ public final class Section {
     T value = reader.apply(this);
     for (String key : table.keySet()) {
       if (!known.contains(key)) {
-        throw key(key).fault("unknown key; the keys here are " + String.join(", ", known));
+        String keys = String.join(", ", known);
+        throw key(key).fault("unknown key; the keys here are " + keys);
       }
     }
     return value;

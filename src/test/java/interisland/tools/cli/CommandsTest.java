@@ -1,11 +1,14 @@
 package interisland.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.health.Alarms;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.TsigKey;
 import interisland.federation.Federation;
 import interisland.node.config.Addresses;
+import interisland.node.config.ConfigWatch;
 import interisland.node.config.FederationFile;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
@@ -62,6 +65,33 @@ class CommandsTest {
     GatewayConfig gateway = NodeConfig.read(folder.resolve("earth-2.toml")).gateway().orElseThrow();
     assertThat(gateway.peer()).isEqualTo(Addresses.parse("127.0.0.2:7053"));
     assertThat(gateway.replicate()).containsExactly(ZonePattern.of("*.tharsis."));
+  }
+
+  @Test
+  void aRenewedCertificateIsNotIgnoredInSilence() throws IOException {
+    initEarth();
+    Path certificate = Files.writeString(folder.resolve("http.pem"), "old");
+    Files.writeString(folder.resolve("http.key"), "key");
+    edit(
+        "earth-1.toml",
+        "[members]",
+        "[http_tls]\ncertificate='http.pem'\nkey='http.key'\n[members]");
+    Alarms alarms = new Alarms();
+    var watch = new ConfigWatch(NodeConfig.read(folder.resolve("earth-1.toml")), alarms, _ -> {});
+    watch.poll();
+    assertThat(alarms.active()).isEmpty();
+    Files.writeString(certificate, "renewed");
+    watch.poll();
+    assertThat(alarms.active()).singleElement().asString().contains("http_tls takes a restart");
+  }
+
+  @Test
+  void anUnknownKeyIsNotListedAmongTheKnownOnes() throws IOException {
+    initEarth();
+    edit("earth-1.toml", "replicate =", "hid = []\nreplicate =");
+    assertThatThrownBy(() -> NodeConfig.read(folder.resolve("earth-1.toml")))
+        .hasMessageContaining("hid: unknown key")
+        .hasMessageNotContaining(" hid,");
   }
 
   @Test
