@@ -14,7 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 class ScrubTest {
@@ -23,8 +24,10 @@ class ScrubTest {
   /** Enough for a file of its own, which later checkpoints link to. */
   private static final int NAMES = 100_000;
 
-  @Test
-  void aLoneGatewayWritesAZoneAfreshWhoseFileWentBadLongAfterItsStart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneGatewayWritesAZoneAfreshWhoseFileWentBadLongAfterItsStart(boolean noticed)
+      throws IOException {
     ZoneEditor.Builder builder = new ZoneTables().newBuilder(EARTH);
     builder.add(new Rr(EARTH, Type.SOA, 60, new byte[22]));
     builder.add(new Rr(EARTH, Type.NS, 60, Name.of("ns.luna.").wire()));
@@ -46,7 +49,10 @@ class ScrubTest {
       bytes[bytes.length / 2] ^= 1;
       Files.write(file, bytes);
     }
-    assertThat(world.runUntil(() -> !node.serves(), 11 * World.MINUTE)).isFalse();
+    if (noticed) {
+      node.gateway().cluster().scrub();
+    }
+    assertThat(world.runUntil(() -> !node.serves(), noticed ? 5000 : 11 * World.MINUTE)).isFalse();
     node.kill();
     Founding.verify(Folders.list(node.disk.root().resolve("checkpoints")).getLast());
     node.start();

@@ -204,6 +204,11 @@ public final class ClusterNode implements ReplicatedLog {
         CompletableFuture.completedFuture(true).thenComposeAsync(started()::pin, around.raft()));
   }
 
+  /** Has the node check its checkpoint now, and mend it if need be. Any thread may call. */
+  public void scrub() {
+    around.raft().execute(started()::scrub);
+  }
+
   /** Leaves the log and closes the stores. A node may as well be killed. */
   public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(() -> started().close(), around.raft())

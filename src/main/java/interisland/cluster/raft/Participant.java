@@ -211,6 +211,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         .whenCompleteAsync((_, _) -> {}, around.raft());
   }
 
+  void scrub() {
+    scrubber.hurry();
+  }
+
   private CompletableFuture<PinnedCheckpoint> pinNew() {
     return proposer
         .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))

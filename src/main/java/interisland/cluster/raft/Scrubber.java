@@ -29,6 +29,7 @@ final class Scrubber {
   private final Applier applier;
   private final Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner;
   private long dueNanos;
+  private boolean busy;
 
   /** {@code pinner} pins a checkpoint, fresh or not. */
   Scrubber(
@@ -43,21 +44,29 @@ final class Scrubber {
   }
 
   void opened() {
+    busy = false;
     dueNanos = around.raft().nanos() + FIRST_PAUSE_NANOS;
+  }
+
+  void hurry() {
+    dueNanos = around.raft().nanos();
   }
 
   /** {@code damaged} hears of damage that a new checkpoint did not mend. */
   void tick(long checkpointBytes, Consumer<RuntimeException> damaged) {
     long now = around.raft().nanos();
-    if (now - dueNanos < 0) {
+    if (busy || now - dueNanos < 0) {
       return;
     }
+    busy = true;
     dueNanos = now + Math.max(LEAST_PAUSE_NANOS, checkpointBytes * PAUSE_NANOS_A_BYTE);
     var _ =
         check(false)
             .whenCompleteAsync(
                 (_, failure) -> {
-                  if (failure != null) {
+                  if (failure == null) {
+                    busy = false;
+                  } else {
                     mend(Failures.cause(failure), damaged);
                   }
                 },
@@ -71,6 +80,7 @@ final class Scrubber {
         check(true)
             .whenCompleteAsync(
                 (_, failure) -> {
+                  busy = false;
                   applier.shareFiles(true);
                   if (failure != null) {
                     damaged.accept(new MalformedException(String.valueOf(damage.getMessage())));

@@ -114,14 +114,16 @@ public final class RecoveryRoutes implements RouteGroup {
   }
 
   /** Checkpoints share their large files, so one may have lain unread on the disk for months. */
-  private static void requireSound(PinnedCheckpoint pinned) {
+  private void requireSound(PinnedCheckpoint pinned) {
     try {
       var _ = Founding.verify(pinned.folder());
     } catch (Refusal damage) {
       LOG.error("no backup is taken: {}", damage.getMessage());
+      gateway.cluster().scrub();
       throw new Refusal(
           Refusal.Reason.UNAVAILABLE,
-          damage.getMessage() + "; take the backup from another gateway");
+          damage.getMessage()
+              + "; the gateway now tries to mend it. Try again in a minute, or at another gateway");
     }
   }
 
