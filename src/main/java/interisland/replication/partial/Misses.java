@@ -22,7 +22,17 @@ final class Misses {
 
   /** The name is here, and shows as soon as its zone has caught up. */
   static boolean isWithheld(@Nullable Zone zone, Name name) {
-    return zone != null && zone.info().withheld() && (zone.whole() || zone.verdict(name) != null);
+    return zone != null
+        && zone.info().withheld()
+        && (zone.whole() || (zone.verdict(name) != null && !mayNeverBeSealed(zone)));
+  }
+
+  /**
+   * A restore cannot ask about the history of a replica that has no check, such as a resolver's.
+   * Its origin says nothing of it if all its names have gone to other zones, so a miss must ask.
+   */
+  private static boolean mayNeverBeSealed(Zone zone) {
+    return zone.soa() != null && !zone.info().barred() && ReplySection.check(zone.head()) == 0;
   }
 
   /** The name whose zone is missed: for the DS set of an apex that is held, the zone above. */

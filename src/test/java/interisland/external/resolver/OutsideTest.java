@@ -229,6 +229,24 @@ class OutsideTest {
   }
 
   @Test
+  void aMissEndsARestoresWithholdingThoughAllHeldNamesHadGoneToAnotherZone() {
+    Name vault = Name.of("vault.earth.");
+    fetch(mars, "db.vault.earth.");
+    world.link(false);
+    earth.create("vault.earth.");
+    mars.copy(earth, "vault.earth.");
+    earth.replica.entry(earth.partials::restored);
+    mars.replica.entry(mars.partials::restored);
+    world.link(true);
+    world.scheduler.runFor(15_000);
+
+    earth.hidden.add(vault);
+    mars.replica.entry(() -> mars.ledger.remove(vault));
+    fetch(mars, "db.vault.earth.");
+    assertThat(status("db.vault.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
   void aResolversStaleAnswersAreServedButAgeTheZone() {
     fetch(mars, "www.earth.");
     dialer.script =
