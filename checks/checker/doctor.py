@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from checker import dns, judge, model, outages, probe, replicas
-from checker.answers import Reader
+from checker.answers import Reader, keep_first
 from checker.findings import Findings
 from checker.record import Event, Lookup, Record, island_of
 from checker.requesters import OF_LARGE_NAMES
@@ -20,8 +20,8 @@ ZONE, NODE = "earth.", "tharsis-1"
 
 
 class Forger:
-    def __init__(self, clean: Record, zones: judge.Zones, real_faults: list[Fault]) -> None:
-        self.real_faults = real_faults
+    def __init__(self, clean: Record, zones: judge.Zones, real: Timing) -> None:
+        self.real = real
         events = copy.copy(clean.events)
         self.record, self.zones, self.zone = replace(clean, events=events), zones, zones[ZONE]
         self.lookups: list[Lookup] = []
@@ -167,17 +167,20 @@ def _broken(forger: Forger, zones: judge.Zones, rebuild: bool) -> Findings:
         model.build(forger.record, seen.findings)
     judge.conclude(forger.record, zones, seen)
     outages.check(forger.record, seen, forger.faults)
-    replicas.check_lag(forger.record, seen, forger.faults + forger.real_faults)
+    # Without the run's UDP lookups, a replica would seem to get its serials later than it did.
+    for key, moment in forger.real.seen.first_got.items():
+        keep_first(seen.first_got, key, moment)
+    replicas.check_lag(forger.record, seen, forger.faults + forger.real.faults)
     return seen.findings
 
 
 def check(clean: Record, timing: Timing, findings: Findings) -> None:
     zones = model.build(clean, Findings())
-    honest = Forger(clean, zones, timing.faults)
+    honest = Forger(clean, zones, timing)
     honest.reply()
     baseline = _broken(honest, zones, True).counts
     for rule, forge in FORGERIES:
-        forge(forger := Forger(clean, zones, timing.faults))
+        forge(forger := Forger(clean, zones, timing))
         if baseline[rule] or not _broken(forger, zones, rule.startswith("P3")).counts[rule]:
             findings.add("a forgery was not caught", rule)
     if len(_stall(clean, timing).misses().counts) != 3:
