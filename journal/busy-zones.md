@@ -37,6 +37,9 @@ Wherever changes waited, they waited first in, first out, or by strict priority,
 | each hop, where replies went before deltas | After 16 packets they alternate. This replaced a rule that halved the origin's own link, and did nothing at a relay. |
 | the subscriber's stored replies | The origin asks for a receipt, and keeps a backlog to itself while one is overdue. The stream's acknowledgement could not serve, since it comes when a reply is stored. |
 
+Loss delays a receipt too. In one simulated run, on an intermittent link that lost 24%, a receipt was overdue in most samples, and a sweep of 600 names took an hour of mission time
+and missed the run's deadline. An overdue receipt now holds changes back only once eight more replies have been written. The run passed with 8 and with 16, so we took the smaller.
+
 Sending sweeps on the bulk channel was rejected on paper: later seals would overtake them. In the relay's case the partial zone's change now shows after 12 s, and the whole zone's after 2 s.
 
 ## Two cores

@@ -14,6 +14,9 @@ record LinkShare(Replica replica, Transport post) {
   /** The link's room is about four seconds. Changes leave half of it to deltas. */
   private static final int PARTS = 4;
 
+  /** Loss delays receipts too, and a lossy link would idle if each late one stopped the changes. */
+  private static final int REPLIES_UNPACED = 8;
+
   private static final long RECEIPT_MARGIN_MS = 2000;
   private static final long RECEIPT_MARGIN_REAL_MS = 1000;
 
@@ -31,7 +34,7 @@ record LinkShare(Replica replica, Transport post) {
   private boolean isReceiptOverdue(NameSubscriber subscriber) {
     RequestCounts written = subscriber.written;
     OptionalLong due =
-        written.awaited == 0
+        written.awaited == 0 || written.replies - written.awaited < REPLIES_UNPACED
             ? OptionalLong.empty()
             : post.roundTrip(subscriber.island, written.awaitedSince);
     long margin = Math.max(RECEIPT_MARGIN_MS, replica.clock().during(RECEIPT_MARGIN_REAL_MS));

@@ -151,6 +151,19 @@ class RecoveryTest {
   }
 
   @Test
+  void anOverdueReceiptHoldsChangesBackOnlyAfterAFewReplies() {
+    holdMany();
+    world.network.lost = message -> message.channel() == Transport.Channel.REQUEST;
+    world.network.bytesPerSecond = 100;
+    world.network.sent.clear();
+    earth.edit("earth.", "-" + wildcard(3), "+" + wildcard(4));
+    world.scheduler.runFor(40_000);
+    assertThat(world.network.sent)
+        .filteredOn(message -> message.channel() == Transport.Channel.REPLY)
+        .hasSizeBetween(8, 12);
+  }
+
+  @Test
   void aRestartInALongRunIsMadeGoodInSlices(@TempDir Path folder) throws IOException {
     holdMany();
     world.network.lost = message -> message.channel() == Transport.Channel.REQUEST;
