@@ -5,7 +5,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import drain, tickets
+from harness import costs, drain, tickets
 from harness.lab import BLACKOUT_S, LIGHT_S, Lab, Traffic
 from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
 from harness.machine import Layout, Server, await_true, note
@@ -52,6 +52,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
         note(f"the load saw {seen.figures}")
         alive = [server for server in servers if server != seen.killed]
         figures |= seen.figures | {"needed_round_trip": seen.catch_up_s is None}
+        figures |= costs.of(figures)
         faults = {
             "a wrong answer": figures["wrong_answers"],
             "an older serial": figures["older_serials"],

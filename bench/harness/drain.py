@@ -49,7 +49,7 @@ def watch(
     first, last = workload.first_serial, workload.last_serial
     serials = {server.name: first for server in servers}
     peak, sampled, moved, catch_up = 0, 0.0, 0.0, None
-    meter = ThreadMeter(alive)
+    meter, metered_from = ThreadMeter(alive), first
     while catch_up is None and load.elapsed() < LIMIT_S:
         before = dict(serials)
         serials |= {server.name: max(serials[server.name], server.serial()) for server in alive}
@@ -63,7 +63,7 @@ def watch(
                 killed.kill()
                 alive.remove(killed)
                 note(f"killed {killed.name} at {progress:.0%}, load second {load.elapsed():.1f}")
-                meter = ThreadMeter(alive)
+                meter, metered_from = ThreadMeter(alive), max(serials.values())
         if all(serials[server.name] == last for server in alive):
             catch_up = since
         elif since - sampled > 1:
@@ -71,9 +71,12 @@ def watch(
             if stalled() and since - moved > TAIL_S:
                 break
         time.sleep(0.05)
-    threads = meter.figures()
+    threads, tail = meter.figures(), ThreadMeter(alive)
+    metered_edits = workload.edit_count * (max(serials.values()) - metered_from) / (last - first)
+    threads["edits_per_s"] = round(metered_edits / threads["metered_s"])
     note(f"{'current' if catch_up else 'stalled'} at load second {load.elapsed():.1f}: {serials}")
     load.sleep_until(int(load.elapsed()) + TAIL_S + 0.9)
+    threads["tail_thread_cpu"] = tail.figures()["thread_cpu"]
     cpu = cpu_of_dead + sum(server.cpu_seconds() for server in alive) - cpu_before
     tally = load.stop(WARM_UP_S)
     figures = tally.figures(servers.index(killed) if killed else None)

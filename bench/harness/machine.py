@@ -94,6 +94,7 @@ class ThreadUse:
     name: str
     cpu_seconds: float
     turns: int
+    user_seconds: float = 0
 
 
 @dataclass
@@ -144,8 +145,19 @@ class Server:
                 with suppress(OSError, ValueError):
                     nanos, _, turns = map(int, (task / "schedstat").read_text().split())
                     name = (task / "comm").read_text().strip()
-                    found[int(task.name)] = ThreadUse(name, nanos / 1e9, turns)
+                    user = int(_stat(f"{pid}/task/{task.name}")[11]) / TICKS
+                    found[int(task.name)] = ThreadUse(name, nanos / 1e9, turns, user)
         return found
+
+    def written_bytes(self) -> float:
+        """What it has handed to the disk, whether or not that has been written out yet."""
+
+        def read(pid: int) -> int:
+            return int(
+                re.findall(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.M)[0]
+            )
+
+        return self._total(read)
 
     def resident_mib(self) -> int:
         return self._mebibytes(*(("smaps_rollup", "Pss") if self.forks else ("status", "VmRSS")))

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from pathlib import Path
 
+from harness.conjunction import EDITS
 from harness.machine import BENCH, CACHE, Failure, note
 
 ON_DEMAND_ZONE = "archive."
@@ -38,6 +39,7 @@ class Workload:
             raise Failure(f"{self.folder} holds no workload: {self.final.name} is missing")
         self.first_serial = int(soa(self.earth).split()[6])
         self.last_serial = int(soa(self.final).split()[6])
+        self.edit_count = round(EDITS * scale)
         self.hosts = max(100, round(HOSTS * scale))
 
     def _generate(self) -> Path:
