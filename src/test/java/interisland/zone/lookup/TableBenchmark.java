@@ -35,7 +35,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Times the zone table on one thread, without sockets or a log. Its arguments are a folder with the
  * workload's earth.zone, edits.jsonl and queries.txt, and a scratch file. Once that file exists it
- * is loaded in place of the zone file, as a starting node would.
+ * is loaded in place of the zone file, as a starting node would. A third argument leaves out the
+ * edits.
  */
 public final class TableBenchmark {
   private static final Name EARTH = Name.of("earth.");
@@ -55,7 +56,9 @@ public final class TableBenchmark {
     if (Files.exists(saved)) {
       timed("load", () -> benchmark.tables.load(saved));
       benchmark.lookups(workload);
-      benchmark.edits(workload);
+      if (arguments.length == 2) {
+        benchmark.edits(workload);
+      }
     } else {
       timed(
           "read the zone file",
