@@ -268,17 +268,29 @@ final class Shard {
   }
 
   int touch(long hash, boolean deep) {
+    return deep ? touchEntry(likelyOffset(hash)) : word(home(hash, slots));
+  }
+
+  /** Where a search for this hash begins. */
+  long homeAddress(long hash) {
+    return slotAddress(home(hash, slots));
+  }
+
+  /** The offset of the first entry that may have this hash, or 0. */
+  int likelyOffset(long hash) {
     int slot = home(hash, slots);
     int word = word(slot);
-    if (!deep) {
-      return word;
-    }
     int fingerprint = fingerprint(hash, offsetMask);
     while (word != 0 && (word & ~offsetMask) != fingerprint) {
       slot = next(slot);
       word = word(slot);
     }
-    return touchEntry(word);
+    return word & offsetMask;
+  }
+
+  /** Most entries end in the cache line after the one in which they start. */
+  long nextLineAddress(int offset) {
+    return address + Math.min(offset + 60, capacity - 1);
   }
 
   /** Reads the entries that {@link #findNear} will. */
@@ -441,11 +453,9 @@ final class Shard {
     }
   }
 
-  /** Most entries end in the cache line after the one in which they start. */
   private int touchEntry(int word) {
     int offset = word & offsetMask;
-    return ALL.get(JAVA_BYTE, address + offset)
-        + ALL.get(JAVA_BYTE, address + Math.min(offset + 60, capacity - 1));
+    return ALL.get(JAVA_BYTE, address + offset) + ALL.get(JAVA_BYTE, nextLineAddress(offset));
   }
 
   private int tagMask() {

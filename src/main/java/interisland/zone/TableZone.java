@@ -107,11 +107,6 @@ final class TableZone implements Zone {
   }
 
   @Override
-  public int touch(long hash, boolean deep) {
-    return table.touch(hash, deep);
-  }
-
-  @Override
   public @Nullable Verdict verdict(Name name) {
     if (!name.isWithin(apex())) {
       throw new IllegalArgumentException(name + " is not within " + apex());

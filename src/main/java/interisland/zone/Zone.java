@@ -35,12 +35,6 @@ public interface Zone {
   Verdict.@Nullable Kind find(byte[] name, int length, long hash, Node into);
 
   /**
-   * Reads memory that {@link #find} will need, so that the cache misses of a batch overlap. Call it
-   * for every name with {@code deep} false, then again with true. The result means nothing.
-   */
-  int touch(long hash, boolean deep);
-
-  /**
    * The records that a name owns in a whole zone, sorted, the SOA aside. Cuts hide nothing here.
    */
   List<Rr> at(Name owner);

@@ -3,6 +3,7 @@ package interisland.zone.lookup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.dns.Name;
+import interisland.zone.Prefetcher;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer.Status;
@@ -38,14 +39,11 @@ public final class Responder {
   private static final byte[] DELEGATED = text("delegated to servers that no island can ask");
   private static final byte[] TOO_LARGE = text("the answer is larger than a DNS message");
 
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Walk walk;
   private final ResponseWriter out;
   private long staleSeconds = -1;
   private byte[] staleText = {};
-
-  /** Keeps the compiler from dropping the reads of {@link #warm}. */
-  @SuppressWarnings("UnusedVariable")
-  private int touched;
 
   public Responder() {
     this(_ -> {});
@@ -62,19 +60,13 @@ public final class Responder {
     if (count < 2) {
       return;
     }
-    // Loads overlap only if few instructions lie between them, so find the zones first.
-    @Nullable Zone[] owners = new Zone[count];
     for (int i = 0; i < count; i++) {
-      owners[i] = zones.enclosing(batch[i].name, 0, batch[i].nameLength);
-    }
-    for (int pass = 0; pass < 2; pass++) {
-      int sum = 0;
-      for (int i = 0; i < count; i++) {
-        Zone zone = owners[i];
-        sum += zone == null ? 0 : zone.touch(batch[i].hash, pass == 1);
+      Zone zone = zones.enclosing(batch[i].name, 0, batch[i].nameLength);
+      if (zone != null) {
+        prefetcher.add(zone, batch[i].hash);
       }
-      touched += sum;
     }
+    prefetcher.fetch();
   }
 
   public Outcome respond(Zones zones, Query query, long now) {

@@ -1,0 +1,65 @@
+package interisland.zone;
+
+import static interisland.zone.OffHeap.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the entries of a batch of names into the processor's cache. Cache misses overlap only if
+ * few instructions lie between them, so each level of the table has one pass that works out
+ * addresses, and another that does nothing but read them. One thread uses it, again and again.
+ */
+public final class Prefetcher {
+  private static final int MAX_NAMES = 256;
+
+  /** They keep the shards' memory from being freed while it is read. */
+  private final @Nullable NameTable[] tables = new NameTable[MAX_NAMES];
+
+  private final @Nullable Shard[] shards = new Shard[MAX_NAMES];
+  private final long[] hashes = new long[MAX_NAMES];
+  private final long[] addresses = new long[2 * MAX_NAMES];
+  private int count;
+
+  /** Keeps the compiler from dropping the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private int sum;
+
+  /** Adds a name of a zone, by its hash. Names past the limit are left out. */
+  public void add(Zone zone, long hash) {
+    if (count < MAX_NAMES && zone instanceof TableZone held) {
+      NameTable table = held.table();
+      tables[count] = table;
+      shards[count] = table.layout().shard(hash);
+      hashes[count++] = hash;
+    }
+  }
+
+  /** Fetches all that was added, and starts a new batch. */
+  public void fetch() {
+    for (int i = 0; i < count; i++) {
+      addresses[i] = requireNonNull(shards[i]).homeAddress(hashes[i]);
+    }
+    read(count);
+    for (int i = 0; i < count; i++) {
+      Shard shard = requireNonNull(shards[i]);
+      int offset = shard.likelyOffset(hashes[i]);
+      addresses[2 * i] = shard.address + offset;
+      addresses[2 * i + 1] = shard.nextLineAddress(offset);
+    }
+    read(2 * count);
+    Arrays.fill(tables, 0, count, null);
+    Arrays.fill(shards, 0, count, null);
+    count = 0;
+  }
+
+  private void read(int places) {
+    int bytes = 0;
+    for (int i = 0; i < places; i++) {
+      bytes += ALL.get(JAVA_BYTE, addresses[i]);
+    }
+    sum = bytes;
+  }
+}
