@@ -38,7 +38,7 @@ public final class Lookup {
 
   private static Answer answer(
       Walk walk, Zones zones, Name name, int type, long now, IntConsumer sized) {
-    walk.ask(name.wire(), name.length(), name.hash());
+    walk.ask(name.wire(), name.length(), name.hash(), null);
     Answer.Status status = walk.run(zones, type, true, true, now);
     List<Rr> records = new ArrayList<>();
     List<Rr> authority = new ArrayList<>();

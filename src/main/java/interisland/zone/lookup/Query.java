@@ -2,7 +2,9 @@ package interisland.zone.lookup;
 
 import interisland.dns.Name;
 import interisland.dns.Wire;
+import interisland.zone.Zone;
 import interisland.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
@@ -51,6 +53,10 @@ public final class Query {
   int nameLength;
 
   long hash;
+
+  /** The zone around the name, if {@link Responder#warm} has found one, until it is answered. */
+  @Nullable Zone zone;
+
   int id;
   int flags;
   int type;
@@ -72,6 +78,7 @@ public final class Query {
     id = Wire.u16(message, offset);
     flags = Wire.u16(message, offset + 2);
     tcp = overTcp;
+    zone = null;
     nameLength = 0;
     type = 0;
     edns = false;

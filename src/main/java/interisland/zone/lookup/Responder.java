@@ -55,13 +55,17 @@ public final class Responder {
     out = new ResponseWriter(walk.questionName());
   }
 
-  /** Fetches the memory that a batch of parsed queries will read, with the waits overlapping. */
+  /**
+   * Fetches the memory that a batch of parsed queries will read, with the waits overlapping. Each
+   * must then be answered from these same zones, or parsed anew.
+   */
   public void warm(Zones zones, Query[] batch, int count) {
     if (count < 2) {
       return;
     }
     for (int i = 0; i < count; i++) {
       Zone zone = zones.enclosing(batch[i].name, 0, batch[i].nameLength);
+      batch[i].zone = zone;
       if (zone != null) {
         prefetcher.add(zone, batch[i].hash);
       }
@@ -70,12 +74,14 @@ public final class Responder {
   }
 
   public Outcome respond(Zones zones, Query query, long now) {
+    Zone around = query.zone;
+    query.zone = null;
     if (query.fault != Rcode.NOERROR) {
       empty(query, 0, query.fault, 0, null);
       return Outcome.ERROR;
     }
     walk.limitTo(query.maxReplyBytes);
-    walk.ask(query.name, query.nameLength, query.hash);
+    walk.ask(query.name, query.nameLength, query.hash, around);
     try {
       Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);
       if (status == Status.MISS) {

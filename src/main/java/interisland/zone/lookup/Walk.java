@@ -34,6 +34,7 @@ final class Walk {
   private final List<Zone> zonesRead = new ArrayList<>();
   private final byte[] scratch = new byte[Name.MAX_BYTES];
   private ChainStep[] links = {first};
+  private @Nullable Zone aroundFirst;
   private int count;
   private Status status = Status.REFUSED;
 
@@ -67,7 +68,9 @@ final class Walk {
     maxReplyBytes = replyBytes;
   }
 
-  void ask(byte[] name, int length, long hash) {
+  /** The zone around the name may be given, to save finding it again. */
+  void ask(byte[] name, int length, long hash, @Nullable Zone around) {
+    aroundFirst = around;
     System.arraycopy(name, 0, first.name, 0, length);
     first.start(length, hash);
   }
@@ -125,6 +128,7 @@ final class Walk {
     }
     zonesRead.clear();
     answeredSoa = null;
+    aroundFirst = null;
     overriddenDenial = null;
   }
 
@@ -234,7 +238,10 @@ final class Walk {
    * A DS set belongs to the parent's side of a cut, so the child answers only if there is no cut.
    */
   private @Nullable Zone zoneFor(Zones zones, ChainStep link, int type) {
-    Zone zone = zones.enclosing(link.name, 0, link.length);
+    Zone zone =
+        count == 1 && aroundFirst != null
+            ? aroundFirst
+            : zones.enclosing(link.name, 0, link.length);
     Zone local = format == 1 ? null : LocalZones.inPlaceOf(zone, zones, link.name, link.length);
     if (local != null) {
       return local;
