@@ -14,6 +14,11 @@ interface RecordSink {
     return false;
   }
 
+  /** Takes the SOA of a zone that the question's name lies in. */
+  default void acceptSoaAbove(Rr soa, int ttl) {
+    accept(soa, ttl);
+  }
+
   default void accept(Rr record, int ttl) {
     Name owner = record.owner();
     accept(

@@ -5,6 +5,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.Wire;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.EDNSOption;
 import org.xbill.DNS.Type;
@@ -24,6 +25,10 @@ final class ResponseWriter implements RecordSink {
   private static final int MAX_TARGETS = 96;
   private static final int RECORD_FIELD_BYTES = 10;
   private static final int FIRST_COUNT_AT = 6;
+  private static final int PACKED_SOAS = 256;
+
+  /** The count of targets until a name needs them. Most replies have no such name. */
+  private static final int UNLISTED = -1;
 
   /** Room past the limit for a record's owner and fields, or for an OPT with its options. */
   private static final int SLACK_BYTES = 512;
@@ -35,6 +40,8 @@ final class ResponseWriter implements RecordSink {
 
   private final int[] targetPlaces = new int[MAX_TARGETS];
   private byte[] bytes = new byte[Query.MAX_UDP_BYTES + SLACK_BYTES];
+  private final @Nullable PackedSoa[] packedSoas = new PackedSoa[PACKED_SOAS];
+  private int questionBytes;
   private int targets;
   private int at;
   private int limit;
@@ -60,14 +67,13 @@ final class ResponseWriter implements RecordSink {
     Wire.putU16(bytes, 0, query.id);
     Wire.putU16(bytes, 2, Query.QR | echoed | flags | (rcode & 0xf));
     Wire.putU16(bytes, 4, query.nameLength == 0 ? 0 : 1);
-    // The name stands in lower case until the end, so that later names can be matched against it.
-    System.arraycopy(query.name, 0, bytes, Query.HEADER_BYTES, query.nameLength);
+    System.arraycopy(query.question, 0, bytes, Query.HEADER_BYTES, query.questionLength());
+    questionBytes = query.nameLength;
     at = Query.HEADER_BYTES + query.questionLength();
     limit = query.maxReplyBytes;
     records = 0;
     countAt = FIRST_COUNT_AT;
-    targets = 0;
-    remember(query.name, 0, query.nameLength - 1, query.nameLength, Query.HEADER_BYTES);
+    targets = UNLISTED;
   }
 
   void endSection() {
@@ -79,7 +85,9 @@ final class ResponseWriter implements RecordSink {
   /** Ends the additional section, and says whether the reply fits. */
   boolean finish(Query query) {
     endSection();
-    System.arraycopy(query.question, 0, bytes, Query.HEADER_BYTES, query.questionLength());
+    if (targets != UNLISTED) {
+      System.arraycopy(query.question, 0, bytes, Query.HEADER_BYTES, questionBytes);
+    }
     return at <= limit;
   }
 
@@ -119,6 +127,28 @@ final class ResponseWriter implements RecordSink {
       default -> raw(data, from, to);
     }
     Wire.putU16(bytes, start - 2, at - start);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A zone's version has one SOA object.
+  public void acceptSoaAbove(Rr soa, int ttl) {
+    if (isFull() || soa.owner().isRoot()) {
+      accept(soa, ttl);
+      return;
+    }
+    int place = (int) soa.owner().hash() & (PACKED_SOAS - 1);
+    PackedSoa packed = packedSoas[place];
+    if (packed == null || packed.soa != soa) {
+      packed = new PackedSoa(soa);
+      packedSoas[place] = packed;
+    }
+    reserve(packed.length());
+    int apex = POINTER | (Query.HEADER_BYTES + questionBytes - soa.owner().length());
+    u16(apex);
+    int start = fields(Type.SOA, DClass.IN, ttl);
+    Wire.putU16(bytes, start - 2, packed.length());
+    packed.write(bytes, start, apex);
+    at += packed.length();
   }
 
   /** Adds a TXT record at the question's name, with one short string. */
@@ -173,6 +203,12 @@ final class ResponseWriter implements RecordSink {
   }
 
   private void name(byte[] name, int from, int to) {
+    if (targets == UNLISTED) {
+      // The question stands in lower case until the end, so that names can be matched against it.
+      targets = 0;
+      System.arraycopy(questionName, 0, bytes, Query.HEADER_BYTES, questionBytes);
+      remember(questionName, 0, questionBytes - 1, questionBytes, Query.HEADER_BYTES);
+    }
     int suffix = from;
     int place = 0;
     while (name[suffix] != 0 && (place = find(name, suffix, to)) == 0) {

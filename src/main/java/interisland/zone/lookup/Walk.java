@@ -35,6 +35,10 @@ final class Walk {
   private final byte[] scratch = new byte[Name.MAX_BYTES];
   private ChainStep[] links = {first};
   private @Nullable Zone aroundFirst;
+
+  /** The SOA of the zone that the question's own name was read from. */
+  private @Nullable Rr firstSoa;
+
   private int count;
   private Status status = Status.REFUSED;
 
@@ -129,6 +133,7 @@ final class Walk {
     zonesRead.clear();
     answeredSoa = null;
     aroundFirst = null;
+    firstSoa = null;
     overriddenDenial = null;
   }
 
@@ -172,7 +177,7 @@ final class Walk {
       }
     }
     if (answeredSoa != null) {
-      emit(soa(answeredSoa), sink);
+      emitSoa(answeredSoa, sink);
     }
   }
 
@@ -183,7 +188,7 @@ final class Walk {
       Rr soa = denial();
       int minimum = Wire.u32(soa.data(), soa.data().length - Integer.BYTES);
       int ttl = Math.min(soa.ttl(), maxTtl());
-      sink.accept(soa, Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl);
+      emitSoa(soa, Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl, sink);
     }
   }
 
@@ -192,7 +197,7 @@ final class Walk {
     Name stated = isNegative() ? denial().owner() : answeredSoa == null ? null : answeredSoa.apex();
     for (int i = 0; i < zonesRead.size(); i++) {
       if (!zonesRead.get(i).apex().equals(stated)) {
-        emit(soa(zonesRead.get(i)), sink);
+        emitSoa(zonesRead.get(i), sink);
       }
     }
   }
@@ -220,6 +225,20 @@ final class Walk {
 
   static Rr soa(Zone zone) {
     return requireNonNull(zone.soa());
+  }
+
+  private void emitSoa(Zone zone, RecordSink sink) {
+    Rr soa = soa(zone);
+    emitSoa(soa, Math.min(soa.ttl(), maxTtl()), sink);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A zone's version has one SOA object.
+  private void emitSoa(Rr soa, int ttl, RecordSink sink) {
+    if (firstSoa == soa) {
+      sink.acceptSoaAbove(soa, ttl);
+    } else {
+      sink.accept(soa, ttl);
+    }
   }
 
   private void emit(Rr record, RecordSink sink) {
@@ -283,6 +302,9 @@ final class Walk {
       return Status.MISS;
     }
     note(zone, link);
+    if (count == 1) {
+      firstSoa = zone.soa();
+    }
     return switch (kind) {
       case EXISTS -> readRecords(zone, link, type, everySet);
       case ABSENT -> Status.NXDOMAIN;
