@@ -4,6 +4,9 @@ import interisland.dns.Name;
 import interisland.dns.Wire;
 import interisland.zone.Zone;
 import interisland.zone.ZoneRules;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Opcode;
@@ -42,12 +45,15 @@ public final class Query {
   private static final int TYPE_AND_CLASS_BYTES = 4;
   private static final int RECORD_FIELD_BYTES = 10;
   private static final int MALFORMED = -1;
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** The name as it was sent, then the type and class. */
   final byte[] question = new byte[Name.MAX_BYTES + TYPE_AND_CLASS_BYTES];
 
-  /** The name in lower case. */
-  final byte[] name = new byte[Name.MAX_BYTES];
+  /** The name in lower case, with room for whole words. */
+  final byte[] name = new byte[Name.MAX_BYTES + 1];
 
   /** Zero if there is no usable question. */
   int nameLength;
@@ -175,14 +181,21 @@ public final class Query {
     }
     int length = at + 1 - start;
     System.arraycopy(message, start, question, 0, length + TYPE_AND_CLASS_BYTES);
-    for (int i = 0; i < length; i++) {
-      byte next = question[i];
-      name[i] = (char) (next - 'A') <= 'Z' - 'A' ? (byte) (next | 0x20) : next;
+    for (int i = 0; i < length; i += Long.BYTES) {
+      LONGS.set(name, i, lowerCase((long) LONGS.get(question, i)));
     }
     nameLength = length;
     hash = Name.hash(name, 0, length);
     type = Wire.u16(question, length);
     return start + length + TYPE_AND_CLASS_BYTES;
+  }
+
+  /** Folds eight bytes at once. Each sum sets a byte's top bit if the byte has reached a letter. */
+  private static long lowerCase(long bytes) {
+    long low = bytes & EACH_BYTE * 0x7f;
+    long fromA = low + EACH_BYTE * (0x80 - 'A');
+    long pastZ = low + EACH_BYTE * (0x7f - 'Z');
+    return bytes | (fromA & ~pastZ & ~bytes & EACH_BYTE * 0x80) >>> 2;
   }
 
   private int readRecord(byte[] message, int start, int end, boolean additional, boolean last) {
