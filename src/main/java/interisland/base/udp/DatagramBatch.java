@@ -45,6 +45,10 @@ public final class DatagramBatch {
   private static final ValueLayout.OfLong NETWORK_LONG = JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
   private final MemorySegment headers;
+
+  /** The headers of the slots that hold a reply, with no gaps between them. */
+  private final MemorySegment outgoing;
+
   private final long stride;
   private final int capacity;
   private final int maxBytes;
@@ -65,6 +69,7 @@ public final class DatagramBatch {
     // An odd number of cache lines, so that the slots do not crowd into a few cache sets.
     this.stride = (Math.ceilDiv(DATA + maxBytes, CACHE_LINE) | 1) * CACHE_LINE;
     headers = Arena.ofAuto().allocate(capacity * HEADER_BYTES, CACHE_LINE);
+    outgoing = Arena.ofAuto().allocate(capacity * HEADER_BYTES, CACHE_LINE);
     grow();
   }
 
@@ -173,12 +178,24 @@ public final class DatagramBatch {
             Linux.recvmmsg(socket, headers.address() + size * HEADER_BYTES, built - size, flags));
   }
 
-  /** Sends each unbroken run of replies with one call. A reply that fails is lost, as on a wire. */
+  /** Sends the replies, as a rule with one call. A reply that fails is lost, as on a wire. */
   void send(int socket) {
+    int count = 0;
     for (int first = replies.nextSetBit(0); first >= 0; ) {
-      int run = replies.nextClearBit(first) - first;
-      int sent = Math.max(1, Linux.sendmmsg(socket, headers.address() + first * HEADER_BYTES, run));
-      first = replies.nextSetBit(first + sent);
+      int end = replies.nextClearBit(first);
+      MemorySegment.copy(
+          headers,
+          first * HEADER_BYTES,
+          outgoing,
+          count * HEADER_BYTES,
+          (end - first) * HEADER_BYTES);
+      count += end - first;
+      first = replies.nextSetBit(end);
+    }
+    for (int sent = 0; sent < count; ) {
+      sent +=
+          Math.max(
+              1, Linux.sendmmsg(socket, outgoing.address() + sent * HEADER_BYTES, count - sent));
     }
     clear();
   }
