@@ -100,3 +100,11 @@ young collections that follow, and an idle node has none. The heap's floor of 80
 Repeated marking failed because each abandons the packing that the last had planned. A full collection would do it in 31 ms,
 but a node that allocates little may still be answering many lookups. Without the floor a busy node would collect too often, so
 `HeapSizer` sets G1's free ratios from the rate of allocation.
+
+## A heap that grew around nothing
+
+One HTTP client took a gateway to 2.2 GiB with 11 MiB of heap in use. G1 adds a region after four young collections whose pauses pass a share of the time. That share is 1 / (1 + `GCTimeRatio`), scaled down by how
+far the heap is below half its limit, to no less than 1%. So our small heaps were held to 1%. G1 expects a larger heap to bring a larger young generation and fewer pauses, but ours is fixed, so the growth never ended.
+
+With `-XX:GCTimeRatio=1` the share is the heap's part of its limit, and rises as the heap does. Side by side on a machine of 8 GiB, the old flags passed 675 MiB after 30,000 lookups, and the new ones were at 311, and at 345 at most after 60,000.
+It needs no thread that sizes the heap. The level still follows the limit and the collector's load, so a machine of 16 GiB or more should settle higher; that was not measured.
