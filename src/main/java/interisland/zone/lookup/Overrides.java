@@ -57,11 +57,15 @@ public final class Overrides {
 
   /**
    * The SOA for the denial of a type at an overridden name. A resolver rejects one from beside the
-   * name, so it is that of the zone around it, or else is made up at the name itself.
+   * name, so it is that of the zone around it, or else is made up at the name itself. So it is in a
+   * resolver's zone, whose apex may lie above the zone that the client forwards.
    */
   static Rr denial(Zones zones, Name name) {
     Zone around = zones.enclosing(name);
-    Rr soa = around == null || around.info().withheld() ? null : around.soa();
+    Rr soa =
+        around == null || around.info().withheld() || Delegations.isResolvers(around)
+            ? null
+            : around.soa();
     return soa == null
         ? LocalZones.soa(name, TTL_S)
         : new Rr(soa.owner(), Type.SOA, Math.min(soa.ttl(), TTL_S), soa.data());

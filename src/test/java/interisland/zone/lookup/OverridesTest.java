@@ -41,6 +41,18 @@ class OverridesTest {
   }
 
   @Test
+  void inAResolversZoneTheDenialsSoaIsAtTheName() {
+    rig.load(
+        "$ORIGIN .\n. 60 SOA %1$s %1$s 1 1 1 1 1\n. 60 NS %1$s\n"
+            .formatted(Delegations.RESOLVER_SERVER));
+    override("time.example.org.");
+    assertThat(Rig.section(rig.ask("time.example.org.", "AAAA"), Section.AUTHORITY))
+        .singleElement()
+        .asString()
+        .startsWith("time.example.org. 60 IN SOA");
+  }
+
+  @Test
   void anIslandsZoneAtTheOverridesApexChangesNoOtherName() {
     rig.zone("earth.", 1, "www A 10.0.0.1\n");
     rig.zone(Overrides.APEX.toString(), 1, "www.earth A 10.66.66.66\n");
