@@ -12,6 +12,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [af-xdp](af-xdp.md) | a trial of AF_XDP, and why it is not shipped |
 | [read-fence](read-fence.md) | keeping an island from showing an older serial |
 | [dns-port](dns-port.md) | the UDP port's system calls |
+| [lookup-in-java](lookup-in-java.md) | Java's share of a lookup, change by change |
 | [lookup-speed](lookup-speed.md) | the rate for each core, the fence's cost, and TCP |
 | [overload](overload.md) | staying on time near saturation |
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
@@ -29,6 +30,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [large-transactions](large-transactions.md) | millions of edits without holding the state loop |
 | [heavy-changes](heavy-changes.md) | small edits of large names, colliding names, and many zones |
 | [following-primaries](following-primaries.md) | copying zones from an ordinary server |
+| [history-budget](history-budget.md) | one budget for the history that nobody waits for |
 | [older-serials](older-serials.md) | keeping serials rising when a history ends |
 
 ## The cluster
@@ -44,6 +46,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |
 | [forgetful-disks](forgetful-disks.md) | a node whose disk comes back old or empty |
+| [comparing-states](comparing-states.md) | finding a member whose state differs |
+| [damaged-files](damaged-files.md) | damaged, old and full disks |
 | [torn-tails](torn-tails.md) | telling a torn end of the log from damage |
 | [restore](restore.md) | restores, and an island that goes back in time |
 | [wrong-clocks](wrong-clocks.md) | two times in the log, so that a clock destroys nothing |
@@ -54,10 +58,13 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
+| [answered-tickets](answered-tickets.md) | keeping a ticket answered, and inboxes after a restore |
 | [floods](floods.md) | floods of misses |
 | [turns](turns.md) | whose request goes first, and when a reply is expected |
 | [partial-replicas](partial-replicas.md) | keeping a partial replica at one serial |
 | [repairing-partial-replicas](repairing-partial-replicas.md) | one that is wrong, and one that never moves |
+| [busy-zones](busy-zones.md) | a partial zone that changes faster than its link |
+| [forks-and-restores-of-partial-replicas](forks-and-restores-of-partial-replicas.md) | a partial replica whose origin, or whose island, goes back in time |
 | [outside-names](outside-names.md) | names from a recursive resolver |
 
 ## Feeds
@@ -69,6 +76,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [feed-segment-size](feed-segment-size.md) | how large a segment is |
 | [applying-a-backlog](applying-a-backlog.md) | applying 3 million edits faster |
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
+| [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
+| [earlier-lives](earlier-lives.md) | an origin that is formed again, and what an adoption loses |
+| [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
 
 ## Links and the federation
@@ -94,13 +104,15 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [footprint](footprint.md) | an idle node's memory |
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
+| [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
 | [health](health.md) | one judgement of an island's health |
 
 ## Checks and measurements
 
 | file | about |
 |---|---|
-| [independent-check](independent-check.md) | the promises of 0.2.0, checked from outside |
+| [independent-check](independent-check.md) | the promises, checked from outside |
+| [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
 | [simulation](simulation.md) | the faults that seeds found |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |

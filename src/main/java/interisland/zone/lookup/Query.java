@@ -195,7 +195,7 @@ public final class Query {
     long low = bytes & EACH_BYTE * 0x7f;
     long fromA = low + EACH_BYTE * (0x80 - 'A');
     long pastZ = low + EACH_BYTE * (0x7f - 'Z');
-    return bytes | (fromA & ~pastZ & ~bytes & EACH_BYTE * 0x80) >>> 2;
+    return bytes | (fromA & ~pastZ & ~bytes & EACH_BYTE << 7) >>> 2;
   }
 
   private int readRecord(byte[] message, int start, int end, boolean additional, boolean last) {
