@@ -92,9 +92,14 @@ class AstrayTest {
     start(3);
     Machine odd = site.leader().orElseThrow();
     Machine down = follower();
+    // Each checkpoint closes a stretch of effects, which the leader could then give.
+    world.run(5000);
     down.kill();
+    world.run(5000);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
     changeRecord(odd);
     await(() -> alarms(odd).contains("members-differ"));
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
     down.start();
     await(() -> nodes.stream().anyMatch(node -> alarms(node).contains("astray")));
     assertThat(nodes).filteredOn(node -> alarms(node).contains("astray")).containsExactly(odd);
