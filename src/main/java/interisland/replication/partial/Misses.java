@@ -21,10 +21,11 @@ final class Misses {
   }
 
   /** The name is here, and shows as soon as its zone has caught up. */
-  static boolean isWithheld(@Nullable Zone zone, Name name) {
+  static boolean isWithheld(@Nullable Zone zone, Name name, int format) {
     return zone != null
         && zone.info().withheld()
-        && (zone.whole() || (zone.verdict(name) != null && !mayNeverBeSealed(zone)));
+        && (zone.whole()
+            || (zone.verdict(name) != null && !(format > 2 && mayNeverBeSealed(zone))));
   }
 
   /**

@@ -212,7 +212,7 @@ public final class Partials implements StateModule<PartialCommand> {
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
     }
-    if (!confirm && Misses.isWithheld(zone, name)) {
+    if (!confirm && Misses.isWithheld(zone, name, replica.format())) {
       return new Fetch(island);
     }
     if (zone != null && own) {
@@ -244,7 +244,8 @@ public final class Partials implements StateModule<PartialCommand> {
     if (replica.island().equals(island)) {
       return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
     }
-    return Misses.isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
+    return Misses.isWithheld(zone, name, replica.format())
+        || (origin != null && origin.isOutstanding(name));
   }
 
   /** Keeps the held names of an answer for at least as long as an answered ticket is kept. */

@@ -230,6 +230,26 @@ class OutsideTest {
 
   @Test
   void aMissEndsARestoresWithholdingThoughAllHeldNamesHadGoneToAnotherZone() {
+    withholdAZoneWhoseNamesHadGone();
+    fetch(mars, "db.vault.earth.");
+    assertThat(status("db.vault.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void thatMissAsksOnlyFromFormat3BecauseAnOlderMemberWouldNot() {
+    mars.replica.useFormat(2);
+    withholdAZoneWhoseNamesHadGone();
+    long requests = mars.partials.requestsSent();
+    String ticket = mars.ask("db.vault.earth.");
+    world.scheduler.runFor(15_000);
+    assertThat(mars.partials.requestsSent()).isEqualTo(requests);
+
+    mars.replica.upgrade();
+    world.scheduler.runFor(15_000);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+  }
+
+  private void withholdAZoneWhoseNamesHadGone() {
     Name vault = Name.of("vault.earth.");
     fetch(mars, "db.vault.earth.");
     world.link(false);
@@ -242,8 +262,6 @@ class OutsideTest {
 
     earth.hidden.add(vault);
     mars.replica.entry(() -> mars.ledger.remove(vault));
-    fetch(mars, "db.vault.earth.");
-    assertThat(status("db.vault.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
   }
 
   @Test
