@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,20 +18,40 @@ final class Catalogs {
 
   private final Replica replica;
   private final MirroredTable<Name, Catalog> rows;
+  private final MirroredTable<Name, Long> revisions;
 
-  Catalogs(Replica replica, ByteWriter prefix) {
+  Catalogs(Replica replica, ByteWriter prefix, ByteWriter revisionsPrefix) {
     this.replica = replica;
     rows = new MirroredTable<>(replica.store(), prefix, Name.class, Catalog.class);
+    revisions = new MirroredTable<>(replica.store(), revisionsPrefix, Name.class, Long.class);
   }
 
   void reload() {
     rows.all().keySet().forEach(apex -> showIgnored(apex, ""));
     rows.reload();
+    revisions.reload();
     rows.all().forEach((apex, catalog) -> showIgnored(apex, catalog.ignored));
   }
 
   @Nullable Catalog get(Name apex) {
     return rows.get(apex);
+  }
+
+  long revision(Name apex) {
+    return Objects.requireNonNullElse(revisions.get(apex), 0L);
+  }
+
+  /**
+   * Counts a command of a check, or refuses it if the members have changed since the check compared
+   * them. The check of an earlier lead may still be proposing its changes.
+   */
+  void revise(Name apex, @Nullable Long expected) {
+    if (expected != null) {
+      if (expected != revision(apex)) {
+        throw FollowedZones.overtaken();
+      }
+      revisions.put(apex, expected + 1);
+    }
   }
 
   void put(Name apex, Rr soa, long confirmedAt, String ignored) {

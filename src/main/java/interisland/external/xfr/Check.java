@@ -305,17 +305,29 @@ final class Check {
     Deque<UpstreamCommand> commands = new ArrayDeque<>();
     removed.stream()
         .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
-        .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, some, List.of())));
+        .forEach(
+            some ->
+                commands.add(
+                    new UpstreamCommand.Enrol(source, some, List.of(), revision(commands))));
     added.stream()
         .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
-        .forEach(some -> commands.add(new UpstreamCommand.Enrol(source, List.of(), some)));
+        .forEach(
+            some ->
+                commands.add(
+                    new UpstreamCommand.Enrol(source, List.of(), some, revision(commands))));
     String ignored =
         obstacles.isEmpty()
             ? ""
             : "%d of its members cannot be followed, the first because %s"
                 .formatted(obstacles.size(), obstacles.getFirst());
-    commands.add(new UpstreamCommand.Catalogued(source, soa, beganAt, ignored, held));
+    commands.add(
+        new UpstreamCommand.Catalogued(source, soa, beganAt, ignored, held, revision(commands)));
     return proposeInTurn(commands);
+  }
+
+  /** The catalog's revision once these commands have been applied. */
+  private @Nullable Long revision(Collection<UpstreamCommand> earlier) {
+    return replica.format() < 3 ? null : upstream.catalogs.revision(apex) + earlier.size();
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

@@ -60,7 +60,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   final FollowedZones zones;
   final Departures departures;
-  private final Catalogs catalogs;
+  final Catalogs catalogs;
   private final Secondaries secondaries;
   private final Troubles troubles;
 
@@ -82,7 +82,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     zones =
         new FollowedZones(
             replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5), keyspace().key(6));
-    catalogs = new Catalogs(replica, keyspace().key(2));
+    catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
     departures = new Departures(replica, keyspace().key(7));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
@@ -184,6 +184,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Enrol enrol -> enrol(enrol);
       case Catalogued done -> {
         requireCurrent(done.catalog());
+        catalogs.revise(done.catalog().apex(), done.revision());
         catalogs.put(done.catalog().apex(), done.soa(), done.confirmedAt(), done.ignored());
         departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
@@ -306,6 +307,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   private void enrol(Enrol enrol) {
     requireCurrent(enrol.catalog());
+    catalogs.revise(enrol.catalog().apex(), enrol.revision());
     int before = sourceCount;
     for (Name apex : enrol.removed()) {
       Source member = sources.get(apex);

@@ -55,19 +55,32 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    */
   record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
 
-  /** Some of a catalog's changes, removals first. */
-  record Enrol(Source catalog, List<Name> removed, List<Source> added) implements UpstreamCommand {}
+  /**
+   * Some of a catalog's changes, removals first.
+   *
+   * @param revision how many such commands must have been applied before it. One that another
+   *     check's has overtaken is void. Null before format 3
+   */
+  record Enrol(
+      Source catalog,
+      List<Name> removed,
+      List<Source> added,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long revision)
+      implements UpstreamCommand {}
 
   /**
    * All of a catalog's changes are made, apart from those that {@code ignored} describes and any
    * that are held.
+   *
+   * @param revision as in {@link Enrol}
    */
   record Catalogued(
       Source catalog,
       Rr soa,
       long confirmedAt,
       String ignored,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Hold held)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Hold held,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long revision)
       implements UpstreamCommand {}
 
   /** In format 3: so many members have left a catalog, and stay until an operator confirms that. */
