@@ -30,6 +30,17 @@ record AckForecast(Routes routes, Set<String> silent, Set<Leg> failed) {
         .orElse(usual);
   }
 
+  /** How long the slowest link after our own takes to carry these bytes, from this time on. */
+  long carryingMs(String self, String island, long time, long bytes) {
+    return routes.route(self, island, time).stream()
+        .flatMap(route -> route.hops().stream().skip(1))
+        .flatMap(
+            hop ->
+                routes.plan().carry(hop.from(), hop.to(), hop.departureMs(), bytes).stream()
+                    .map(carried -> carried.arrivalMs() - hop.arrivalMs()))
+        .reduce(0L, Math::max);
+  }
+
   private boolean isBlocked(String self, String island, long time) {
     return !failed.isEmpty()
         && routes

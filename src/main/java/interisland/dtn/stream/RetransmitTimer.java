@@ -42,6 +42,11 @@ final class RetransmitTimer {
     long acksAtResend = NONE;
     long backoff;
 
+    /** How many were unacknowledged at the last look, and when that last changed. */
+    long missing;
+
+    long movedAt;
+
     Batch(long from, long to) {
       this.from = from;
       this.to = to;
@@ -169,6 +174,12 @@ final class RetransmitTimer {
     away.removeIf(batch -> streams.unacknowledged.within(batch.from, batch.to).isEmpty());
     // A clock that was set back must not put off the wait.
     away.forEach(batch -> batch.leftAt = Math.min(batch.leftAt, now));
+    if (!away.isEmpty()) {
+      Batch oldest = away.getFirst();
+      long missing = streams.unacknowledged.count(oldest.from, oldest.to);
+      oldest.movedAt = missing == oldest.missing ? Math.min(oldest.movedAt, now) : now;
+      oldest.missing = missing;
+    }
     progressAt = Math.min(progressAt, now);
     if (streams.unacknowledged.first() != first) {
       first = streams.unacknowledged.first();
@@ -230,6 +241,20 @@ final class RetransmitTimer {
     if (trip == null || trip.start != start || !trip.outlook.equals(outlook)) {
       trip = new Trip(outlook, start, outlook.roundTrip(lane.previous(), island, start));
     }
-    return trip.end.stream().anyMatch(end -> end + StreamLeader.ackPause(end - start) < latest);
+    return trip.end.stream().anyMatch(end -> end + StreamLeader.ackPause(end - start) < latest)
+        && !mayBeQueued(batch, streams, outlook, clock.now());
+  }
+
+  /**
+   * Fragments that islands share wait in a queue of their own at each hop, so later ones can pass
+   * them. A wide gap is therefore given the time that its way needs to carry it.
+   */
+  private boolean mayBeQueued(
+      Batch batch, PeerStreams.Streams streams, AckForecast outlook, long now) {
+    long passed = streams.unacknowledged.count(batch.from, Math.clamp(front, batch.from, batch.to));
+    long since = Math.max(batch.movedAt, progressAt);
+    return passed > CHEAP_FRAGMENTS
+        && now - since
+            < outlook.carryingMs(lane.previous(), island, since, passed * StreamState.PIECE_BYTES);
   }
 }

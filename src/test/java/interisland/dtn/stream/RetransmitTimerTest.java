@@ -10,6 +10,7 @@ import interisland.federation.plan.Routes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class RetransmitTimerTest {
   private final PeerStreams mars = new PeerStreams();
   private final Custody custody = new Custody(new MemoryStore(), 1);
   private final RetransmitTimer timer = new RetransmitTimer("earth", "mars", Channel.DELTA);
-  private final AckForecast forecast =
+  private AckForecast forecast =
       new AckForecast(
           new Routes(List.of(link("earth", "mars"), link("mars", "earth"))), Set.of(), Set.of());
   private final List<TransportCommand> resends = new ArrayList<>();
@@ -30,6 +31,28 @@ class RetransmitTimerTest {
   private void passASecond() {
     now += Space.SECOND;
     timer.check(mars, custody, forecast, () -> now).ifPresent(resends::add);
+  }
+
+  @Test
+  void aWideGapIsSentAgainOnlyOnceASlowerHopCouldHaveCarriedIt() {
+    List<Contact> links =
+        List.of(link("earth", "relay"), link("relay", "mars"), link("mars", "earth"));
+    forecast = new AckForecast(new Routes(links), Set.of(), Set.of());
+    mars.channels = Stream.of(Channel.values()).map(_ -> new PeerStreams.Streams()).toList();
+    PeerStreams.Streams streams = mars.on(Channel.DELTA);
+    streams.next = 201;
+    streams.unacknowledged.add(0, 200);
+    streams.stalledSince = now + Space.HOUR;
+
+    for (int number = 1; number < 100; number++) {
+      passASecond();
+      var _ = streams.unacknowledged.remove(number, number + 1);
+    }
+    IntStream.range(0, 60).forEach(_ -> passASecond());
+    assertThat(resends).isEmpty();
+
+    IntStream.range(0, 90).forEach(_ -> passASecond());
+    assertThat(resends).contains(new TransportCommand.Resend("mars", Channel.DELTA, 0, 200));
   }
 
   @Test
