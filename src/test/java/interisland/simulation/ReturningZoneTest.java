@@ -116,6 +116,27 @@ class ReturningZoneTest {
     assertCatchesUp();
   }
 
+  @Test
+  void aLargeChangeToAFetchedNameComesOnlyInTheDeltaOnceItsZoneIsWhole() {
+    holdOneName();
+    order("tharsis", new FeedCommand.Subscribe(WHOLE));
+    world.run(20_000);
+    Space.Direction direct = world.space.direction("earth", "tharsis");
+    Space.Direction byHub = world.space.direction("earth", "hub");
+    long before = direct.bytes() + byHub.bytes();
+    byte[] data = new byte[60_000];
+    world.random.nextBytes(data);
+    List<Rr> large = List.of(new Rr(WWW, 65280, 300, data), new Rr(WWW, 65281, 300, data.clone()));
+    world.random.nextBytes(data);
+
+    world.await(
+        gateway("earth").updater().apply(List.of(new Transaction(EARTH, List.of(), large))));
+    world.run(3000);
+
+    assertThat(held("tharsis").at(WWW)).hasSize(2);
+    assertThat(direct.bytes() + byHub.bytes() - before).isBetween(120_000L, 240_000L);
+  }
+
   private void holdOneName() {
     world.run(5000);
     Requester host = TicketHolders.REQUESTERS.getFirst();

@@ -198,6 +198,13 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed != null && feed.catalog.get(apex) != null;
   }
 
+  /** Whether an island has confirmed, itself or through a hub, that it holds an own zone whole. */
+  public boolean isHeldWhole(Name apex, String island) {
+    Feed own = registry().own();
+    Listing listing = own.catalog.get(apex);
+    return listing != null && serving.confirmed(own, listing.id()).containsKey(island);
+  }
+
   /**
    * Notes that a partial replica's history is not its origin's, which raises the alarm and waits
    * for an adoption. Only while a command is applied, in format 3.

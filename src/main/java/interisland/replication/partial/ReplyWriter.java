@@ -311,6 +311,8 @@ final class ReplyWriter {
     if (!told) {
       end(subscription, after);
       refuse(name);
+    } else if (!owed && cause == Cause.CHANGE && comesByFeed(zone, encoded)) {
+      end(subscription, after);
     } else if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
       Name target = target(name, verdict);
       Item item = new Item(name, verdict, owed);
@@ -328,6 +330,16 @@ final class ReplyWriter {
         subscribe(target, false, turn, depth + 1);
       }
     }
+  }
+
+  /**
+   * Whether a change is too large to send to an island that gets it in a delta too, and would only
+   * answer by dropping the name. A small one is sent, as the island may have just unsubscribed.
+   */
+  private boolean comesByFeed(Zone zone, byte[] encoded) {
+    return replica.format() > 2
+        && encoded.length >= BULKY_BYTES
+        && subscriptions.lists.isHeldWhole(zone.apex(), subscriber.island);
   }
 
   /** Whether a name's first verdicts go where other replies can overtake them. */

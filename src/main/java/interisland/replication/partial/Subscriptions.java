@@ -55,7 +55,7 @@ final class Subscriptions implements Ledger.Listener {
   final Ledger ledger;
   private final Replica replica;
   private final Store store;
-  private final ZoneLists lists;
+  final ZoneLists lists;
 
   /** Hears of a watched zone whose verdicts may be told otherwise, though it has not changed. */
   private final Consumer<Name> retelling;

@@ -26,6 +26,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether that island has confirmed that it holds an own zone whole. */
+  default boolean isHeldWhole(Name apex, String island) {
+    return false;
+  }
+
   static ZoneLists of(Feeds feeds) {
     return new ZoneLists() {
       @Override
@@ -56,6 +61,11 @@ public interface ZoneLists {
       @Override
       public boolean isHidden(Name apex) {
         return feeds.isHidden(apex);
+      }
+
+      @Override
+      public boolean isHeldWhole(Name apex, String island) {
+        return feeds.isHeldWhole(apex, island);
       }
     };
   }
