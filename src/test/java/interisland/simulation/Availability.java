@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import interisland.cluster.raft.ClusterStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,10 @@ final class Availability {
 
   private final Site site;
   private final Map<Machine, Sound> sound = new HashMap<>();
+
+  /** When each node was last kept, by a failed disk, from learning that it has been added again. */
+  private final Map<Machine, Long> uninformedAt = new HashMap<>();
+
   private int networkFaults;
   private long networkSoundSince;
 
@@ -42,6 +47,7 @@ final class Availability {
         && site.world.millis() - networkSoundSince > GRACE_MS
         && voters.contains(machine)
         && isLongSound(machine)
+        && site.world.millis() - uninformedAt.getOrDefault(machine, 0L) > GRACE_MS
         && voters.stream().filter(this::isLongSound).count()
             > (unchanged ? voters.size() / 2 : voters.size() - 1);
   }
@@ -63,6 +69,15 @@ final class Availability {
       } else if (known == null || !known.life.equals(machine.life())) {
         sound.put(machine, new Sound(machine.life(), site.world.millis()));
       }
+      if (sound.containsKey(machine) && isUninformed(machine)) {
+        uninformedAt.put(machine, site.world.millis());
+      }
     }
+  }
+
+  /** Such a node is no member by its own log, and so must refuse, as a new one does. */
+  private static boolean isUninformed(Machine machine) {
+    return !machine.gateway().fence().latest().voters().contains(machine.member)
+        && machine.gateway().cluster().status().condition() == ClusterStatus.Condition.STOPPED;
   }
 }
