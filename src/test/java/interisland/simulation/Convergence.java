@@ -40,7 +40,16 @@ final class Convergence {
 
   /** Allows a quarter of an hour of mission time, and in a fast world many contacts. */
   void await(Runnable eachPoll) {
-    long end = world.millis() + Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
+    await(eachPoll, 0);
+  }
+
+  /**
+   * The same, unless a link cannot carry what it must in that time. Then it has what it needs and a
+   * third more, for repair and the other hops.
+   */
+  void await(Runnable eachPoll, long leastMs) {
+    long usual = Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
+    long end = world.millis() + (leastMs > usual ? leastMs * 4 / 3 : usual);
     Supplier<String> busiest = world.space.meter();
     for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {

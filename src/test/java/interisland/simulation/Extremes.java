@@ -68,9 +68,10 @@ final class Extremes {
   void largeNames() {
     converge();
     offer(List.of(blob(name("large"), PRIVATE_TYPE, random.nextInt(25_000, LARGEST_DATA))));
-    offer(blobs(zone.apex, 8));
-    parent(zone).ifPresent(parent -> offer(parent, delegation()));
-    converge();
+    Cargo cargo = new Cargo(world);
+    offerAtApex(zone, blobs(zone.apex, 8), cargo);
+    parent(zone).ifPresent(parent -> offerAtApex(parent, delegation(), cargo));
+    new Convergence(trial).await(() -> {}, cargo.leastMs());
     requireTaken(zone.apex);
     // Requests that closely follow another wait, and so share a message.
     for (Name asked : List.of(name("first"), name("large"), zone.apex)) {
@@ -147,6 +148,11 @@ final class Extremes {
     byte[] data = new byte[bytes];
     random.nextBytes(data);
     return new Rr(owner, type, Workload.TTL, data);
+  }
+
+  private void offerAtApex(ZoneModel to, List<Rr> records, Cargo cargo) {
+    cargo.add(to, zone.apex, records);
+    offer(to, records);
   }
 
   private void offer(List<Rr> records) {

@@ -25,7 +25,7 @@ public final class Space {
   public static final class Direction {
     final String from;
     final String to;
-    private final List<NoisyContact> contacts = new ArrayList<>();
+    final List<NoisyContact> contacts = new ArrayList<>();
     private LinkModel model;
     private long bytes;
 
