@@ -29,8 +29,12 @@ public final class Custody {
 
   /** Makes packets from references, on any thread. */
   public interface Maker {
-    /** The same bytes each time, or null once the packet need not go. */
-    @Nullable Packet make(byte[] reference);
+    /**
+     * The same bytes until a key changes, or null once the packet need not go.
+     *
+     * @param asSent whether to give null, too, if a key has changed since the reference was made
+     */
+    @Nullable Packet make(byte[] reference, boolean asSent);
   }
 
   private record Shelf(CustodyQueue lane, long next, Ranges held) {}
@@ -61,7 +65,7 @@ public final class Custody {
   private long packets;
 
   public Custody(Store store, long limit) {
-    this(store, limit, _ -> null);
+    this(store, limit, (_, _) -> null);
   }
 
   public Custody(Store store, long limit, Maker maker) {
@@ -127,11 +131,20 @@ public final class Custody {
   }
 
   byte @Nullable [] read(CustodyQueue lane, long index) {
+    return read(lane, index, false);
+  }
+
+  /** For a repair, which must be a sum of the very bytes that an earlier sender sent. */
+  byte @Nullable [] readAsSent(CustodyQueue lane, long index) {
+    return read(lane, index, true);
+  }
+
+  private byte @Nullable [] read(CustodyQueue lane, long index, boolean asSent) {
     byte[] row = store.get(key(PACKETS, lane).u64(index).toBytes());
     if (row == null || row[0] != REFERENCE) {
       return row;
     }
-    Packet packet = maker.make(Arrays.copyOfRange(row, 1, row.length));
+    Packet packet = maker.make(Arrays.copyOfRange(row, 1, row.length), asSent);
     return packet == null ? null : packet.toBytes();
   }
 

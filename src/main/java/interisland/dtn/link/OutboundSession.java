@@ -126,7 +126,7 @@ final class OutboundSession {
       byte[] packet =
           entry == null || sequence >= entry.getValue().end()
               ? null
-              : custody.read(entry.getValue().lane(), entry.getValue().indexOf(sequence));
+              : custody.readAsSent(entry.getValue().lane(), entry.getValue().indexOf(sequence));
       if (packet == null) {
         break;
       }

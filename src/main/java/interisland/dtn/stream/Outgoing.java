@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A fragment that is to leave, held in custody as a reference to the outbox. Only the node that
- * sends it seals it, on its link thread, and any node gets the same bytes.
+ * sends it seals it, on its link thread, and any node gets the same bytes from the same keys.
  */
 final class Outgoing {
+  /** It stands where the length of the island's name would, which is never zero. */
+  private static final byte WITH_KEYS = 0;
+
   private Outgoing() {}
 
   static byte[] reference(String to, StreamFrame streamFrame, StreamFrame.Piece fragment) {
@@ -30,9 +33,22 @@ final class Outgoing {
     return new ByteWriter().text(to).u32(checksum(fragment.bytes())).raw(head).toBytes();
   }
 
-  /** Null if the fragment was acknowledged, or its stream restarted. Any thread may call. */
-  static @Nullable Packet make(byte[] reference, Store store, Topology topology) {
+  /** From format 3, a reference begins with the keys that were in use when it was made. */
+  static byte[] withKeys(byte[] reference, int keyIds) {
+    return new ByteWriter().u8(WITH_KEYS).u32(keyIds).raw(reference).toBytes();
+  }
+
+  /**
+   * Null if the fragment was acknowledged, or its stream restarted, or if it is wanted as it was
+   * sent and may have been sealed with other keys. Any thread may call.
+   */
+  static @Nullable Packet make(byte[] reference, boolean asSent, Store store, Topology topology) {
     ByteReader in = new ByteReader(reference);
+    Integer keyIds = null;
+    if (reference[0] == WITH_KEYS) {
+      in.skip(1);
+      keyIds = in.u32();
+    }
     String to = in.text();
     int checksum = in.u32();
     byte[] head = in.raw(in.remaining());
@@ -40,6 +56,9 @@ final class Outgoing {
     byte[] row = store.get(StreamTable.outboxKey(to, fragment.channel(), fragment.number()));
     byte[] bytes = row == null ? null : Arrays.copyOfRange(row, 1, row.length);
     if (bytes == null || checksum(bytes) != checksum || !topology.knows(to)) {
+      return null;
+    }
+    if (asSent && keyIds != null && keyIds != topology.keyring().keyIds(to)) {
       return null;
     }
     byte[] plain = new ByteWriter().raw(head).raw(bytes).toBytes();

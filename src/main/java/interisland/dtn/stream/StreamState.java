@@ -464,10 +464,11 @@ final class StreamState {
     replica.alarms().clear("no-key", them.island);
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
     if (replica.format() > 1 && body instanceof StreamFrame.Piece fragment) {
-      offer.accept(
-          lane,
-          custody.addReference(
-              lane, Outgoing.reference(them.island, streamFrame(them, fragment), fragment)));
+      byte[] reference = Outgoing.reference(them.island, streamFrame(them, fragment), fragment);
+      if (replica.format() > 2) {
+        reference = Outgoing.withKeys(reference, known.keyring().keyIds(them.island));
+      }
+      offer.accept(lane, custody.addReference(lane, reference));
     } else {
       long self = known.number(known.self());
       Packet packet =

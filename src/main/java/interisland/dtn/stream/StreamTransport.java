@@ -89,7 +89,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         new Custody(
             replica.store(),
             Custody.MAX_PACKETS,
-            reference -> Outgoing.make(reference, replica.store(), lastTopology()));
+            (reference, asSent) ->
+                Outgoing.make(reference, asSent, replica.store(), lastTopology()));
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
