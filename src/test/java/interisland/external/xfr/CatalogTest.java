@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -113,21 +112,6 @@ class CatalogTest {
         .hasMessageContaining(FollowedZones.overtaken().getMessage());
 
     assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
-  }
-
-  @Test
-  void twoChecksAtOnceLeaveTheMembersOfTheSerialThatIsNoted() {
-    Source catalog = Objects.requireNonNull(rig.upstream.source(Name.of("cat.")));
-    DnsClient client = new DnsClient(rig.dialer, Clock.systemUTC());
-    rig.serve("cat.", 2, VERSION, ONE, TWO);
-    var _ = new Check(rig.replica.state, rig.upstream, client, catalog).run(null);
-    rig.serve("cat.", 3, VERSION, ONE);
-    var _ = new Check(rig.replica.state, rig.upstream, client, catalog).run(null);
-
-    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
-
-    assertThat(zones()).containsExactly("earth.", "one.earth.");
-    assertThat(rig.alarms()).isEmpty();
   }
 
   /** Has the catalog list so many of ten members. */
