@@ -309,8 +309,43 @@ All of the second row pass on c00d968. These failed there:
 
 | seed | what is known |
 |---|---|
-| 120230, 136879 | A link was 97% and 93% full, under a hot wildcard and large names. |
+| 120230, 136879 | A link was 97% and 93% full. See [below](#what-filled-the-links). |
 | 118745, 124768 | The members' digests differed in the island's own zone list. A log entry that hid or published a zone was cut short on one node, which went back to its checkpoint, still remembered the zone as changed, and made a heartbeat of its own. A reload now forgets that: `PublisherTest`. |
-| 105829 | Not mended: after a restore, the island's partial replica of a resolver's zone stays withheld for good, so a ticket for one of its names stays open. |
-| 108605 | Not explained: a partial replica is still behind 100 s after a hot wildcard, though no link was over 61% full. |
-| 133525 | Not explained: a node that was behind missed the 50 ms, just after its leader had stopped on a full disk. |
+| 105829 | After a restore, the island's partial replica of a resolver's zone stayed withheld for good, so a ticket stayed open. It passes on c00d968 with 8c66576 and cdd909d added. |
+| 108605 | Receipts were nearly always overdue at 24% loss, and stopped a [sweep](busy-zones.md). It passes with the same two commits added. |
+| 133525 | The check was wrong. See [below](#two-checks-that-were-wrong). |
+
+Two more campaigns of 31,200 fresh seeds followed: 200000 to 231199 on a495d23, where six failed, and 300000 to 331199 with the cures for those six, where three failed.
+
+### Two faults that they found
+
+| seed | cause, from its trace | cure |
+|---|---|---|
+| 227152 | A zone that had left its catalog was served for good. A node lost and regained the lead while its check of serial 36 was still proposing changes. Its new check compared serial 42 with the members, the old one then added a zone, and 42 was noted as done. | Each command of a check names the revision of the members that it expects, and is void otherwise: `CatalogTest`. Forgetting the noted serial at each change would not do, as the late addition came before the note. |
+| 326191 | An island raised `unknown-key` for three others at once, and an idle one never cleared it. One packet named the key 0dfa, which is the exclusive or of three real keys' numbers, so it had been decoded from a wrong repair. The neighbour had changed its key and then its leader, who sealed the packets in flight again to finish their repair. | A reference to a packet keeps the keys' numbers, and no repair is made from it once they differ: `OutgoingTest`. Sealing it with the old key would save a round trip, but that key may be gone. |
+
+### What filled the links
+
+"The busiest link was full" had been taken to mean that the link was too thin. Sorting every datagram showed that this was so for only one of these seven.
+
+| seed | what the bytes were | outcome, on the seed's own commit with the cure added |
+|---|---|---|
+| 120230 | The full link was not the one that mattered. The starved island's link idled for 20 s at a time while receipts were overdue, as in 108605. | With cdd909d the ticket is answered after 82 s of its 100. |
+| 136879, 200479, 221579 | 1.1 MB came twice, in a delta and in a reply, because the island had fetched the name before the zone became whole there. | The origin now ends such a subscription in place of sending 32 KiB or more. They converge in 81, 99 and 44 s. In 200479 half of the waste remains, as one reply was still sent. |
+| 220579 | 1 MB for three islands was on its way once, as shared payloads. A fragment for each island alone passed it at a relay, so the source saw a gap and sent each island a copy of its own. | A wide gap now waits until the slowest link could have carried it. It converges in 48 s. |
+| 220179 | One island needed 1 MB as a delta and another as replies, over a link that needs 104 s for that at its loss of 21%. | The check was wrong. It converges in 128 s. |
+| 208854 | The same waste as 136879. Without it, 1.1 MB crosses three links in turn, and the first hub began to pass it on only after 77 s, when both large transactions were whole there. | **Still fails**, with 139 s. The data is everywhere after about 115 s, and we did not trace the rest. |
+
+Two seeds of the later campaign still fail too. In 314804, a hub again waited for both transactions, for 45 s, before a second thin link that took 55 s more. In 325179, four islands behind one relay shared
+the first 0.5 MB and were each sent the rest alone, so 1.2 MB went where 0.3 would have done. We did not find out why they fell out of step.
+
+The pieces of two zones' transactions take turns, which is probably why both end late. Sending one after the other would let a hub start sooner, but a huge transaction would then hold up another zone's large one, so it was not tried.
+Leaving a deep backlog uncoded on short hops too, if it outlasts the contact, took 200479 from 99 to 90 s and 208854 nowhere, and was left out. Ending every subscription as soon as its zone is whole was rejected, since in 136879 the change came within a round trip of that.
+
+### Two checks that were wrong
+
+In 133525 a node was removed and added again without a restart, and its disk filled before it had applied its addition. By its own log it was no member, so it refused, as a new node does. The check excuses a new node until it has joined, but remembered that
+this process had joined once. It now excuses a node only while its log is stopped and its own view lacks it, and for the usual two seconds after. Our first guess, that the simulation's hosts wait where a real node passes a query on, was wrong: they use the same code.
+
+The limit for the large names took no account of what a link can carry. `Cargo` now counts, from what was written and who holds it, the bytes that must cross each link that has no way round it. Only if those need more than the limit is it replaced, by a third more than they need.
+So 220179 has 139 s, and 208854, 314804 and 325179, which need 56, 45 and 32 s, keep their 100.
