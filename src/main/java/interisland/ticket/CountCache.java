@@ -40,9 +40,20 @@ final class CountCache {
     boolean evicts = memory.get(at) != 0 && !holds(at, owner);
     memory.put(at, (byte) owner.length).put(at + 1, owner).putLong(at + COUNT_AT, count);
     if (evicts && slots < MAX_SLOTS && ++evictions > slots / 16) {
-      slots *= 2;
-      memory = ByteBuffer.allocate(slots * SLOT_BYTES);
-      evictions = 0;
+      grow();
+    }
+  }
+
+  /** It takes its counts along, as each would otherwise be read again. */
+  private void grow() {
+    byte[] old = memory.array();
+    slots *= 2;
+    memory = ByteBuffer.allocate(slots * SLOT_BYTES);
+    evictions = 0;
+    for (int at = 0; at < old.length; at += SLOT_BYTES) {
+      if (old[at] != 0) {
+        memory.put(find(Arrays.copyOfRange(old, at + 1, at + 1 + old[at])), old, at, SLOT_BYTES);
+      }
     }
   }
 

@@ -31,4 +31,13 @@ class TalliesTest {
     assertThat(IntStream.range(0, hosts).filter(i -> cache.get(owner(i * 3)) == i).count())
         .isGreaterThan(hosts * 95L / 100);
   }
+
+  @Test
+  void theCacheKeepsItsCountsWhenItGrows() {
+    CountCache cache = new CountCache(7);
+    int hosts = 30_000;
+    IntStream.range(0, hosts).forEach(i -> cache.put(owner(i * 3), i));
+    assertThat(IntStream.range(0, hosts).filter(i -> cache.get(owner(i * 3)) == i).count())
+        .isGreaterThan(hosts * 80L / 100);
+  }
 }
