@@ -145,7 +145,7 @@ final class PendingWrites {
       return;
     }
     Write[] sorted = writes.values().toArray(new Write[0]);
-    Arrays.sort(sorted);
+    sort(sorted.clone(), sorted, 0, sorted.length);
     try (WriteBatch batch = new WriteBatch(serialize(sorted))) {
       database.write(options, batch);
     }
@@ -153,6 +153,23 @@ final class PendingWrites {
     // A map that was once large would stay slow to go through.
     writes = HashMap.newHashMap(sorted.length);
     bytes = 0;
+  }
+
+  /**
+   * A plain merge sort into the second of two arrays that begin alike. The library's is no quicker,
+   * and takes the optimising compiler a second.
+   */
+  private static void sort(Write[] spare, Write[] sorted, int from, int to) {
+    if (to - from < 2) {
+      return;
+    }
+    int middle = (from + to) >>> 1;
+    sort(sorted, spare, from, middle);
+    sort(sorted, spare, middle, to);
+    for (int at = from, left = from, right = middle; at < to; at++) {
+      boolean takesLeft = right == to || (left < middle && spare[left].compareTo(spare[right]) < 0);
+      sorted[at] = spare[takesLeft ? left++ : right++];
+    }
   }
 
   /** One native call takes the whole batch, in place of one for each write. */
