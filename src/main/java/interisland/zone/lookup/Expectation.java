@@ -1,6 +1,7 @@
 package interisland.zone.lookup;
 
-import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.OptionalLong;
 
 /**
@@ -26,6 +27,8 @@ public record Expectation(OptionalLong at, boolean linkSilent) {
     if (at.isEmpty()) {
       return linkSilent ? "link-silent" : "unknown";
     }
-    return Instant.ofEpochSecond(Math.ceilDiv(at.getAsLong(), 1000)).toString();
+    // Instant's own text goes through a general formatter, which costs more than a lookup.
+    var time = LocalDateTime.ofEpochSecond(Math.ceilDiv(at.getAsLong(), 1000), 0, ZoneOffset.UTC);
+    return time + (time.getSecond() == 0 ? ":00Z" : "Z");
   }
 }
