@@ -8,14 +8,15 @@ import interisland.cluster.raft.SideJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's journal on disk: two files that are overwritten in turn, so that a sync changes no
@@ -37,7 +38,11 @@ final class JournalFiles {
 
   private final Disk disk;
   private final Path folder;
-  private boolean prepared;
+  private final Path markPath;
+
+  /** Null until the files are prepared. */
+  private @Nullable FileChannel mark;
+
   private int file;
   private int end;
   private long next;
@@ -54,6 +59,7 @@ final class JournalFiles {
   JournalFiles(Disk disk, long random, ObjLongConsumer<JournalBatch> needed) {
     this.disk = disk;
     folder = disk.root().resolve("tickets");
+    markPath = SideJournal.mark(disk);
     JournalScan scan = JournalScan.of(disk);
     if (scan.loss().isPresent()) {
       throw new MalformedException(scan.loss().get());
@@ -86,9 +92,7 @@ final class JournalFiles {
    *     than all
    */
   long append(List<JournalBatch> batches, long oldestNeeded) {
-    if (!prepared) {
-      prepare();
-    }
+    FileChannel marked = prepare();
     if (end >= LAP_BYTES && oldestNeeded >= lapStart) {
       file ^= 1;
       end = 0;
@@ -98,13 +102,7 @@ final class JournalFiles {
     }
     byte[] bytes = encode(batches, oldestNeeded);
     disk.overwrite(path(file), end, bytes);
-    try {
-      Files.write(SideJournal.mark(disk), marking(next), StandardOpenOption.WRITE);
-    } catch (NoSuchFileException _) {
-      prepared = false; // the folder has just begun anew
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Folders.write(marked, 0, marking(next));
     end += bytes.length;
     return next++;
   }
@@ -113,16 +111,25 @@ final class JournalFiles {
     return new ByteWriter().u64(record).toBytes();
   }
 
-  /** Says that the island counts on the files. A folder that has begun anew must be told again. */
-  void prepare() {
-    Path mark = SideJournal.mark(disk);
-    if (!prepared || Files.notExists(mark)) {
-      prepared = false;
+  /**
+   * Says that the island counts on the files, and returns the mark. A folder that has begun anew
+   * must be told again.
+   */
+  FileChannel prepare() {
+    FileChannel before = mark;
+    if (before != null && before.isOpen() && Files.exists(markPath)) {
+      return before;
+    }
+    mark = null;
+    try (before) {
       disk.sync(folder);
       disk.sync(disk.root());
-      create(mark, marking(next - 1));
+      create(markPath, marking(next - 1));
       disk.sync(disk.root());
-      prepared = true;
+      mark = FileChannel.open(markPath, StandardOpenOption.WRITE);
+      return mark;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

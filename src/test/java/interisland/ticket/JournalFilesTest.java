@@ -8,6 +8,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.raft.SideJournal;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -177,5 +178,15 @@ class JournalFilesTest {
     Folders.delete(file(0).getParent());
     Folders.copy(other.root().resolve("tickets"), file(0).getParent());
     return List.of(left);
+  }
+
+  @Test
+  void aMarkThatWasDeletedIsBackWithTheNextRecord() throws IOException {
+    JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    long first = files.append(batch(1, 100), Long.MAX_VALUE);
+    Folders.delete(SideJournal.mark(disk));
+    long second = files.append(batch(2, 100), first);
+    assertThat(ByteBuffer.wrap(Files.readAllBytes(SideJournal.mark(disk))).getLong())
+        .isEqualTo(second);
   }
 }
