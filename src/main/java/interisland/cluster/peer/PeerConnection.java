@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ final class PeerConnection {
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final int MAX_QUEUED_MESSAGES = 4096;
   private static final int SHORT_BYTES = 16 << 10;
+  private static final int CONNECT_MS = 500;
   private static final int RETRY_MS = 100;
   private static final int REJECTED_RETRY_MS = 1000;
 
@@ -36,6 +40,10 @@ final class PeerConnection {
 
   private static final String ALARM = "peer-credentials";
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+
+  /** A dead peer is tried ten times a second, and a new thread costs more than the attempt. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-out").daemon().factory());
 
   private final String address;
   private final long beganNanos = System.nanoTime();
@@ -55,7 +63,7 @@ final class PeerConnection {
 
   static PeerConnection start(String address, SSLContext tls, Alarms alarms) {
     PeerConnection outbound = new PeerConnection(address);
-    Thread.ofPlatform().name("peer-out").daemon().start(() -> outbound.run(tls, alarms));
+    THREADS.execute(() -> outbound.run(tls, alarms));
     return outbound;
   }
 
@@ -113,12 +121,15 @@ final class PeerConnection {
 
   /** Returns how long to wait before another attempt. */
   private int converse(SSLContext tls, Alarms alarms) throws InterruptedException {
-    try (TlsWriter connection = new TlsWriter(tls)) {
+    try (SocketChannel channel = connect();
+        TlsWriter connection = new TlsWriter(tls, channel)) {
       synchronized (this) {
+        if (closed) {
+          return 0;
+        }
         writer = connection;
       }
-      URI where = URI.create("//" + address);
-      if (connection.connect(new InetSocketAddress(where.getHost(), where.getPort())) != WELCOME) {
+      if (connection.shakeHands() != WELCOME) {
         throw new IOException("the peer did not welcome us");
       }
       alarms.clear(ALARM, address);
@@ -144,6 +155,19 @@ final class PeerConnection {
         alarms.clear(ALARM, address);
       }
       return RETRY_MS;
+    }
+  }
+
+  private SocketChannel connect() throws IOException {
+    URI where = URI.create("//" + address);
+    InetSocketAddress peer = new InetSocketAddress(where.getHost(), where.getPort());
+    SocketChannel channel = SocketChannel.open();
+    try {
+      channel.socket().connect(peer, CONNECT_MS);
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
   }
 

@@ -3,7 +3,6 @@ package interisland.cluster.peer;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -19,7 +18,6 @@ import javax.net.ssl.SSLException;
  * for a peer that has stopped reading. One thread at a time may use it.
  */
 final class TlsWriter implements Closeable {
-  private static final int CONNECT_MS = 500;
   private static final int STUCK_MS = 5000;
 
   private final SocketChannel channel;
@@ -28,24 +26,19 @@ final class TlsWriter implements Closeable {
   private final ByteBuffer sealed;
   private ByteBuffer[] plain = {ByteBuffer.allocate(0)};
 
-  TlsWriter(SSLContext tls) throws IOException {
+  /** The channel is connected. */
+  TlsWriter(SSLContext tls, SocketChannel channel) throws IOException {
+    this.channel = channel;
     engine = tls.createSSLEngine();
     engine.setUseClientMode(true);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
     sealed = ByteBuffer.allocate(engine.getSession().getPacketBufferSize()).flip();
     writable = Selector.open();
-    try {
-      channel = SocketChannel.open();
-    } catch (IOException e) {
-      writable.close();
-      throw e;
-    }
   }
 
   /** Returns the first byte that the peer sends, which it does once it has accepted us. */
-  int connect(InetSocketAddress peer) throws IOException {
+  int shakeHands() throws IOException {
     Socket socket = channel.socket();
-    socket.connect(peer, CONNECT_MS);
     socket.setTcpNoDelay(true);
     // What a closed connection still held would arrive late, and its end pass for our death.
     socket.setSoLinger(true, 0);
