@@ -126,7 +126,7 @@ public final class BatchingIssuer implements TicketIssuer {
 
   private void step() {
     scheduled.set(false);
-    round();
+    round(false);
   }
 
   /**
@@ -136,14 +136,19 @@ public final class BatchingIssuer implements TicketIssuer {
   private void join() {
     long now = loop.nanos();
     if (now - pausedAt >= gathering.pauseMs() * 500_000
-        && !round()
+        && !round(true)
         && now - lastCameAt < BUSY_NANOS) {
-      pause(gathering.pauseMs());
+      pause(behindPeer(gathering.pauseMs()));
     }
   }
 
+  /** With equal pauses, a node's timer would race the peer's next batch, and often win. */
+  private static long behindPeer(long pauseMs) {
+    return pauseMs + pauseMs / 4;
+  }
+
   /** Takes a batch, if there is one, and begins a pause. */
-  private boolean round() {
+  private boolean round(boolean joined) {
     for (Miss next; (next = arrived.poll()) != null; ) {
       turns.add(next.host(), next);
       sharedAt = next.host().equals(lastHost) ? sharedAt : lastCameAt;
@@ -162,7 +167,7 @@ public final class BatchingIssuer implements TicketIssuer {
     // One address would otherwise take all of the processors that the others' misses need.
     boolean goesOn =
         turns.waiting() > 1 || (turns.hasNext() && loop.nanos() - sharedAt > ALONE_NANOS);
-    pause(goesOn ? 0 : pauseMs);
+    pause(goesOn ? 0 : joined ? behindPeer(pauseMs) : pauseMs);
     return true;
   }
 
