@@ -242,21 +242,13 @@ public final class BatchingIssuer implements TicketIssuer {
       miss.result().complete(pending);
     }
 
-    /** A store that has just gone back to a checkpoint may lack the tickets of earlier eras. */
-    private boolean storeIsOfEra() {
-      try {
-        return Eras.isAt(replica.store(), terms.era().number());
-      } catch (Refusal | UncheckedIOException _) {
-        return false;
-      }
-    }
-
     @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
     void append() {
       if (fresh.isEmpty()) {
         return;
       }
-      if (!storeIsOfEra()) {
+      // A store that has just gone back to a checkpoint may lack the tickets of earlier eras.
+      if (replica.store().generation() != terms.generation()) {
         for (Miss miss : fresh) {
           queued.incrementAndGet();
           turns.done(miss.host());

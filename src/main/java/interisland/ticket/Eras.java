@@ -1,6 +1,5 @@
 package interisland.ticket;
 
-import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
@@ -21,12 +20,6 @@ final class Eras {
     this.replica = replica;
     this.book = book;
     era = read(replica.store());
-  }
-
-  /** Whether the store has the era with this number. Any thread may call. */
-  static boolean isAt(Store store, long number) {
-    byte[] stored = store.get(KEY);
-    return stored != null && new ByteReader(stored).u64() == number;
   }
 
   private static Era read(Store store) {

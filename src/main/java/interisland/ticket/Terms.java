@@ -3,11 +3,13 @@ package interisland.ticket;
 /**
  * What the ticket loop needs of the replicated state, as of the end of one command.
  *
+ * @param generation that of the store which they were read from
  * @param names held or awaited on demand
  * @param counts for {@link Counts#peekPending} alone
  * @param ids for the ticket loop alone; they are right for the era and the tickets counted here
  */
 record Terms(
+    long generation,
     Era era,
     TicketIds ids,
     Counts counts,

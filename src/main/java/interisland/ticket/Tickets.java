@@ -284,7 +284,15 @@ public final class Tickets implements StateModule<TicketCommand> {
     issued = book.issued();
     terms =
         new Terms(
-            era, ids, book.counts, issued, open, partials.names(), limitPerAddress, nameLimit);
+            replica.store().generation(),
+            era,
+            ids,
+            book.counts,
+            issued,
+            open,
+            partials.names(),
+            limitPerAddress,
+            nameLimit);
     usedOwnSecret = unusedSecret() == null;
     if (before == null || !before.era().equals(era)) {
       turnover.changed();

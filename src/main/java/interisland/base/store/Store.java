@@ -54,6 +54,14 @@ public interface Store extends AutoCloseable {
     NotedWrites.redoEach(writes, from, to, this);
   }
 
+  /**
+   * A number that changes just before the contents are replaced or redone. A reader that finds it
+   * unchanged has seen only ordinary writes. Any thread may call.
+   */
+  default long generation() {
+    return 0;
+  }
+
   /** It copies nothing, and writes go on while it is read. */
   Snapshot snapshot();
 

@@ -5,6 +5,7 @@ import interisland.base.store.DamagedException;
 import interisland.base.store.NotedWrites;
 import interisland.base.store.Store;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -19,6 +20,7 @@ final class SwappableStore implements Store {
   private final ReadWriteLock swap = new ReentrantReadWriteLock();
   private final NotedWrites noted = new NotedWrites();
   private volatile @Nullable Store current;
+  private final AtomicLong generation = new AtomicLong();
 
   /** The writes since they were last cleared. */
   NotedWrites noted() {
@@ -28,12 +30,19 @@ final class SwappableStore implements Store {
   /** These writes are not noted again. */
   @Override
   public void redo(byte[] writes, int from, int to) {
+    generation.incrementAndGet();
     store().redo(writes, from, to);
+  }
+
+  @Override
+  public long generation() {
+    return generation.get();
   }
 
   /** Closes the old store once its readers have left. */
   void replace(@Nullable Store next) {
     Store old = current;
+    generation.incrementAndGet();
     swap.writeLock().lock();
     try {
       current = next;
