@@ -3,6 +3,7 @@ package interisland.ticket;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of counts that only rise, by address or inbox. Every change is written through, and
@@ -22,7 +23,7 @@ final class Tallies {
   long get(byte[] owner) {
     long count = cache.get(owner);
     if (count == CountCache.UNKNOWN) {
-      count = read(owner);
+      count = count(store.probe(key(owner)));
       cache.put(owner, count);
     }
     return count;
@@ -31,11 +32,10 @@ final class Tallies {
   /** The same for any thread. */
   long peek(byte[] owner) {
     long count = cache.get(owner);
-    return count == CountCache.UNKNOWN ? read(owner) : count;
+    return count == CountCache.UNKNOWN ? count(store.peek(key(owner))) : count;
   }
 
-  private long read(byte[] owner) {
-    byte[] value = store.get(key(owner));
+  private static long count(byte @Nullable [] value) {
     return value == null ? 0 : new ByteReader(value).varint();
   }
 

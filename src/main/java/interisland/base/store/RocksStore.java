@@ -116,10 +116,10 @@ final class RocksStore implements Store {
   public byte @Nullable [] probe(byte[] key) {
     KeyFilter filter = filterOf(key);
     if (filter == null) {
-      filter = new KeyFilter(this, Arrays.copyOf(key, Keyspace.TABLE_BYTES), KeyFilter.WORDS);
+      filter = new KeyFilter(this, Arrays.copyOf(key, Keyspace.TABLE_BYTES), KeyFilter.MAX_WORDS);
       filters.add(filter);
     }
-    return filter.rulesOut(key, System.nanoTime()) ? null : get(key);
+    return filter.probe(key) ? null : get(key);
   }
 
   @Override

@@ -20,45 +20,50 @@ class KeyFilterTest {
     store.put(key(number), new byte[0]);
   }
 
-  /** How many of 10,000 absent keys are ruled out, when they come so far apart. */
-  private long ruledOut(long nanosApart) {
-    return IntStream.range(1, 10_001).filter(i -> filter.rulesOut(key(-i), i * nanosApart)).count();
+  /** How many of 10,000 absent keys are ruled out. */
+  private long ruledOut() {
+    return IntStream.range(1, 10_001).filter(i -> filter.probe(key(-i))).count();
   }
 
   @Test
   void learnsTheKeysThatWereThereAndNeverRulesOneOutMeanwhile() {
     IntStream.range(0, 3000).forEach(this::put);
-    for (int i = 0; i < 2 * KeyFilter.BUSY_PROBES; i++) {
+    for (int i = 0; i < 4096; i++) {
       if (i % 4 == 0) {
         put(3000 + i / 4);
       }
-      assertThat(filter.rulesOut(key(i * 7 % 3000), 0)).isFalse();
-      assertThat(filter.rulesOut(key(3000 + i / 8), 0)).isFalse();
+      assertThat(filter.probe(key(i * 7 % 3000))).isFalse();
+      assertThat(filter.probe(key(3000 + i / 8))).isFalse();
     }
-    assertThat(ruledOut(0)).isGreaterThan(9700);
+    assertThat(ruledOut()).isGreaterThan(9700);
   }
 
   @Test
-  void isNotMadeForATrickle() {
-    assertThat(ruledOut(1_000_000)).isZero();
+  void rulesOutNoKeyAsItGrowsWithItsTable() {
+    for (int i = 0; i < 4000; i++) {
+      put(i);
+      assertThat(filter.probe(key(i))).isFalse();
+      assertThat(filter.rulesOut(key(i / 2))).isFalse();
+    }
+    assertThat(ruledOut()).isGreaterThan(9700);
   }
 
   @Test
   void startsAgainOnceDeletedKeysHaveFilledIt() {
-    assertThat(ruledOut(0)).isPositive();
+    assertThat(ruledOut()).isPositive();
     for (int i = 0; i < 100 * WORDS; i++) {
       put(i);
       store.delete(key(i));
     }
     put(7);
-    assertThat(ruledOut(0)).isGreaterThan(7000);
-    assertThat(filter.rulesOut(key(7), 0)).isFalse();
+    assertThat(ruledOut()).isGreaterThan(7000);
+    assertThat(filter.probe(key(7))).isFalse();
   }
 
   @Test
   void givesUpOnATableThatItCannotHold() {
     IntStream.range(0, 100 * WORDS).forEach(this::put);
-    assertThat(ruledOut(0)).isPositive();
-    assertThat(ruledOut(0)).isZero();
+    assertThat(ruledOut()).isPositive();
+    assertThat(ruledOut()).isZero();
   }
 }
