@@ -58,6 +58,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
+| [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
 | [answered-tickets](answered-tickets.md) | keeping a ticket answered, and inboxes after a restore |
 | [floods](floods.md) | floods of misses |
 | [turns](turns.md) | whose request goes first, and when a reply is expected |
