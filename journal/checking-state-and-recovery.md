@@ -28,3 +28,8 @@ The runs were on one machine and on small islands, so they say nothing about spe
 
 - A lone gateway serves nothing wrong from a damaged checkpoint or log, but cannot be salvaged either, even if the damage is in history that nobody needs.
 - A resolver that denies every fetched type of a name is believed for the other types too.
+
+## A test that waited for a repair that was not needed
+
+On two cores, `aDamagedTableOfTheStateMends` once waited for two minutes. In 24 repeats that printed the tables' sizes, three hung. In each the newest table had 1,480 bytes, as the rows were in an earlier one.
+Such a table is one block, which the start has already read, so the changed byte was never met. The test now writes until the newest table holds the rows, and its assertions are the same.

@@ -102,3 +102,34 @@ A third of the CPU is not the workers'. About half of that grows with the rate, 
 and young collections of about 10 ms came up to four times a second. Not tried: a larger young generation, which the memory target forbids, and a cheaper index of tickets.
 
 At 20,000 a second no one thread is the cause: the 30% would need over a third off every row.
+
+## Version 0.3.0 beside 9793e0a
+
+Only two paths were worked on: [Java's share of a lookup](lookup-in-java.md) and [a miss](cost-of-a-miss.md). All runs are `--load-only`, old and new in turn, on guests that ran nothing else.
+
+The first set had the lookup's changes alone, at 300,000 a second with seed 113. A second lab ran beside it at 20,000, and the guest slowed midway.
+
+| | 9793e0a | new |
+|---|---|---|
+| late in the worst 10 s, % | 0.06, 0.04, **1.0** | 0.58, **1.43**, **3.48** (the generator fell behind) |
+| Java, µs a lookup | 1.39, 1.41, 1.63 | 1.11, 1.25, 1.33 |
+| a miss, µs | 88, 77, 76 | 98, 82, 79 |
+
+That looked like a worse tail. So the second set had one lab and another guest, with the miss's changes too, at 280,000 with seed 127. The generator kept up in all six.
+
+| | 9793e0a | new |
+|---|---|---|
+| late in the worst 10 s, % | **1.03**, **2.19**, 0.04 | 0.06, 0.06, 0.25 |
+| a survivor's CPU | 181, 171, 161 | 156, 152, 169 |
+| of that, the workers | 110, 107, 101 | 97, 95, 104 |
+| of that, `tickets` | 7.5, 6.6, 5.4 | 3.8, 3.7, 4.6 |
+| of that, `peer-in` | 8.2, 7.6, 6.8 | 8.3, 8.2, 9.1 |
+| Java, µs a lookup | 1.75, 1.69, 1.49 | 1.21, 1.19, 1.32 |
+| a miss, µs | 90, 90, 105 | 90, 85, 98 |
+| disk written for an edit, tickets included, bytes | 521, 673, 835 | 760, 822, 758 |
+| peak MiB | 583, 590, 581 | 520, 538, 597 |
+
+The two sets disagree about the tail: the old build passed three of its six runs, and the new one four. So no higher rate is shown. What holds in all six pairs is Java's time for a lookup, which fell by 11 to 31%.
+Part of what `tickets` saved seems to have moved to `peer-in`. The first set's late runs were not traced.
+
+Not tried: AF_XDP with the fence, io_uring, a cheaper edit, and checkpoints that write only what changed. The peers were not run again.
