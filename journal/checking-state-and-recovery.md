@@ -31,5 +31,6 @@ The runs were on one machine and on small islands, so they say nothing about spe
 
 ## A test that waited for a repair that was not needed
 
-On two cores, `aDamagedTableOfTheStateMends` once waited for two minutes. In 24 repeats that printed the tables' sizes, three hung. In each the newest table had 1,480 bytes, as the rows were in an earlier one.
-Such a table is one block, which the start has already read, so the changed byte was never met. The test now writes until the newest table holds the rows, and its assertions are the same.
+On two cores, `aDamagedTableOfTheStateMends` once waited for two minutes. In 24 repeats that printed the tables' sizes, three hung. In each the newest table, which the test damaged, had 1,480 bytes and none of the written rows.
+Our first guess was that the rows had been flushed early, and we made the test write until the newest table was large. Then the other case failed, as its newest table was in no checkpoint.
+One cause fits both: RocksDB compacts the founding's table of 1,511 bytes in the background, and the result may be numbered last. The test now damages the largest table, and its assertions are the same.

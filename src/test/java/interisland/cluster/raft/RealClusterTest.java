@@ -27,6 +27,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -200,20 +201,23 @@ class RealClusterTest {
   @Timeout(120)
   void aDamagedTableOfTheStateMends(boolean shared) throws Exception {
     Path data = folder.resolve("node-0");
-    // A start turns the checkpoint's write-ahead file into a table. If the rows were in a table
-    // already, the new one is a single block, which the start has cached and never reads again.
-    do {
-      write(nodes[0]);
-      nodes[0].log.pinCheckpoint().get(60, TimeUnit.SECONDS).close();
-      nodes[0].close();
-      nodes[0] = new Node(0);
-      assertAllAgree();
-    } while (newestStateTable(data).toFile().length() < 10_000);
+    write(nodes[0]);
+    nodes[0].log.pinCheckpoint().get(60, TimeUnit.SECONDS).close();
+    nodes[0].close();
+    // A start turns the checkpoint's write-ahead file into a table.
+    nodes[0] = new Node(0);
+    assertAllAgree();
     if (shared) {
       nodes[0].log.pinCheckpoint().get(60, TimeUnit.SECONDS).close();
     }
     int restores = nodes[0].machine.restores;
-    Path table = newestStateTable(data);
+    // The largest has the rows. A newer one may come at any time, from compacting a tiny old one.
+    Path table =
+        Folders.list(data.resolve("scratch")).stream()
+            .filter(each -> each.getFileName().toString().startsWith("state"))
+            .flatMap(each -> tables(each).stream())
+            .max(Comparator.comparingLong(each -> each.toFile().length()))
+            .orElseThrow();
     assertThat(Files.getAttribute(table, "unix:nlink")).isEqualTo(shared ? 2 : 1);
     damage(table);
     // Nothing reads those rows until the members compare their states.
@@ -264,14 +268,6 @@ class RealClusterTest {
 
   private static List<Path> tables(Path store) {
     return Folders.list(store).stream().filter(file -> file.toString().endsWith(".sst")).toList();
-  }
-
-  private static Path newestStateTable(Path data) {
-    return Folders.list(data.resolve("scratch")).stream()
-        .filter(each -> each.getFileName().toString().startsWith("state"))
-        .flatMap(each -> tables(each).stream())
-        .toList()
-        .getLast();
   }
 
   private static Path damage(Path file) {
