@@ -349,3 +349,16 @@ this process had joined once. It now excuses a node only while its log is stoppe
 
 The limit for the large names took no account of what a link can carry. `Cargo` now counts, from what was written and who holds it, the bytes that must cross each link that has no way round it. Only if those need more than the limit is it replaced, by a third more than they need.
 So 220179 has 139 s, and 208854, 314804 and 325179, which need 56, 45 and 32 s, keep their 100.
+
+### The last campaign
+
+On d09f6dc, seeds 400000 to 431199 were started, and two of the 29,900 that were counted failed. Two machines did not finish in 230 s, where the slowest other took 186, and had reported no failure.
+So 411050 to 411699 and 429900 to 430549 are not counted, and a seed among them may hang.
+
+| seed | what is known |
+|---|---|
+| 401307 | Not explained, and probably a real stall. A `confirm` ticket at an island that holds the zone whole stays open for 100 s, with no link over 14% full. The seed draws a move, changes of members, and restores of two other islands. |
+| 417154 | Not explained. The origin did not take the large names. A member's disk had only just recovered, so the one offer may have been refused for that, but we did not see the refusal. |
+
+Of the known seeds, 208854, 314804 and 325179 still fail there. These pass: 5579, 12954, 13229, 105829, 108605, 120230, 133525, 136879, 200479, 220179, 220579, 221579, 227152, 326191, 1056581 and 1109112.
+A seed's story changes with the code, so the tests above pin the cures, and these passes do not.
