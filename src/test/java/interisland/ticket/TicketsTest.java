@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.base.time.IslandClock;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.zone.Claim;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -244,6 +245,34 @@ class TicketsTest {
     world.settle();
     assertThat(mars.isAnswered(id)).isTrue();
     assertThat(mars.partials.requestsSent()).isOne();
+  }
+
+  @Test
+  void aConfirmationInAZoneThatHasMovedHoldsUpNoOther() {
+    earth.create("moving.earth.");
+    for (String apex : List.of("moving.earth.", "earth.")) {
+      mars.copy(earth, apex);
+      earth.edit(apex, "+new." + apex + " 60 IN A 192.0.2.2");
+    }
+    String moved = mars.ask(host(1), "none.moving.earth", true);
+    world.settle();
+    String other = mars.ask(host(1), "none.earth", true);
+    world.settle();
+
+    Island luna = new Island(world, "luna");
+    List<Claim> claims =
+        List.of(
+            new Claim(Name.of("earth"), "earth", false),
+            new Claim(Name.of("moving.earth"), "luna", false));
+    mars.replica.entry(() -> mars.zones.setClaims(claims));
+    luna.create("moving.earth.");
+    world.link(false);
+    mars.copy(luna, "moving.earth.");
+    mars.edit("earth.", "+new.earth. 60 IN A 192.0.2.2");
+    world.settle();
+
+    assertThat(mars.isAnswered(other)).isTrue();
+    assertThat(mars.isAnswered(moved)).as("its new origin has not confirmed it").isFalse();
   }
 
   @Test

@@ -32,7 +32,7 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
         Early early =
             new Early(
                 section.apex(), seal.epoch(), seal.sequence(), item.name(), replica.elapsed());
-        if (isAhead(early)) {
+        if (isAhead(origin, early)) {
           origin.early.add(Cbor.encode(early));
         } else {
           settle(origin, early);
@@ -43,7 +43,7 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
 
   boolean isDue(Origin origin, long now) {
     Early early = origin.early.isEmpty() ? null : Cbor.decode(origin.early.first(), Early.class);
-    return early != null && (!isAhead(early) || now - early.arrivedAt > LIMIT_MS);
+    return early != null && (!isAhead(origin, early) || now - early.arrivedAt > LIMIT_MS);
   }
 
   void release(Origin origin) {
@@ -54,12 +54,19 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
 
   private void settle(Origin origin, Early early) {
     origin.settle(early.name);
-    listener.arrived(early.name, isAhead(early) ? Arrival.OTHER : Arrival.REPLY);
+    boolean confirms = !isAhead(origin, early) && !hasMoved(origin, early);
+    listener.arrived(early.name, confirms ? Arrival.REPLY : Arrival.OTHER);
   }
 
-  private boolean isAhead(Early early) {
+  /** Another origin's versions cannot be compared with the reply's, so it is asked in its turn. */
+  private boolean hasMoved(Origin origin, Early early) {
     Zone zone = replica.zones().snapshot().get(early.apex);
-    if (zone == null || !zone.whole()) {
+    return replica.format() > 2 && zone != null && !zone.info().origin().equals(origin.island);
+  }
+
+  private boolean isAhead(Origin origin, Early early) {
+    Zone zone = replica.zones().snapshot().get(early.apex);
+    if (zone == null || !zone.whole() || hasMoved(origin, early)) {
       return false;
     }
     Head head = zone.head();
