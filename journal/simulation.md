@@ -358,7 +358,7 @@ So 411050 to 411699 and 429900 to 430549 are not counted, and a seed among them 
 | seed | what is known |
 |---|---|
 | 401307 | A real stall, since mended. A reply that is ahead of a whole replica waits in one queue for its origin. Its zone then moved to an origin whose numbers were lower, so it looked ahead for 30 days and held up every confirmation behind it. It now leaves, and the new origin is asked. A zone that has stopped can still hold up that queue. |
-| 417154 | Not explained. The origin did not take the large names. A member's disk had only just recovered, so the one offer may have been refused for that, but we did not see the refusal. |
+| 417154 | **Still fails**, but nothing is lost. The offer was not refused, as we first guessed: it was applied after 9.6 s, and the check looked after 4. That was 15 s after a member's disk had been full, so it probably waited for an abandoned large transaction to be dropped, as the manual says it may. The check does not wait for its own offer. |
 
 Of the known seeds, 208854, 314804 and 325179 still fail there. These pass: 5579, 12954, 13229, 105829, 108605, 120230, 133525, 136879, 200479, 220179, 220579, 221579, 227152, 326191, 1056581 and 1109112.
 A seed's story changes with the code, so the tests above pin the cures, and these passes do not.
