@@ -273,6 +273,9 @@ class TicketsTest {
 
     assertThat(mars.isAnswered(other)).isTrue();
     assertThat(mars.isAnswered(moved)).as("its new origin has not confirmed it").isFalse();
+    world.link(true);
+    world.settle();
+    assertThat(mars.isAnswered(moved)).isTrue();
   }
 
   @Test

@@ -54,19 +54,19 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
 
   private void settle(Origin origin, Early early) {
     origin.settle(early.name);
-    boolean confirms = !isAhead(origin, early) && !hasMoved(origin, early);
+    boolean confirms = !isAhead(origin, early) && !hasLeft(origin, early);
     listener.arrived(early.name, confirms ? Arrival.REPLY : Arrival.OTHER);
   }
 
-  /** Another origin's versions cannot be compared with the reply's, so it is asked in its turn. */
-  private boolean hasMoved(Origin origin, Early early) {
+  /** The zone is gone or has another origin, so the reply confirms nothing that is shown. */
+  private boolean hasLeft(Origin origin, Early early) {
     Zone zone = replica.zones().snapshot().get(early.apex);
-    return replica.format() > 2 && zone != null && !zone.info().origin().equals(origin.island);
+    return replica.format() > 2 && (zone == null || !zone.info().origin().equals(origin.island));
   }
 
   private boolean isAhead(Origin origin, Early early) {
     Zone zone = replica.zones().snapshot().get(early.apex);
-    if (zone == null || !zone.whole() || hasMoved(origin, early)) {
+    if (zone == null || !zone.whole() || hasLeft(origin, early)) {
       return false;
     }
     Head head = zone.head();
