@@ -1,10 +1,61 @@
-# The independent check of 0.2.0
+# The independent check
+
+## Version 0.3.0
+
+Real clients were recorded while nodes failed, and `checks/history` judged each record against [the promises](../docs/design/promises.md).
+No judged run showed a wrong answer, an older serial, or a lost update or ticket. **P5 and the 50 ms target for silence were missed in every run.**
+The runs were much smaller than those of 0.2.0: all processes and clients shared six cores of one machine, so the times say little.
+
+| | D | E | F | G |
+|---|---|---|---|---|
+| commit | a495d23 | 4fcf6c4 | 4fcf6c4 | 4fcf6c4 |
+| seed, and options | 301, `--upgrade --wide` | 304, `--wide` | 306, `--upgrade` | 307, `--wide` |
+| `--rate`; `--slow`; `--names` | 6,000; 1; 50,000 | 2,000; 10; 2,000 | 2,000; 10; 2,000 | 1,000; 10; 2,000 |
+| island upgraded node by node from 9793e0a | Tharsis | | Earth | |
+| faults, and seconds of load | 48, of which 27 came in 1,122 | 19 in 296 | 29 in 396 | 20 in 330 |
+| upgrades; changes of members | 6; 10 | 0; 10 | 6; 0 | 0; 10 |
+| kills of a gateway; of an island; of the relay | 8; 2; 3 | 1; 1; 1 | 8; 1; 2 | 1; 1; 1 |
+| empty folders; older ones; forgetful majorities | 6; 2; 2 | 1; 1; 1 | 5; 1; 1 | 1; 1; 1 |
+| pauses; link outages | 5; 4 | 2; 1 | 2; 3 | 3; 1 |
+| DNS lookups, in millions | 9.3 | 0.71 | 0.87 | 0.44 |
+| of those, refused or unanswered, stopped spares included | 35% | 43% | 3% | 39% |
+| updates saved; tickets | 180,337; 84,294 | 21,701; 5,782 | 13,852; 9,330 | 21,691; 5,220 |
+| P1 to P4, and P6 to P8 | kept | kept | kept | kept |
+| the run covered every gateway | **no** | yes | yes | yes |
+| P5: late share of the worst 10 s (target 1%) | **24%** | **2.4%** | **27%** | **13%** |
+| silence in ms (target 50): median, worst | 69, **91** | 39, **190** | 12, **224** | 42, **53** |
+| stop of updates in s (target 1): median, worst | 0.38, **1.3** | 0.44, 0.53 | 0.43, 0.80 | 0.47, 0.69 |
+
+D overloaded its cores, so its clients were stopped by hand, and its last 21 faults struck an idle lab.
+The checker failed it for coverage, since one new gateway had not answered by then. Three more runs were stopped unjudged, after 3, 6 and 2 changes of members, because
+runs side by side starved each other. One of them had G's seed and options.
+
+The logs of all seven runs were searched. None has `astray`, `members-differ`, `entry-failed`, an error or a stack trace, and each kind of alarm in them has a cause among the faults.
+
+### Findings
+
+1. **Mended: one change was not kept to format 3.** Reading nine late commits again showed that 8c66576 made a miss in a restored resolver's zone send a request in formats 1 and 2 too.
+   A member at 0.2 sends none, so members of one island could have differed. No run could have met it, since none has a resolver or a restore. `OutsideTest` pins 8d38155's cure.
+2. **A gateway that returns or joins can refuse for long when the cores are full.** In D gateways of both versions took up to 39 s after a restart, and a new member took 102 s, until 6 s after the load
+   had stopped. In E, with a lighter load, a restarted gateway took at most 6 s. The likely cause is that a cold process applies the log no faster than it grows; that was not measured.
+3. **A kill during `member replace` can stop an island of three.** The old member is removed first, so two are left for a moment, and the loss of either leaves no majority until it is back.
+   The order then fails after 30 s, and can be given again. To replace a gateway that still runs, `member add` and then `member remove` keep a spare throughout.
+4. The change to the checker in e5eecfb leaves it as strict. It touches only how forged records are judged, and each forgery must still be caught.
+
+### What was not checked
+
+- The checker takes P7 from the island's own total unless `--probe` is given, and no run had that. It judges P8's "never refused" by counts. It does not read logs or alarms, nor see that an upgrade ends in format 3. D's and F's did.
+- It has no moves, hiding, catalogs, resolvers, followed primaries, hubs, restores, salvage, key rotation, access rules, floods or damaged files. So most of what this version mends rests on the simulation and the tests.
+- No run had a power cut, a partition, a full or slow disk, a clock step, a huge transaction or `--doctor`.
+- 2012dbd and 2cf9455 came after the last run. The miss path of 4fcf6c4 was recorded only at light load. Nothing shows how often the members compared their states, only that no comparison raised an alarm.
+
+## Version 0.2.0
 
 Real clients were recorded while nodes failed, and `checks/history` judged each record against [the promises](../docs/design/promises.md).
 No run showed a wrong answer, an older serial, or a lost update or ticket. **P5 and the time targets were missed in every run,** and the first
 two runs broke rules of the checker. About one seed of the simulation in 6,000 fails.
 
-## Method
+### Method
 
 The workload is `prepare --names 200000 --wide`: 20,000 UDP lookups a second, TCP and HTTP lookups, updates by HTTP and RFC 2136, transfers,
 tickets, unusual records, and a hot wildcard with up to 200,000 held names. Each lab was founded on 276fc31 and upgraded under load.
@@ -17,7 +68,7 @@ tickets, unusual records, and a hot wildcard with up to 200,000 held names. Each
 - In C the gateways' machines were 75 to 91% busy, including 3 to 11% of stolen time. A bare UDP echo, from the clients to the emulator's machine, had a p50
   of 3 ms and a p99 of 8 ms. A fault came every 5 s, often before the last node was back.
 
-## Figures
+### Figures
 
 | | A | B | C |
 |---|---|---|---|
@@ -41,7 +92,7 @@ tickets, unusual records, and a hot wildcard with up to 200,000 held names. Each
 In C a gateway of Tharsis answered **3.7 to 15.5 s** after a power cut, and the whole island after **8.9 s**, against targets of 5 s. Earth's took 2.4 to 7.2 s.
 C's worst window came while Tharsis's gateways lost power in turn, one every 10 s, so that a return could overlap the next cut.
 
-## Findings, none of them mended
+### Findings, none of them mended
 
 1. **A hot wildcard holds up other partial replicas.** In A, `archive.` aged in step with the wildcard's zone, to 104 s, which broke the 30 s rule. In C both were
    **4 min 18 s** old, with up to 103,000 tickets open, while whole replicas were 1 s old. They caught up within 135 s of the load's end. C passed that rule only
@@ -53,7 +104,7 @@ C's worst window came while Tharsis's gateways lost power in turn, one every 10 
    then held. The promise's exception covers that, but the checker allows it only for names missed before the upgrade. The bound is unchanged. B and C upgraded Earth sooner.
 5. In A, 20 signed updates got NOTAUTH up to 0.45 s after a clock step's listed end. libfaketime's cache is the likely cause, and not the gateway.
 
-## The simulation
+### The simulation
 
 | commit | seeds | failed | with large names or a hot wildcard | others |
 |---|---|---|---|---|
@@ -64,7 +115,7 @@ One of the first row's, 1002580 (P1), was a race in the check, and a000221 mends
 behind, a ticket unanswered, an alarm not cleared. Four of those with large names or a wildcard were slow on thin links, and ended after 110 to 209 s with the limit lifted.
 **The seven in the last column have not been explained,** and may be true stalls.
 
-## Tests that changed in this version
+### Tests that changed in this version
 
 - As strict as before, or replaced with their mechanism: `PeerSecretsIT`, `TurnsTest`, `PaceTest`, `CrewTest`, `SharedPortTest`, `OutsideTest`, the simulation's `Requests`, and the excuse for
   NOTAUTH. `Convergence` compares a zone with the model at the zone's own head, after all nodes have reached the model's.
@@ -73,7 +124,7 @@ behind, a ticket unanswered, an alarm not cleared. Four of those with large name
 - P7's allowance at an upgrade is a total, so it could hide repeated requests of other names.
 - New before any run was judged: while a listed disk is full, and for 3 s more, an update or a miss may get a 507 that names the disk. The update must change nothing.
 
-## Left out
+### Left out
 
 - The customer's size: zones had a tenth of its names, and the drains followed outages of 16 to 45 s, not 3 million edits.
 - a000221, which changes five lines of the fence, came after run C. Only the simulation ran on it.
