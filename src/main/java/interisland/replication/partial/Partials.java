@@ -337,10 +337,7 @@ public final class Partials implements StateModule<PartialCommand> {
    * too.
    */
   public void restored() {
-    Zone overrides = replica.zones().snapshot().get(Overrides.APEX);
-    if (overrides != null && overrides.info().origin().isEmpty()) {
-      Overrides.advance(replica.zones(), replica.time());
-    }
+    Overrides.advance(replica.zones(), replica.time());
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
     asking.restored();
     flush();
