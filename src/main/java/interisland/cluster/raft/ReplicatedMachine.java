@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
   /** The highest format of commands, peer messages and checkpoints that this version reads. */
-  int NEWEST_FORMAT = 3;
+  int NEWEST_FORMAT = 4;
 
   /** The format that the state is in, and that every member reads. Any thread may call. */
   default int format() {

@@ -9,7 +9,8 @@ import java.nio.file.Path;
 /** An earlier release, which a test builds from the repository's history. */
 enum Release {
   FORMAT_1("276fc31", 1),
-  FORMAT_2("9793e0a", 2);
+  FORMAT_2("9793e0a", 2),
+  FORMAT_3("60910a2", 3);
 
   private static final String UNPACK =
       "mkdir -p \"$1.part\" && git archive \"$0\" pom.xml .mvn bin src/main | tar -xC \"$1.part\" && mv \"$1.part\" \"$1\"";

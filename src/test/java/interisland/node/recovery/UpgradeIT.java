@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Islands of each earlier release become islands of this build. */
 class UpgradeIT {
@@ -60,9 +60,15 @@ class UpgradeIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"earth-1", "tharsis-1"})
-  void whatWaitsForTheLinkArrivesWhicheverIslandIsUpgradedFirst(String first) throws Exception {
-    Path earlier = Release.FORMAT_2.launcher();
+  @CsvSource({
+    "FORMAT_2, earth-1",
+    "FORMAT_2, tharsis-1",
+    "FORMAT_3, earth-1",
+    "FORMAT_3, tharsis-1"
+  })
+  void whatWaitsForTheLinkArrivesWhicheverIslandIsUpgradedFirst(Release release, String first)
+      throws Exception {
+    Path earlier = release.launcher();
     try (Drill drill = new Drill(RunningLab.upWith(earlier, "upgrade-pair", Drill.pair(1, 1)))) {
       drill.await("tharsis-1", "films.library.earth.", "ok");
       int round = 0;
