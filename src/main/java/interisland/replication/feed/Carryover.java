@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.dtn.stream.Transport;
 import interisland.zone.Zone;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,7 +58,7 @@ final class Carryover {
               Control control =
                   new Control(
                       feed.origin, subscriber.state.session, new Control.Carried(epoch, sequences));
-              context.post().send(subscriber.island, Transport.Channel.CONTROL, control.encode());
+              context.send(subscriber.island, control);
             });
   }
 

@@ -50,6 +50,10 @@ record Context(Replica replica, Ledger ledger, Transport post, Directory directo
     post.spend(zones * ZONE_WORK);
   }
 
+  void send(String island, Control control) {
+    post.send(island, Transport.Channel.CONTROL, control.encode());
+  }
+
   /** Any thread may call. */
   byte[] sign(byte[] statement) {
     return directory.keyring().sign(PURPOSE, statement);

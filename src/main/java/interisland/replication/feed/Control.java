@@ -25,9 +25,20 @@ record Control(String origin, long session, Body body) {
   private static final int UNKNOWN = 5;
   private static final int AWAIT = 6;
   private static final int CARRIED = 7;
+  private static final int ASK = 8;
+  private static final int KEPT = 9;
 
   /** What is said. */
-  sealed interface Body {}
+  sealed interface Body {
+    /** The first format that has this message. */
+    default int format() {
+      return switch (this) {
+        case Ask _, Kept _ -> 4;
+        case Carried _ -> 3;
+        default -> 1;
+      };
+    }
+  }
 
   /**
    * Starts a session, in place of any other, from the list and the zones that are held.
@@ -57,6 +68,12 @@ record Control(String origin, long session, Body body) {
    * @param keepHistory until a second close, as the next upstream may lack it
    */
   record Close(boolean keepHistory) implements Body {}
+
+  /** Asks whether the origin keeps the history after all that this session has reported. */
+  record Ask() implements Body {}
+
+  /** From the upstream: it does. */
+  record Kept() implements Body {}
 
   /** From the upstream: these zones' positions are not in its history. */
   record Forked(List<Long> ids) implements Body {}
@@ -153,6 +170,8 @@ record Control(String origin, long session, Body body) {
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
+      case Ask _ -> table.u8(ASK);
+      case Kept _ -> table.u8(KEPT);
     }
     ByteWriter out = new ByteWriter().u8(FeedEnvelope.FORMAT).text(origin).varint(session);
     Packing.write(out, table);
@@ -199,6 +218,8 @@ record Control(String origin, long session, Body body) {
       }
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
+      case ASK -> new Ask();
+      case KEPT -> new Kept();
       default -> throw new MalformedException("a feed control message of an unknown kind");
     };
   }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -25,7 +27,8 @@ record Cursor(
 
   /**
    * From format 3, this follows the name of an island that has confirmed nothing of a zone yet. Its
-   * sequence is then the one after which it needs the history.
+   * sequence is then the one after which it needs the history. From format 4 a hub also names
+   * itself so, beside its own sequence, for the copy that it keeps for new subscribers.
    */
   static final String UNCONFIRMED = "?";
 
@@ -86,9 +89,30 @@ record Cursor(
     return new Cursor(Spot.at(NONE), 0, old.needsAfter, new TreeMap<>(), true);
   }
 
-  /** Whether it only remembers what islands behind a hub need, while the hub opens a session. */
+  /** Whether it only remembers what history is needed, while the subscriber opens a session. */
   boolean awaitsPosition() {
     return !forked && spot.equals(Spot.at(NONE));
+  }
+
+  /** Whether any history is kept for it. None is for a zone that has forked or was declined. */
+  boolean holdsHistory() {
+    return !forked && !(confirmed.isEmpty() && spot.equals(Spot.PAUSED));
+  }
+
+  /** Where the islands that take the zone this way stand, leaving out the copies that hubs keep. */
+  OptionalLong leastConfirmed() {
+    return confirmed.entrySet().stream()
+        .filter(
+            each ->
+                !each.getKey().endsWith(UNCONFIRMED)
+                    || !confirmed.containsKey(island(each.getKey())))
+        .mapToLong(Map.Entry::getValue)
+        .min();
+  }
+
+  /** The sequence after which its backlog begins. */
+  long behindFrom() {
+    return leastConfirmed().orElse(needsAfter);
   }
 
   /** An acknowledgement of more than was sent releases no more than was sent. */

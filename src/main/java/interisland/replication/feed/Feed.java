@@ -59,8 +59,12 @@ final class Feed {
     /** Whether to go round the plan's upstream, which could not serve us, to the origin itself. */
     boolean direct;
 
-    /** Sessions that only keep our history, until we are current by way of another. */
+    /** Sessions that only keep our history, until the origin keeps it by way of another. */
     SortedMap<String, Long> formerSessions = new TreeMap<>();
+
+    /** The question that this session has asked, until it is answered. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Handover.@Nullable Question question;
 
     long openedAt;
     long heardAt;

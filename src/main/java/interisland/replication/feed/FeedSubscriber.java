@@ -43,6 +43,14 @@ final class FeedSubscriber {
     /** Whether it has left this session, which only keeps its history now. */
     boolean suspended;
 
+    /** Whether it waits to hear that the origin keeps its history. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean asks;
+
+    /** The islands that an earlier plan put behind it during this session. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<String> formerlyBehind = new TreeSet<>();
+
     /** The zones whose transactions share no segment with another's. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Long> apart = new TreeSet<>();

@@ -6,8 +6,10 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +39,11 @@ final class FeedTopology {
   private final Set<String> islands = new HashSet<>();
   private final Map<String, String> upstreams = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
+
+  /** For the origin last asked about, the islands that take its feed from each. */
+  private Map<String, List<String>> tree = Map.of();
+
+  private @Nullable String treeOrigin;
 
   FeedTopology(Federation federation, Routes routes, String self) {
     this.federation = federation;
@@ -115,6 +122,27 @@ final class FeedTopology {
   /** An island's next towards an origin; the origin itself if the plan shows no way. */
   String upstream(String origin, String island) {
     return routes.upstream(origin, island, this::isIsland).orElse(origin);
+  }
+
+  /** The islands whose way to an origin leads through this one. */
+  SortedSet<String> behind(String origin, String hub) {
+    if (!origin.equals(treeOrigin)) {
+      treeOrigin = origin;
+      tree =
+          islands.stream()
+              .filter(island -> !island.equals(origin))
+              .collect(Collectors.groupingBy(island -> upstream(origin, island)));
+    }
+    SortedSet<String> behind = new TreeSet<>();
+    for (Deque<String> left = new ArrayDeque<>(List.of(hub)); !left.isEmpty(); ) {
+      tree.getOrDefault(left.remove(), List.of()).stream().filter(behind::add).forEach(left::add);
+    }
+    return behind;
+  }
+
+  boolean hasSameWays(FeedTopology other) {
+    return islands.equals(other.islands)
+        && federation.contacts().equals(other.federation.contacts());
   }
 
   /** The least time in which anything from the origin can get here. */

@@ -91,8 +91,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
-    reporter = new Reporter(context, serving, inbox, () -> registry().topology());
-    sessions = new Sessions(context, this::registry, serving, replicas, inbox, new Broadcast());
+    Handover handover = new Handover(context, () -> registry().topology());
+    reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
+    sessions =
+        new Sessions(context, this::registry, serving, replicas, inbox, handover, new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -407,6 +409,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   @Override
   public void reload() {
     loaded = new Registry(context, serving);
+    loaded.notePlan();
     publisher.reload();
     leader.reload();
   }

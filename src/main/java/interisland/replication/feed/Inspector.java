@@ -94,7 +94,7 @@ final class Inspector {
               (id, cursor) -> {
                 Zone zone = feed.held(id);
                 if (zone != null) {
-                  (cursor.needsAfter() < zone.head().sequence() ? lagging : current).add(id);
+                  (cursor.behindFrom() < zone.head().sequence() ? lagging : current).add(id);
                 }
               });
     }
@@ -123,14 +123,14 @@ final class Inspector {
     Cursor cursor = requireNonNull(subscriber.cursors.get(id));
     long head = zone.head().sequence();
     long backlog =
-        cursor.forked() || cursor.needsAfter() >= head
+        cursor.forked() || cursor.behindFrom() >= head
             ? 0
-            : context.ledger().historyBytes(zone.apex(), cursor.needsAfter());
+            : context.ledger().historyBytes(zone.apex(), cursor.behindFrom());
     return new FeedStatus.Delivery(
         zone.apex(),
         head,
         cursor.spot().sent() == Catalog.MAX_NUMBER ? null : orNull(cursor.spot().sent()),
-        cursor.confirmed().values().stream().min(Long::compare).orElse(null),
+        orNull(cursor.leastConfirmed().orElse(Cursor.NONE)),
         backlog,
         cursor.forked());
   }

@@ -70,6 +70,9 @@ final class Registry {
   /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
   private @Nullable Federation reconciled;
 
+  /** The topology as the last log entry left it. */
+  private @Nullable FeedTopology previous;
+
   private final SortedSet<String> unreconciled = new TreeSet<>();
 
   Registry(Context context, Serving serving) {
@@ -179,6 +182,7 @@ final class Registry {
     SortedMap<String, List<ZonePattern>> ours = now.byOrigin(settings.patterns);
     if (reconciled != now.federation) {
       reconciled = now.federation;
+      notePlan();
       ours.keySet().forEach(this::follow);
       unreconciled.addAll(feeds.keySet());
     }
@@ -187,8 +191,8 @@ final class Registry {
       Feed feed = follow(origin);
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         if (!now.isIsland(subscriber.island)) {
-          if (feed.own) {
-            serving.standIn(feed, subscriber);
+          if (feed.own || context.replica().format() > 3) {
+            serving.standIns.lost(feed, subscriber);
           }
           feed.dropSubscriber(subscriber.island);
         }
@@ -200,6 +204,15 @@ final class Registry {
     }
     unreconciled.clear();
     updateClaims(replicas);
+  }
+
+  /** After a reload, and after each log entry that may have changed the plan. */
+  void notePlan() {
+    FeedTopology before = previous;
+    previous = topology();
+    if (before != null && context.replica().format() > 3 && !before.hasSameWays(previous)) {
+      all().forEach(feed -> serving.standIns.replanned(feed, before));
+    }
   }
 
   /** Ends what only stood in for subscribers, once it has done its job. */

@@ -34,12 +34,19 @@ final class Reporter {
   private final Context context;
   private final Serving serving;
   private final Inbox inbox;
+  private final Handover handover;
   private final Supplier<FeedTopology> topology;
 
-  Reporter(Context context, Serving serving, Inbox inbox, Supplier<FeedTopology> topology) {
+  Reporter(
+      Context context,
+      Serving serving,
+      Inbox inbox,
+      Handover handover,
+      Supplier<FeedTopology> topology) {
     this.context = context;
     this.serving = serving;
     this.inbox = inbox;
+    this.handover = handover;
     this.topology = topology;
   }
 
@@ -61,7 +68,7 @@ final class Reporter {
       return state.rejection == null
           || context.since(state.openedAt) >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
     }
-    if (state.widened || isSettled(feed, context.replica().clock().now())) {
+    if (state.widened || handover.isDue(feed) || isSettled(feed, context.replica().clock().now())) {
       return true;
     }
     boolean due =
@@ -89,9 +96,9 @@ final class Reporter {
       return;
     }
     if (isSettled(feed, context.replica().time())) {
-      state.formerSessions.forEach(
-          (island, session) -> send(feed, island, session, new Control.Close(false)));
-      state.formerSessions.clear();
+      if (!handover.canAsk(feed)) {
+        List.copyOf(state.formerSessions.keySet()).forEach(island -> handover.close(feed, island));
+      }
       state.direct &= !isDetourOver(feed, context.replica().time());
     }
     String upstream = upstream(feed, context.replica().time());
@@ -109,6 +116,13 @@ final class Reporter {
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed, upstream));
+      if (handover.isDue(feed)) {
+        state.unreported.addAll(feed.touched);
+        while (!state.unreported.isEmpty()) {
+          send(feed, upstream, state.session, acknowledge(feed, upstream));
+        }
+        handover.ask(feed, upstream);
+      }
       inbox.awaited(feed).forEach(await -> send(feed, upstream, state.session, await));
     }
   }
@@ -120,12 +134,14 @@ final class Reporter {
         : planned;
   }
 
-  /** Whether a change of upstream can be completed, as every zone is current in this session. */
-  private static boolean isSettled(Feed feed, long now) {
+  /**
+   * Whether every zone is current in this session, and a detour or a former session waits for that.
+   */
+  private boolean isSettled(Feed feed, long now) {
     Feed.State state = feed.state;
     return state.open
         && state.beating
-        && (!state.formerSessions.isEmpty() || isDetourOver(feed, now))
+        && ((!state.formerSessions.isEmpty() && !handover.canAsk(feed)) || isDetourOver(feed, now))
         && feed.holdings.rows().keySet().stream().allMatch(id -> isCurrent(feed, id));
   }
 
@@ -147,6 +163,7 @@ final class Reporter {
     state.session++;
     state.open = true;
     state.beating = false;
+    state.question = null;
     state.widened = false;
     state.openedAt = context.replica().time();
     state.heardAt = state.openedAt;
@@ -173,6 +190,11 @@ final class Reporter {
         if (context.replica().format() > 2 && context.post().format(upstream) < 3) {
           confirmed.keySet().removeIf(key -> key.endsWith(Cursor.UNCONFIRMED));
         }
+        Copies.Kept kept = feed.copies.kept(id);
+        if (kept != null && context.post().format(upstream) > 3) {
+          // A new subscriber may start from it, and need the origin's history if we are then lost.
+          confirmed.put(context.island() + Cursor.UNCONFIRMED, kept.head().sequence());
+        }
         zones.add(new Control.Progress(id, confirmed, copyToAskFor(feed, zone, id)));
         confirmations += zones.getLast().confirmed().size();
       }
@@ -198,10 +220,7 @@ final class Reporter {
 
   private void send(Feed feed, String island, long session, Control.Body body) {
     if (topology.get().isIsland(island)) {
-      context
-          .post()
-          .send(
-              island, Transport.Channel.CONTROL, new Control(feed.origin, session, body).encode());
+      context.send(island, new Control(feed.origin, session, body));
     }
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.dtn.stream.Transport;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -30,12 +28,14 @@ final class Serving {
   private static final long MIN_COPY_HISTORY_BYTES = 1 << 20;
   private static final long MAX_BEAT_JUMP = 1 << 24;
 
+  final StandIns standIns;
   private final Context context;
   private final Supplier<FeedTopology> topology;
 
   Serving(Context context, Supplier<FeedTopology> topology) {
     this.topology = topology;
     this.context = context;
+    standIns = new StandIns(context, topology);
   }
 
   void open(Feed feed, String island, long session, Control.Open open) {
@@ -51,7 +51,9 @@ final class Serving {
       SortedMap<String, Long> confirmed =
           new TreeMap<>(old != null && old.awaitsPosition() ? old.confirmed() : Map.of());
       boolean declined = sequence == Catalog.MAX_NUMBER && context.replica().format() > 2;
-      if (!declined) {
+      if (declined) {
+        confirmed.remove(island);
+      } else {
         confirmed.put(island, sequence);
       }
       long needsAfter = confirmed.values().stream().reduce(sequence, Math::min);
@@ -69,6 +71,9 @@ final class Serving {
       for (long id : subscriber.cursors.keys()) {
         if (requireNonNull(subscriber.cursors.get(id)).awaitsPosition()) {
           subscriber.cursors.remove(id);
+          if (context.replica().format() > 3) {
+            feed.touched.add(id);
+          }
         }
       }
       choose(feed, subscriber, open.patterns());
@@ -99,9 +104,9 @@ final class Serving {
   private FeedSubscriber admit(Feed feed, String island, long session, Control.Open open) {
     FeedSubscriber before = feed.subscribers.get(island);
     if (before != null) {
-      before.cursors.keys().forEach(id -> standInPastRemoved(feed, before, id));
+      before.cursors.keys().forEach(id -> standIns.keepPastRemoved(feed, before, id));
     }
-    SortedMap<Long, Cursor> needs = needsBehind(before, open.epoch());
+    SortedMap<Long, Cursor> needs = needs(before, open.epoch());
     feed.dropSubscriber(island);
     FeedSubscriber.State state = new FeedSubscriber.State();
     state.session = session;
@@ -128,79 +133,31 @@ final class Serving {
   }
 
   /**
-   * What the islands behind a hub last confirmed. It stands until the hub reports on them again.
+   * What a subscriber and the islands behind it last confirmed. It stands until the new session
+   * says otherwise. Format 3 keeps only what those behind it need.
    */
-  private SortedMap<Long, Cursor> needsBehind(@Nullable FeedSubscriber hub, long epoch) {
+  private SortedMap<Long, Cursor> needs(@Nullable FeedSubscriber before, long epoch) {
     SortedMap<Long, Cursor> needs = new TreeMap<>();
-    if (hub != null && hub.state.epoch == epoch && context.replica().format() > 2) {
-      hub.cursors
+    int format = context.replica().format();
+    if (before != null && before.state.epoch == epoch && format > 2) {
+      before
+          .cursors
           .rows()
           .forEach(
               (id, cursor) -> {
-                SortedMap<String, Long> behind = new TreeMap<>(cursor.confirmed());
-                behind.remove(hub.island);
-                if (!behind.isEmpty()) {
+                SortedMap<String, Long> confirmed = new TreeMap<>(cursor.confirmed());
+                if (format < 4) {
+                  confirmed.remove(before.island);
+                }
+                if (format < 4 ? !confirmed.isEmpty() : cursor.holdsHistory()) {
                   needs.put(
                       id,
                       new Cursor(
-                          Cursor.Spot.at(Cursor.NONE), 0, cursor.needsAfter(), behind, false));
+                          Cursor.Spot.at(Cursor.NONE), 0, cursor.needsAfter(), confirmed, false));
                 }
               });
     }
     return needs;
-  }
-
-  /**
-   * A hub has lost the history that it kept for the islands behind it. Each of them gets a stand-in
-   * here, which keeps that history until the island subscribes or a hub reports on it.
-   */
-  void standIn(Feed feed, FeedSubscriber hub) {
-    hub.cursors.keys().forEach(id -> standIn(feed, hub, id));
-  }
-
-  private void standIn(Feed feed, FeedSubscriber hub, long id) {
-    if (context.replica().format() < 3 || hub.state.epoch != feed.epoch()) {
-      return;
-    }
-    for (var behind : requireNonNull(hub.cursors.get(id)).confirmed().entrySet()) {
-      String island = Cursor.island(behind.getKey());
-      if (topology.get().isIsland(island)
-          && !island.equals(context.island())
-          && !island.equals(hub.island)) {
-        FeedSubscriber standIn =
-            feed.subscribers.computeIfAbsent(island, _ -> newStandIn(feed, hub, island));
-        if (standIn.isStandIn()) {
-          standIn.cursors.put(
-              id,
-              new Cursor(
-                  Cursor.Spot.PAUSED,
-                  0,
-                  behind.getValue(),
-                  new TreeMap<>(Map.ofEntries(behind)),
-                  false));
-        }
-      }
-    }
-  }
-
-  /**
-   * Before a hub's report on a zone is replaced. If it names an island that has since been removed,
-   * that may have been a further hub, and the islands behind it may now be served by nobody.
-   */
-  private void standInPastRemoved(Feed feed, FeedSubscriber hub, long id) {
-    Set<String> reported = requireNonNull(hub.cursors.get(id)).confirmed().keySet();
-    if (feed.own && !reported.stream().map(Cursor::island).allMatch(topology.get()::isIsland)) {
-      standIn(feed, hub, id);
-    }
-  }
-
-  private FeedSubscriber newStandIn(Feed feed, FeedSubscriber hub, String island) {
-    FeedSubscriber.State state = new FeedSubscriber.State();
-    state.suspended = true;
-    state.patterns = hub.state.patterns;
-    state.epoch = hub.state.epoch;
-    state.heardAt = hub.state.heardAt;
-    return new FeedSubscriber(context.store(), feed.origin, island, state);
   }
 
   /** Stops sending these zones, and tells the subscriber that its history is not the origin's. */
@@ -220,7 +177,7 @@ final class Serving {
                 subscriber.island,
                 "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
       }
-      context.post().send(subscriber.island, Transport.Channel.CONTROL, control.encode());
+      context.send(subscriber.island, control);
     }
   }
 
@@ -270,7 +227,7 @@ final class Serving {
     for (Control.Progress progress : acknowledge.zones()) {
       Cursor cursor = subscriber.cursors.get(progress.id());
       if (cursor != null && !cursor.forked()) {
-        standInPastRemoved(feed, subscriber, progress.id());
+        standIns.keepPastRemoved(feed, subscriber, progress.id());
         Cursor.Spot spot = cursor.spot();
         if (progress.copyFrom() > spot.copyFrom()) {
           spot = spot.withCopyFrom(progress.copyFrom());
@@ -281,12 +238,7 @@ final class Serving {
             progress.id(),
             new Cursor(spot, cursor.bulkMessages(), least, progress.confirmed(), false));
         feed.touched.add(progress.id());
-        for (String key : progress.confirmed().keySet()) {
-          FeedSubscriber behind = feed.subscribers.get(Cursor.island(key));
-          if (behind != null && behind.isStandIn()) {
-            behind.cursors.remove(progress.id());
-          }
-        }
+        standIns.reported(feed, progress.id(), progress.confirmed().keySet());
       }
     }
   }
@@ -367,7 +319,13 @@ final class Serving {
   /** Draws the consequences of whatever happened to a zone or its cursors in this log entry. */
   void settle(Feed feed, List<FeedSubscriber> served, long id) {
     Zone zone = feed.held(id);
-    if (zone == null || served.stream().anyMatch(subscriber -> subscriber.state.opening)) {
+    if (zone == null) {
+      return;
+    }
+    if (context.replica().format() < 4
+        && served.stream().anyMatch(subscriber -> subscriber.state.opening)) {
+      // Its place is forgotten until its positions have come, so no history may go.
+      served.forEach(subscriber -> subscriber.due.add(id));
       return;
     }
     Name apex = zone.apex();
@@ -442,8 +400,7 @@ final class Serving {
             .forEach((island, sequence) -> confirmed.merge(island, sequence, Math::max));
         if (context.replica().format() > 2
             && cursor.confirmed().isEmpty()
-            && !cursor.forked()
-            && !cursor.spot().equals(Cursor.Spot.PAUSED)) {
+            && cursor.holdsHistory()) {
           confirmed.put(subscriber.island + Cursor.UNCONFIRMED, cursor.keptFrom());
         }
       }

@@ -23,6 +23,7 @@ final class Sessions implements Transport.Reader {
   private final Serving serving;
   private final Replicas replicas;
   private final Inbox inbox;
+  private final Handover handover;
   private final Feeds.Listener listener;
 
   Sessions(
@@ -31,12 +32,14 @@ final class Sessions implements Transport.Reader {
       Serving serving,
       Replicas replicas,
       Inbox inbox,
+      Handover handover,
       Feeds.Listener listener) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
     this.replicas = replicas;
     this.inbox = inbox;
+    this.handover = handover;
     this.listener = listener;
   }
 
@@ -87,7 +90,7 @@ final class Sessions implements Transport.Reader {
   @Override
   public void read(String from, byte[] message) {
     Control control = Control.decode(message);
-    if (control.body() instanceof Control.Carried && context.replica().format() < 3) {
+    if (control.body().format() > context.replica().format()) {
       throw new MalformedException("a feed control message of an unknown kind");
     }
     String origin = control.origin();
@@ -129,7 +132,19 @@ final class Sessions implements Transport.Reader {
                   sendUnknown(from, origin, control.session());
                 }
               });
+      case Control.Close close
+          when close.equals(StandIns.NOTICE)
+              && control.session() == 0
+              && context.replica().format() > 3 ->
+          stoodIn(from, origin);
       case Control.Close close -> close(from, control, close.keepHistory());
+      case Control.Ask _ -> withSubscriber(from, control, handover::asked);
+      case Control.Kept _ -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          handover.answered(feed);
+        }
+      }
       case Control.Forked forked -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
@@ -161,7 +176,10 @@ final class Sessions implements Transport.Reader {
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
         subscriber.state.suspended = true;
-        serving.standIn(feed, subscriber);
+        serving.standIns.lost(feed, subscriber);
+        if (subscriber.isStandIn()) {
+          serving.standIns.announce(feed, island);
+        }
         if (context.replica().format() > 2) {
           registry.get().changed(feed.origin);
         }
@@ -183,10 +201,22 @@ final class Sessions implements Transport.Reader {
     }
   }
 
+  private void stoodIn(String from, String origin) {
+    Feed feed = registry.get().find(origin);
+    if (feed == null || feed.own) {
+      context.send(from, new Control(origin, 0, new Control.Close(false)));
+    } else {
+      Handover.stoodIn(feed, from);
+    }
+  }
+
   private void close(String from, Control control, boolean keepHistory) {
     Feed feed = registry.get().find(control.origin());
     FeedSubscriber subscriber = feed == null ? null : feed.subscribers.get(from);
-    if (feed != null && subscriber != null && subscriber.state.session == control.session()) {
+    if (feed != null
+        && subscriber != null
+        && (subscriber.state.session == control.session()
+            || (subscriber.isStandIn() && context.replica().format() > 3))) {
       subscriber.state.suspended = true;
       if (!keepHistory) {
         feed.dropSubscriber(from);
@@ -249,11 +279,6 @@ final class Sessions implements Transport.Reader {
   }
 
   private void sendUnknown(String island, String origin, long session) {
-    context
-        .post()
-        .send(
-            island,
-            Transport.Channel.CONTROL,
-            new Control(origin, session, new Control.Unknown()).encode());
+    context.send(island, new Control(origin, session, new Control.Unknown()));
   }
 }

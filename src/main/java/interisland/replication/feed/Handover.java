@@ -1,0 +1,128 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * Ends the sessions that only keep this island's history, once the origin keeps it by way of the
+ * present one. The island asks its upstream, after all its reports. A hub asks its own upstream in
+ * turn, once it holds the asker's zones and has reported them. The origin's answer comes back the
+ * same way. A session has one question open at a time, and a new session asks again.
+ */
+final class Handover {
+  /** What the answer to the open question will settle. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Question {
+    /** The islands at which we have former sessions. */
+    SortedSet<String> former = new TreeSet<>();
+
+    /** The subscribers that have asked us, with their sessions. */
+    SortedMap<String, Long> askers = new TreeMap<>();
+  }
+
+  private final Context context;
+  private final Supplier<FeedTopology> topology;
+
+  Handover(Context context, Supplier<FeedTopology> topology) {
+    this.context = context;
+    this.topology = topology;
+  }
+
+  /** Whether the upstream can be asked. Before format 4, being current by its way has to do. */
+  boolean canAsk(Feed feed) {
+    return feed.state.upstream != null && context.post().format(feed.state.upstream) > 3;
+  }
+
+  boolean isDue(Feed feed) {
+    Feed.State state = feed.state;
+    return state.open
+        && state.beating
+        && state.question == null
+        && ((!state.formerSessions.isEmpty() && canAsk(feed))
+            || feed.subscribers.values().stream().anyMatch(each -> isReady(feed, each)));
+  }
+
+  /** Only after every zone has been reported. */
+  void ask(Feed feed, String upstream) {
+    Question question = new Question();
+    feed.subscribers.values().stream()
+        .filter(each -> isReady(feed, each))
+        .forEach(each -> question.askers.put(each.island, each.state.session));
+    feed.state.question = question;
+    if (canAsk(feed)) {
+      question.former.addAll(feed.state.formerSessions.keySet());
+      send(feed, upstream, feed.state.session, new Control.Ask());
+    } else {
+      answered(feed);
+    }
+  }
+
+  void asked(Feed feed, FeedSubscriber subscriber) {
+    subscriber.state.asks = true;
+    if (feed.own) {
+      answer(feed, subscriber);
+    }
+  }
+
+  void answered(Feed feed) {
+    Question question = feed.state.question;
+    if (question == null) {
+      return;
+    }
+    feed.state.question = null;
+    question.former.forEach(island -> close(feed, island));
+    question.askers.forEach(
+        (island, session) -> {
+          FeedSubscriber subscriber = feed.subscribers.get(island);
+          if (subscriber != null && subscriber.state.session == session) {
+            answer(feed, subscriber);
+          }
+        });
+  }
+
+  /** An island has a stand-in for us. A question that is already open is too old to end it. */
+  static void stoodIn(Feed feed, String island) {
+    if (!island.equals(feed.state.upstream)) {
+      feed.state.formerSessions.putIfAbsent(island, 0L);
+      if (feed.state.question != null) {
+        feed.state.question.former.remove(island);
+      }
+    }
+  }
+
+  void close(Feed feed, String island) {
+    Long session = feed.state.formerSessions.remove(island);
+    if (session != null) {
+      send(feed, island, session, new Control.Close(false));
+    }
+  }
+
+  private void answer(Feed feed, FeedSubscriber subscriber) {
+    subscriber.state.asks = false;
+    send(feed, subscriber.island, subscriber.state.session, new Control.Kept());
+  }
+
+  /** Whether it has asked, and our reports name it in every listed zone that it has. */
+  private static boolean isReady(Feed feed, FeedSubscriber subscriber) {
+    return subscriber.state.asks
+        && !subscriber.state.suspended
+        && subscriber.state.epoch == feed.epoch()
+        && !subscriber.island.equals(feed.state.upstream)
+        && subscriber.cursors.rows().entrySet().stream()
+            .allMatch(
+                row ->
+                    row.getValue().confirmed().isEmpty()
+                        || feed.catalog.get(row.getKey()) == null
+                        || feed.held(row.getKey()) != null);
+  }
+
+  private void send(Feed feed, String island, long session, Control.Body body) {
+    if (topology.get().isIsland(island)) {
+      context.send(island, new Control(feed.origin, session, body));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the history for the islands behind a hub that was restored, rebuilt or removed. Each gets a
+ * <em>stand-in</em>: a subscriber with no session, which lasts until the island subscribes, is
+ * reported by a hub, or closes it. It runs only while a command is applied.
+ */
+final class StandIns {
+  /** Tells an island that it has a stand-in, which it closes as it would a session it has left. */
+  static final Control.Close NOTICE = new Control.Close(true);
+
+  private final Context context;
+  private final Supplier<FeedTopology> topology;
+
+  StandIns(Context context, Supplier<FeedTopology> topology) {
+    this.context = context;
+    this.topology = topology;
+  }
+
+  /**
+   * The hub may have given a copy to an island that it had yet to report. So from format 4, every
+   * island that a plan has put behind it is taken to need all the history that the hub did.
+   */
+  void lost(Feed feed, FeedSubscriber hub) {
+    SortedSet<String> behind = new TreeSet<>();
+    if (context.replica().format() > 3 && !hub.isStandIn()) {
+      behind.addAll(hub.state.formerlyBehind);
+      behind.addAll(topology.get().behind(feed.origin, hub.island));
+      behind.removeIf(island -> !mayClose(island));
+    }
+    for (var row : hub.cursors.rows().entrySet()) {
+      Cursor cursor = row.getValue();
+      SortedMap<String, Long> needs = new TreeMap<>(cursor.confirmed());
+      if (cursor.holdsHistory()) {
+        behind.stream()
+            .filter(island -> !needs.containsKey(island))
+            .forEach(island -> needs.put(island + Cursor.UNCONFIRMED, cursor.keptFrom()));
+      }
+      keep(feed, hub, row.getKey(), needs);
+    }
+  }
+
+  /** The plan has changed. The islands that it takes away from a hub may not have heard of that. */
+  void replanned(Feed feed, FeedTopology before) {
+    for (FeedSubscriber hub : feed.subscribers.values()) {
+      SortedSet<String> left = before.behind(feed.origin, hub.island);
+      if (!left.isEmpty() && topology.get().isIsland(hub.island)) {
+        left.removeAll(topology.get().behind(feed.origin, hub.island));
+      }
+      hub.state.formerlyBehind.addAll(left);
+    }
+  }
+
+  /**
+   * Before a hub's report on a zone is replaced. If it names an island that has since been removed,
+   * that may have been a further hub, and the islands behind it may now be served by nobody.
+   */
+  void keepPastRemoved(Feed feed, FeedSubscriber hub, long id) {
+    SortedMap<String, Long> reported = requireNonNull(hub.cursors.get(id)).confirmed();
+    if (feed.own
+        && !reported.keySet().stream().map(Cursor::island).allMatch(topology.get()::isIsland)) {
+      keep(feed, hub, id, reported);
+    }
+  }
+
+  /**
+   * A hub has reported these islands, and keeps the zone's history for those that it is sure of.
+   */
+  void reported(Feed feed, long id, Set<String> keys) {
+    for (String key : keys) {
+      FeedSubscriber behind =
+          feed.subscribers.get(context.replica().format() > 3 ? key : Cursor.island(key));
+      if (behind != null && behind.isStandIn()) {
+        behind.cursors.remove(id);
+      }
+    }
+  }
+
+  void announce(Feed feed, String island) {
+    if (context.replica().format() > 3) {
+      context.send(island, new Control(feed.origin, 0, NOTICE));
+    }
+  }
+
+  private void keep(Feed feed, FeedSubscriber hub, long id, SortedMap<String, Long> needs) {
+    int format = context.replica().format();
+    if (format < 3 || hub.state.epoch != feed.epoch()) {
+      return;
+    }
+    // The origin stands in for those that would never end their stand-in at a hub.
+    boolean onlyClosers = !feed.own && !topology.get().isIsland(hub.island);
+    needs.forEach(
+        (key, sequence) -> {
+          String island = Cursor.island(key);
+          if (!topology.get().isIsland(island)
+              || List.of(context.island(), hub.island).contains(island)
+              || (onlyClosers && !mayClose(island))) {
+            return;
+          }
+          FeedSubscriber standIn =
+              feed.subscribers.computeIfAbsent(island, _ -> create(feed, hub, island));
+          Cursor old = standIn.cursors.get(id);
+          boolean needsMore =
+              format < 4
+                  ? standIn.isStandIn()
+                  : standIn.state.suspended
+                      && standIn.state.epoch == feed.epoch()
+                      && (old == null || (standIn.isStandIn() && sequence < old.needsAfter()));
+          if (needsMore) {
+            SortedMap<String, Long> confirmed = new TreeMap<>(Map.of(key, sequence));
+            standIn.cursors.put(id, new Cursor(Cursor.Spot.PAUSED, 0, sequence, confirmed, false));
+            if (format > 3) {
+              feed.touched.add(id);
+            }
+          }
+        });
+  }
+
+  /** An island that has never written to us counts as format 1, and may be of any. */
+  private boolean mayClose(String island) {
+    int format = context.post().format(island);
+    return context.replica().format() > 3 && (format == 1 || format > 3);
+  }
+
+  private FeedSubscriber create(Feed feed, FeedSubscriber hub, String island) {
+    FeedSubscriber.State state = new FeedSubscriber.State();
+    state.suspended = true;
+    state.patterns = hub.state.patterns;
+    state.epoch = hub.state.epoch;
+    state.heardAt = hub.state.heardAt;
+    announce(feed, island);
+    return new FeedSubscriber(context.store(), feed.origin, island, state);
+  }
+}

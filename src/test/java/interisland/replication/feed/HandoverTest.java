@@ -1,0 +1,248 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
+import interisland.federation.Federation;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.zone.Head;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An origin keeps an island's history while that island changes its upstream, or loses it. */
+class HandoverTest {
+  private static final Name EARTH = Name.of("earth");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewHubWithoutTheZoneDoesNotEndTheOldSession(boolean restarts) {
+    Archipelago sea = new Archipelago("earth-hub", "earth-ceres");
+    Island earth = sea.found("earth");
+    earth.add("news.earth", 3);
+    Island hub = sea.found("hub", "news.earth.");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, ceres);
+    sea.network.open = (_, to) -> !to.equals("ceres");
+    sea.run(70_000);
+
+    sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    sea.run(70_000);
+    if (restarts) {
+      List.of(earth, hub, ceres).forEach(Island::restart);
+    }
+    outgrowHistory(earth);
+    sea.network.open = (from, _) -> from.equals("ceres");
+    sea.run(10_000);
+
+    assertSkipsNothing(sea, earth, ceres);
+    sea.skippedMs += 3_600_000;
+    sea.run(200_000);
+    assertThat(subscribers(earth)).containsExactly("hub");
+  }
+
+  @Test
+  void aHubThatHasGivenUpAZoneDoesNotMakeAReturningIslandSkip() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
+    sea.run(130_000);
+    assertThat(hub.zone("earth").whole()).isFalse();
+    sea.network.open = (_, to) -> !to.equals("ceres");
+    sea.run(70_000);
+
+    sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    sea.run(70_000);
+    outgrowHistory(earth);
+    sea.network.open = (from, _) -> from.equals("ceres");
+    sea.run(10_000);
+
+    assertSkipsNothing(sea, earth, ceres);
+  }
+
+  @Test
+  void theOldSessionLastsUntilTheOriginHasHeardByWayOfEveryHub() {
+    Archipelago sea = new Archipelago("earth-far", "far-near", "earth-ceres");
+    Island earth = sea.found("earth");
+    sea.found("far");
+    Island near = sea.found("near", "earth.");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, near, ceres);
+
+    sea.network.open = (from, to) -> !(from.equals("far") && to.equals("earth"));
+    sea.replan(Archipelago.federation("earth-far", "far-near", "near-ceres"));
+    sea.run(200_000);
+    assertThat(subscribers(earth)).containsExactly("ceres", "far");
+    sea.islands.values().forEach(Island::restart);
+
+    sea.network.open = (_, _) -> true;
+    sea.run(10_000);
+    assertThat(subscribers(earth)).containsExactly("far");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth", "hub", "ceres"})
+  void anIslandOfFormat3IsNeverAskedAndTheOldSessionStillEnds(String old) {
+    Archipelago sea = new Archipelago("earth-hub", "earth-ceres");
+    Island earth = sea.found("earth", old.equals("earth") ? 3 : 4);
+    Island hub = sea.found("hub", old.equals("hub") ? 3 : 4, "earth.");
+    Island ceres = sea.found("ceres", old.equals("ceres") ? 3 : 4, "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    sea.run(130_000);
+
+    assertThat(subscribers(earth)).containsExactly("hub");
+    assertThat(sea.network.sent)
+        .filteredOn(sent -> sent.to().equals(old) && sent.channel() == Transport.Channel.CONTROL)
+        .allMatch(sent -> Control.decode(sent.bytes()).body().format() < 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"removed", "routed round and removed", "rebuilt"})
+  void aHubThatIsLostBeforeItsReportCostsNoSerial(String fate) {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres", "hub-vesta");
+    Island earth = sea.found("earth");
+    Island vesta = sea.found("vesta", "earth.");
+    sea.found("hub", "earth.");
+    Island ceres = sea.found("ceres");
+    sea.awaitEqual("earth", earth, vesta);
+    vesta.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+    sea.run(60_000);
+    sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
+    sea.network.lost = sent -> sent.from().equals("hub") && sent.to().equals("earth");
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth", earth, ceres);
+
+    sea.network.open = (from, to) -> !from.equals("ceres") && !to.equals("ceres");
+    sea.network.lost = sent -> sent.from().equals("hub");
+    if (fate.equals("rebuilt")) {
+      sea.network.lost = _ -> false;
+      sea.found("hub", "earth.");
+      sea.run(60_000);
+    } else {
+      if (fate.startsWith("routed")) {
+        sea.replan(Archipelago.federation("earth-hub", "earth-ceres", "earth-vesta"));
+      }
+      earth.restart();
+      sea.islands.remove("hub");
+      sea.replan(without("hub", sea.federation));
+    }
+    outgrowHistory(earth);
+    sea.run(60_000);
+    assertThat(subscribers(earth)).contains("ceres");
+
+    assertSkipsNothing(sea, earth, ceres);
+    sea.skippedMs += 3_600_000;
+    sea.run(200_000);
+    assertThat(earth.ledger.oldestSequence(EARTH)).as("no stand-in is left").isPositive();
+  }
+
+  @Test
+  void theOriginKeepsTheHistoryAfterACopyThatAHubKeeps() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    earth.add("big.earth", 100);
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "big.earth.");
+    sea.awaitEqual("big.earth", earth, hub, ceres);
+    sea.run(60_000);
+    sea.network.sent.clear();
+
+    earth.edit("big.earth");
+    sea.run(60_000);
+
+    assertThat(sea.network.sent)
+        .filteredOn(sent -> sent.from().equals("hub") && sent.to().equals("earth"))
+        .map(sent -> (Control.Acknowledge) Control.decode(sent.bytes()).body())
+        .flatMap(Control.Acknowledge::zones)
+        .isNotEmpty()
+        .allSatisfy(zone -> assertThat(zone.confirmed()).containsEntry("hub?", 0L));
+    assertThat(earth.feeds.status().subscribers().getFirst().backlogBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory(int format) {
+    Archipelago sea = new Archipelago("earth-luna", "earth-ceres");
+    Island earth = sea.found("earth", format);
+    earth.replica.entry(
+        () ->
+            IntStream.range(0, Control.MAX_POSITIONS)
+                .forEach(i -> earth.create("z" + i + ".earth", 0, 1)));
+    earth.add("last.earth", 3);
+    Island luna = sea.found("luna", format, "last.earth.");
+    Island ceres = sea.found("ceres", format, "*.earth.");
+    sea.awaitEqual("last.earth", earth, luna, ceres);
+    sea.run(60_000);
+    List<StreamMessage> held = new ArrayList<>();
+    sea.network.lost =
+        sent ->
+            sent.from().equals("ceres")
+                && !(Control.decode(sent.bytes()).body() instanceof Control.Open open
+                    && open.more())
+                && held.add(sent);
+    ceres.order(new FeedCommand.Refill(Name.of("z1.earth")));
+    sea.run(5000);
+    assertThat(held).isNotEmpty();
+
+    IntStream.range(0, 300).forEach(i -> earth.edit("z" + i + ".earth"));
+    earth.edit("last.earth", 50, 100, 250);
+    sea.awaitEqual("last.earth", earth, luna);
+    sea.run(60_000);
+    assertThat(earth.ledger.oldestSequence(Name.of("last.earth"))).isZero();
+
+    sea.network.lost = _ -> false;
+    held.forEach(earth.post::receive);
+    sea.awaitEqual("last.earth", earth, ceres);
+  }
+
+  /** Commits more than is kept for IXFR, which is little for each of many zones. */
+  private static void outgrowHistory(Island earth) {
+    for (int i = 0; i < 300; i++) {
+      earth.add("z" + i + ".earth", 0);
+      earth.edit("z" + i + ".earth");
+    }
+    earth.edit("earth", 50, 100, 250);
+  }
+
+  private static void assertSkipsNothing(Archipelago sea, Island earth, Island island) {
+    List<Name> copied = new ArrayList<>();
+    island.ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Ledger.Owners owners) {}
+
+          @Override
+          public void replaced(Name apex) {
+            copied.add(apex);
+          }
+        });
+    sea.network.open = (_, _) -> true;
+    sea.awaitEqual("earth", earth, island);
+    assertThat(copied).isEmpty();
+  }
+
+  private static Federation without(String party, Federation federation) {
+    return new Federation(
+        federation.parties().stream().filter(each -> !each.name().equals(party)).toList(),
+        federation.contacts().stream()
+            .filter(each -> !each.from().equals(party) && !each.to().equals(party))
+            .toList());
+  }
+
+  private static List<String> subscribers(Island island) {
+    return island.feeds.status().subscribers().stream().map(FeedStatus.Downstream::island).toList();
+  }
+}
