@@ -55,6 +55,7 @@ class StoredFormatsTest {
     "formats.zip, 95a112ab867e4fdad4e707db26c8295c74eb922627f17dffc12f8e0d605fa35c",
     "formats-0.1.0.zip, 9438dddb04cdbec10f54f63a3eca23caf865e583f6bca53a35029c7f54c476d2",
     "formats-0.2.0.zip, b0ef984032286dd28f57f492cf06cb1c49b589b89ca8516a0b03f20f87ff02ee",
+    "formats-0.3.0.zip, 887e19e22b8a1df0d4043c5e7e714ac40b63102ddbd0fe78ad1a9919488a4eb8",
   })
   void aReleasedSampleNeverChanges(String name, String sha256) {
     assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);
