@@ -22,18 +22,15 @@ import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,12 +47,8 @@ import org.xbill.DNS.Type;
 final class Check {
   private static final Logger LOG = LoggerFactory.getLogger(Check.class);
 
-  /**
-   * A command takes deltas up to this many edits, and a catalog's changes up to this many zones.
-   */
+  /** A command takes deltas up to this many edits. */
   private static final int EDITS_A_COMMAND = 500;
-
-  private static final int MEMBERS_A_COMMAND = 200;
 
   /** The primary's serial is not one that may follow ours. */
   static final class Behind extends RuntimeException {
@@ -86,8 +79,9 @@ final class Check {
    * Gives true if the primary merely confirmed the SOA, which the caller must then record.
    *
    * @param held null if the zone has yet to be copied whole
+   * @param doubted whether the primary's serials may stand for other records than ours do
    */
-  CompletableFuture<Boolean> run(@Nullable Rr held) {
+  CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted) {
     if (held == null) {
       return takeWhole();
     }
@@ -95,20 +89,22 @@ final class Check {
         .ask(source.primary(), client.newQuery(apex, Type.SOA))
         .thenComposeAsync(
             reply -> {
-              if (isSame(serialIn(reply), Serials.of(held))) {
+              Rr theirs = soaIn(reply);
+              boolean same = isSame(Serials.of(theirs), Serials.of(held));
+              if (same && !doubted && Arrays.equals(theirs.data(), held.data())) {
                 return completedFuture(true);
               }
-              return source.catalog() ? takeWhole() : takeChanges(held);
+              return same || doubted || source.catalog() ? takeWhole() : takeChanges(held);
             },
             replica.loop());
   }
 
-  private int serialIn(Message reply) {
+  private Rr soaIn(Message reply) {
     for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
       if (record instanceof SOARecord soa
           && Name.of(soa.getName()).equals(apex)
           && reply.getHeader().getFlag(Flags.AA)) {
-        return (int) soa.getSerial();
+        return Rr.of(soa);
       }
     }
     throw DnsClient.unsound("it is not authoritative for the zone");
@@ -166,7 +162,11 @@ final class Check {
     if (source.catalog()) {
       return inBackground(() -> CatalogZone.members(theirs, source))
           .thenComposeAsync(
-              members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
+              members ->
+                  proposeInTurn(
+                      new Enrolment(replica, upstream, source)
+                          .commands(requireNonNull(theirs.soa()), members, beganAt)),
+              replica.loop());
     }
     Zone ours = upstream.zones.get(apex);
     String objection = ours == null ? upstream.zones.objection(theirs) : null;
@@ -272,62 +272,6 @@ final class Check {
     ByteWriter encoded = new ByteWriter();
     deltas.forEach(delta -> delta.write(encoded));
     return new UpstreamCommand.Advance(source, serial, encoded.toBytes(), current ? beganAt : 0);
-  }
-
-  private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
-    List<Name> removed = new ArrayList<>();
-    boolean emptied = members.isEmpty();
-    int present = 0;
-    for (Source old : upstream.sources()) {
-      present += old.isMemberOf(apex) ? 1 : 0;
-      Source now = members.get(old.apex());
-      if (old.equals(now)) {
-        members.remove(old.apex());
-      } else if (old.isMemberOf(apex) && now == null) {
-        removed.add(old.apex());
-      }
-    }
-    UpstreamCommand.Hold held = null;
-    if (upstream.departures.mustHold(apex, removed.size(), present, emptied)) {
-      held = new UpstreamCommand.Hold(removed.size(), removed.getFirst());
-      removed.clear();
-    }
-    List<Source> added = new ArrayList<>();
-    List<String> obstacles = new ArrayList<>();
-    for (Source member : members.values()) {
-      String obstacle = upstream.obstacle(member);
-      if (obstacle == null) {
-        added.add(member);
-      } else {
-        obstacles.add(obstacle);
-      }
-    }
-    Deque<UpstreamCommand> commands = new ArrayDeque<>();
-    removed.stream()
-        .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
-        .forEach(
-            some ->
-                commands.add(
-                    new UpstreamCommand.Enrol(source, some, List.of(), revision(commands))));
-    added.stream()
-        .gather(Gatherers.windowFixed(MEMBERS_A_COMMAND))
-        .forEach(
-            some ->
-                commands.add(
-                    new UpstreamCommand.Enrol(source, List.of(), some, revision(commands))));
-    String ignored =
-        obstacles.isEmpty()
-            ? ""
-            : "%d of its members cannot be followed, the first because %s"
-                .formatted(obstacles.size(), obstacles.getFirst());
-    commands.add(
-        new UpstreamCommand.Catalogued(source, soa, beganAt, ignored, held, revision(commands)));
-    return proposeInTurn(commands);
-  }
-
-  /** The catalog's revision once these commands have been applied. */
-  private @Nullable Long revision(Collection<UpstreamCommand> earlier) {
-    return replica.format() < 3 ? null : upstream.catalogs.revision(apex) + earlier.size();
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

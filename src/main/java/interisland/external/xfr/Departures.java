@@ -5,6 +5,8 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.external.xfr.UpstreamCommand.Hold;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Guards against a catalog that was emptied by mistake. Members leave it unasked only while, with
  * those that left in the last day, they are at most half of it, and it keeps half of its greatest
- * size. Its only member may give way to another. The state loop owns it, and it changes only from
- * format 3 on.
+ * size. Its only member may give way to another. Members that come while a removal is held do not
+ * make it any smaller a share. The state loop owns it, and it changes only from format 3 on.
  */
 final class Departures {
   private static final String ALARM = "catalog-removal-held";
@@ -39,30 +41,61 @@ final class Departures {
   private final Replica replica;
   private final MirroredTable<Name, Row> rows;
 
-  Departures(Replica replica, ByteWriter prefix) {
+  /** From format 4: the catalog of each member that came during the removal that is held. */
+  private final MirroredTable<Name, Name> newcomers;
+
+  Departures(Replica replica, ByteWriter prefix, ByteWriter newcomersPrefix) {
     this.replica = replica;
     rows = new MirroredTable<>(replica.store(), prefix, Name.class, Row.class);
+    newcomers = new MirroredTable<>(replica.store(), newcomersPrefix, Name.class, Name.class);
   }
 
   void reload() {
     Set<Name> catalogs = new TreeSet<>(rows.all().keySet());
     rows.reload();
+    newcomers.reload();
     catalogs.addAll(rows.all().keySet());
     catalogs.forEach(this::show);
   }
 
-  /** For the leader: whether so many of a catalog's present members must wait for an operator. */
-  boolean mustHold(Name catalog, int leaving, int members, boolean emptied) {
+  /** For the leader: whether these of a catalog's present members must wait for an operator. */
+  boolean mustHold(Name catalog, List<Name> leaving, List<Name> members, boolean emptied) {
     Row row = row(catalog);
+    Hold held = row.held;
     if (replica.format() < 3
-        || leaving == 0
-        || (row.confirmed && row.held != null && leaving <= row.held.leaving())) {
+        || (row.confirmed && held != null && leaving.size() <= held.leaving())) {
       return false;
     }
+    boolean unmended =
+        held != null
+            && !row.confirmed
+            && leaving.size() >= held.leaving()
+            && leaving.contains(held.example());
+    return unmended
+        || isMost(row, leaving.size(), members.size(), emptied)
+        || isMost(row, earlier(leaving), earlier(members), emptied);
+  }
+
+  private long earlier(List<Name> members) {
+    return members.stream().filter(member -> newcomers.get(member) == null).count();
+  }
+
+  private boolean isMost(Row row, long leaving, long members, boolean emptied) {
     long lately =
         recent(row, replica.clock().elapsed()).values().stream().mapToLong(count -> count).sum();
     long left = Math.max(lately, row.shrunk);
-    return 2 * (left + leaving) > left + members && (emptied || left + leaving > 1);
+    return leaving > 0 && 2 * (left + leaving) > left + members && (emptied || left + leaving > 1);
+  }
+
+  void joined(Name catalog, Name member) {
+    Row row = row(catalog);
+    if (replica.format() > 3 && row.held != null && !row.confirmed) {
+      newcomers.put(member, catalog);
+    }
+  }
+
+  void left(Name member) {
+    newcomers.put(member, null);
   }
 
   /** Counts members that came and went. What an operator has allowed is not held against others. */
@@ -105,6 +138,13 @@ final class Departures {
   }
 
   private void put(Name catalog, Row row) {
+    if (row.held == null && row(catalog).held != null) {
+      newcomers.all().entrySet().stream()
+          .filter(each -> each.getValue().equals(catalog))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::left);
+    }
     if (!row.equals(row(catalog))) {
       rows.put(catalog, row.equals(NOTHING) ? null : row);
       show(catalog);

@@ -94,14 +94,32 @@ final class FollowedZones {
   void attach(Source source, @Nullable Source old) {
     Zone zone = get(source.apex());
     if (zone != null) {
+      // A server may choose among several versions of a zone by the key.
       if (old == null
           || !old.primary().socket().equals(source.primary().socket())
+          || (replica.format() > 3 && !Objects.equals(old.primary().key(), source.primary().key()))
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
       }
+      boolean restated =
+          old == null || source.member() == null || old.staleAfterMs() != source.staleAfterMs();
+      long confirmedAt = old == null ? replica.time() : zone.info().confirmedAt();
       setInfo(
-          source, old == null ? replica.time() : zone.info().confirmedAt(), zone.info().behind());
+          source.apex(),
+          new ZoneInfo(
+              replica.island(),
+              restated ? source.staleAfterMs() : bound(source),
+              confirmedAt,
+              zone.info().behind()));
     }
+  }
+
+  /** From format 4 a zone that is here has its own bound, which an operator may have set. */
+  private long bound(Source source) {
+    Zone zone = get(source.apex());
+    return zone == null || replica.format() < 4
+        ? source.staleAfterMs()
+        : zone.info().staleAfterMs();
   }
 
   void detach(Name apex, boolean drop) {
@@ -144,11 +162,11 @@ final class FollowedZones {
     if (old == null ? objection(built) != null : !isRewound(apex)) {
       throw overtaken();
     }
+    ZoneInfo info = new ZoneInfo(replica.island(), bound(source), install.confirmedAt(), false);
     if (old != null) {
       endings.end(old);
     }
-    endings.begin(
-        built, new ZoneInfo(replica.island(), source.staleAfterMs(), install.confirmedAt(), false));
+    endings.begin(built, info);
     settle(apex);
   }
 
@@ -230,8 +248,7 @@ final class FollowedZones {
   }
 
   private void setInfo(Source source, long confirmedAt, boolean behind) {
-    setInfo(
-        source.apex(), new ZoneInfo(replica.island(), source.staleAfterMs(), confirmedAt, behind));
+    setInfo(source.apex(), new ZoneInfo(replica.island(), bound(source), confirmedAt, behind));
   }
 
   private void setInfo(Name apex, ZoneInfo info) {

@@ -18,6 +18,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Refresher implements Notifications {
   private static final long REPORT_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int ZONES_A_COMMAND = 500;
+  private static final int IGNORED_A_TICK = 100;
   private static final long LEAST_TIMER_MS = 1000;
   private static final long RETRY_WITHOUT_SOA_MS = 60_000;
   private static final int REFRESH_FROM_END = 16;
@@ -56,7 +59,15 @@ public final class Refresher implements Notifications {
   private final SequencedMap<Name, Object> unreported = new LinkedHashMap<>();
 
   private final SequencedSet<Name> notified = new LinkedHashSet<>();
+
+  /**
+   * The sources that this node has found reason to compare whole. The log may not have that reason
+   * yet, so they outlast its lead.
+   */
+  private final Set<Name> doubted = new HashSet<>();
+
   private final LeaderTask reporting;
+  private @Nullable Name lastIgnored;
   private @Nullable DnsClient client;
 
   /** The state's count of reloads when this node began to lead, or -1. */
@@ -118,8 +129,23 @@ public final class Refresher implements Notifications {
       }
     }
     passOn();
+    if (leadingSince >= 0) {
+      reviewIgnored();
+    }
     List.copyOf(agendas.values()).forEach(Agenda::run);
     reporting.lead();
+  }
+
+  /** Has a catalog read again once a member that it could not add has nothing in its way. */
+  private void reviewIgnored() {
+    List<Source> some = upstream.ignored.after(lastIgnored, IGNORED_A_TICK);
+    lastIgnored = some.isEmpty() ? null : some.getLast().apex();
+    for (Source member : some) {
+      Name catalog = Objects.requireNonNull(member.member()).catalog();
+      if (upstream.obstacle(member) == null && doubted.add(catalog)) {
+        upstream.makeDue(catalog);
+      }
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // what failed is passed on again
@@ -159,9 +185,13 @@ public final class Refresher implements Notifications {
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     Rr held = standing(source).soa();
+    boolean inDoubt =
+        doubted.contains(apex)
+            || upstream.isDoubted(apex)
+            || Upstream.isBehind(standing(source).trouble());
     Check check = new Check(replica, upstream, Objects.requireNonNull(client), source);
     return CompletableFuture.completedFuture(check)
-        .thenCompose(_ -> check.run(held))
+        .thenCompose(_ -> check.run(held, inDoubt))
         .handleAsync(
             (confirmed, failure) -> {
               if (!source.equals(upstream.source(apex))) {
@@ -170,6 +200,9 @@ public final class Refresher implements Notifications {
               if (failure != null) {
                 note(source, failure, check.beganAt);
                 return new Agenda.Next(timer(source, RETRY_FROM_END), true);
+              }
+              if (inDoubt) {
+                doubted.remove(apex);
               }
               if (confirmed && held != null) {
                 unreported.put(apex, new Confirmed(apex, Serials.of(held), check.beganAt));
@@ -194,6 +227,13 @@ public final class Refresher implements Notifications {
           default -> RefreshFailure.Kind.FAILED;
         };
     RefreshFailure trouble = new RefreshFailure(kind, DnsClient.explain(cause));
+    if (Upstream.isBehind(trouble)) {
+      doubted.add(source.apex());
+    } else if (unreported.get(source.apex()) instanceof Failed earlier
+        && Upstream.isBehind(earlier.trouble())) {
+      // The next leader must hear that the primary went back. A retry reports this failure.
+      return;
+    }
     if (!trouble.equals(standing(source).trouble())) {
       unreported.put(source.apex(), new Failed(source.apex(), trouble, at));
     }
@@ -201,14 +241,15 @@ public final class Refresher implements Notifications {
 
   /** One of the SOA's timers, cut short if the zone would otherwise go stale between checks. */
   private long timer(Source source, int fromEnd) {
-    Rr soa = standing(source).soa();
+    Upstream.Standing standing = standing(source);
+    Rr soa = standing.soa();
     long timerMs =
         soa == null
             ? RETRY_WITHOUT_SOA_MS
             : 1000
                 * Integer.toUnsignedLong(
                     ByteBuffer.wrap(soa.data()).getInt(soa.data().length - fromEnd));
-    return Math.max(LEAST_TIMER_MS, Math.min(timerMs, source.staleAfterMs() / 4));
+    return Math.max(LEAST_TIMER_MS, Math.min(timerMs, standing.staleAfterMs() / 4));
   }
 
   private Upstream.Standing standing(Source source) {

@@ -51,14 +51,25 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    * @param soa null until it has been copied whole from this primary
    */
   public record Standing(
-      Source source, @Nullable Rr soa, long confirmedAt, @Nullable RefreshFailure trouble) {}
+      Source source,
+      @Nullable Rr soa,
+      long confirmedAt,
+      long staleAfterMs,
+      @Nullable RefreshFailure trouble) {}
 
   private final Replica replica;
 
   private final Supplier<Federation> federation;
   private final MirroredTable<Name, Source> sources;
 
+  /**
+   * From format 4: the sources whose primary has gone back since they were last compared whole. Its
+   * serials may have been used again, for other records.
+   */
+  private final MirroredTable<Name, Boolean> doubted;
+
   final FollowedZones zones;
+  final IgnoredMembers ignored;
   final Departures departures;
   final Catalogs catalogs;
   private final Secondaries secondaries;
@@ -83,7 +94,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         new FollowedZones(
             replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5), keyspace().key(6));
     catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
-    departures = new Departures(replica, keyspace().key(7));
+    departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
+    doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);
+    ignored = new IgnoredMembers(store, keyspace().key(10));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
   }
@@ -115,11 +128,13 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     Catalogs.Catalog catalog = catalogs.get(apex);
     Zone zone = source.catalog() ? null : zones.checked(apex, snapshot);
     return catalog != null
-        ? new Standing(source, catalog.soa(), catalog.confirmedAt(), troubles.of(apex))
+        ? new Standing(
+            source, catalog.soa(), catalog.confirmedAt(), source.staleAfterMs(), troubles.of(apex))
         : new Standing(
             source,
             zone == null ? null : zone.soa(),
             zone == null ? 0 : zone.info().confirmedAt(),
+            zone == null ? source.staleAfterMs() : zone.info().staleAfterMs(),
             troubles.of(apex));
   }
 
@@ -128,7 +143,12 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     due = listener;
   }
 
-  void makeDue(Name apex) {
+  boolean isDoubted(Name apex) {
+    return doubted.get(apex) != null;
+  }
+
+  /** Has the zone checked at once, if it follows a primary. */
+  public void makeDue(Name apex) {
     Source source = sources.get(apex);
     if (source != null) {
       due.accept(source);
@@ -157,8 +177,28 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.reload();
     secondaries.reload();
     troubles.reload();
+    doubted.reload();
+    ignored.reload();
     sourceCount = sources.all().size();
     reloads++;
+  }
+
+  /** Earlier formats kept no note of a primary that went back, or of a member that was ignored. */
+  @Override
+  public void upgrade(int format) {
+    if (format == 4) {
+      for (Source source : sources()) {
+        Catalogs.Catalog catalog = catalogs.get(source.apex());
+        if (isBehind(troubles.of(source.apex()))
+            || (catalog != null && !catalog.ignored().isEmpty())) {
+          doubted.put(source.apex(), true);
+        }
+      }
+    }
+  }
+
+  static boolean isBehind(@Nullable RefreshFailure trouble) {
+    return trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND;
   }
 
   @Override
@@ -182,12 +222,18 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case Enrol enrol -> enrol(enrol);
+      case UpstreamCommand.Holding holding -> {
+        requireCurrent(holding.catalog());
+        catalogs.revise(holding.catalog().apex(), holding.revision());
+        departures.hold(holding.catalog().apex(), holding.held());
+      }
       case Catalogued done -> {
         requireCurrent(done.catalog());
         catalogs.revise(done.catalog().apex(), done.revision());
         catalogs.put(done.catalog().apex(), done.soa(), done.confirmedAt(), done.ignored());
         departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
+        doubted.put(done.catalog().apex(), null);
       }
       case Report report -> {
         report.confirmed().forEach(this::confirm);
@@ -234,6 +280,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     sourceCount--;
     catalogs.forget(apex);
     departures.forget(apex);
+    departures.left(apex);
+    doubted.put(apex, null);
+    if (old.catalog()) {
+      ignored.of(apex).forEach(member -> ignored.remove(member.apex(), apex));
+    }
     troubles.set(old, null);
   }
 
@@ -244,8 +295,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!ZonePattern.anyMatches(patterns, apex)) {
         continue;
       }
-      RefreshFailure trouble = troubles.of(apex);
-      if (trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND) {
+      if (isBehind(troubles.of(apex))) {
         if (source.catalog()) {
           catalogs.forget(apex);
         } else {
@@ -274,6 +324,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
     }
     zones.install(install);
+    doubted.put(source.apex(), null);
     troubles.set(source, null);
   }
 
@@ -281,16 +332,16 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     requireCurrent(advance.source());
     int serial = change.getAsInt();
     if (advance.confirmedAt() != 0) {
+      doubted.put(advance.source().apex(), null);
       confirm(new Confirmed(advance.source().apex(), serial, advance.confirmedAt()));
     }
   }
 
   /** Why a catalog may not add this zone, or null if it may. */
   @Nullable String obstacle(Source member) {
-    try {
-      federation.get().requireOrigin(member.apex(), replica);
-    } catch (Refusal foreign) {
-      return foreign.getMessage();
+    String foreign = foreign(member.apex());
+    if (foreign != null) {
+      return foreign;
     }
     Source old = sources.get(member.apex());
     if (zones.isOtherwiseHeld(member.apex())
@@ -305,24 +356,67 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return null;
   }
 
+  /** Why this island may not be the zone's origin, or null if it may. */
+  private @Nullable String foreign(Name apex) {
+    try {
+      federation.get().requireOrigin(apex, replica);
+      return null;
+    } catch (Refusal refusal) {
+      return refusal.getMessage();
+    }
+  }
+
   private void enrol(Enrol enrol) {
     requireCurrent(enrol.catalog());
     catalogs.revise(enrol.catalog().apex(), enrol.revision());
-    int before = sourceCount;
+    Name catalog = enrol.catalog().apex();
+    int left = 0;
     for (Name apex : enrol.removed()) {
+      ignored.remove(apex, catalog);
       Source member = sources.get(apex);
-      if (member != null && member.isMemberOf(enrol.catalog().apex())) {
-        LOG.info("{} has left the catalog {}, and is removed", apex, enrol.catalog().apex());
-        unfollow(apex, true);
+      if (member != null && member.isMemberOf(catalog)) {
+        release(apex, catalog);
+        left++;
       }
     }
     int kept = sourceCount;
     for (Source member : enrol.added()) {
       if (obstacle(member) == null) {
-        follow(member);
+        join(member);
+      } else if (replica.format() > 3) {
+        ignored.add(member);
       }
     }
-    departures.count(enrol.catalog().apex(), before - kept, sourceCount - kept);
+    departures.count(catalog, left, sourceCount - kept);
+  }
+
+  private void join(Source member) {
+    Name catalog = requireNonNull(member.member()).catalog();
+    Source old = sources.get(member.apex());
+    follow(member);
+    ignored.remove(member.apex(), catalog);
+    if (old == null || !old.isMemberOf(catalog)) {
+      departures.joined(catalog, member.apex());
+    }
+  }
+
+  /** A zone that another catalog lists passes to that one, and is served throughout. */
+  private void release(Name apex, Name catalog) {
+    Source heir = ignored.at(apex).stream().findFirst().orElse(null);
+    if (heir == null || foreign(apex) != null) {
+      LOG.info("{} has left the catalog {}, and is removed", apex, catalog);
+      unfollow(apex, true);
+      return;
+    }
+    Name next = requireNonNull(heir.member()).catalog();
+    LOG.info("{} has left the catalog {} for {}", apex, catalog, next);
+    departures.left(apex);
+    join(heir);
+    departures.count(next, 0, 1);
+    // Its alarm is out of date, and so is any check of it that is under way.
+    catalogs.revise(next, catalogs.revision(next));
+    doubted.put(next, true);
+    makeDue(next);
   }
 
   private void confirm(Confirmed confirmed) {
@@ -331,6 +425,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     Standing standing = source == null ? null : standing(source, replica.zones().snapshot());
     if (standing == null
         || standing.soa == null
+        || isDoubted(apex)
         || Serials.of(standing.soa) != confirmed.serial()) {
       return;
     }
@@ -350,6 +445,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     if (source != null
         && lastConfirmed(standing(source, replica.zones().snapshot())) <= failed.at()) {
       troubles.set(source, failed.trouble());
+      if (replica.format() > 3 && isBehind(failed.trouble())) {
+        doubted.put(failed.apex(), true);
+      }
     }
   }
 

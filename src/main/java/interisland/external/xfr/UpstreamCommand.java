@@ -56,7 +56,8 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
 
   /**
-   * Some of a catalog's changes, removals first.
+   * Some of a catalog's changes, removals first. From format 4 they include the members that it may
+   * not add.
    *
    * @param revision how many such commands must have been applied before it. One that another
    *     check's has overtaken is void. Null before format 3
@@ -85,6 +86,9 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
 
   /** In format 3: so many members have left a catalog, and stay until an operator confirms that. */
   record Hold(int leaving, Name example) {}
+
+  /** In format 4: holds a removal, ahead of the additions that came with it. */
+  record Holding(Source catalog, Hold held, long revision) implements UpstreamCommand {}
 
   /** The checks that changed no records, many to a log entry. */
   record Report(List<Confirmed> confirmed, List<Failed> failed) implements UpstreamCommand {}

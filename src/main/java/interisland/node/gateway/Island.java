@@ -1,6 +1,7 @@
 package interisland.node.gateway;
 
 import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.StreamTransport;
 import interisland.external.resolver.Outside;
@@ -14,6 +15,7 @@ import interisland.replication.partial.Partials;
 import interisland.ticket.Tickets;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
+import java.util.function.Consumer;
 
 /** The subjects of an island's replicated state, joined to each other. The state loop owns them. */
 public record Island(
@@ -44,10 +46,14 @@ public record Island(
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(post.notices());
+    Consumer<Name> boundChanged =
+        apex -> {
+          feeds.infoChanged(apex);
+          upstream.makeDue(apex);
+        };
     OwnZones ownZones =
         state.add(
-            new OwnZones(
-                state, ledger, directory::federation, feeds::infoChanged, upstream::follows));
+            new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     Outside outside =

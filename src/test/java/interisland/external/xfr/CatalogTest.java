@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
@@ -116,7 +121,12 @@ class CatalogTest {
 
   /** Has the catalog list so many of ten members. */
   private void list(int serial, int members) {
+    list(serial, members, List.of());
+  }
+
+  private void list(int serial, int members, List<String> more) {
     List<String> records = new ArrayList<>(List.of(VERSION, ONE));
+    records.addAll(more);
     for (int i = 1; i < members; i++) {
       rig.serve("m" + i + ".earth.", 5);
       records.add("m%d.zones.cat. 0 IN PTR m%1$d.earth.".formatted(i));
@@ -199,6 +209,87 @@ class CatalogTest {
 
     assertThat(members()).isEqualTo(10);
     assertThat(rig.alarms()).containsExactly("catalog-removal-held");
+  }
+
+  /** Has the catalog list so many of its first ten members, and ten others. */
+  private void listWithOthers(int serial, int members) {
+    list(
+        serial,
+        members,
+        IntStream.range(0, 10).mapToObj("x%d.zones.cat. 0 IN PTR x%<d.earth."::formatted).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "4, 1", "4, 2"})
+  void membersThatCameWithAHeldRemovalDoNotReleaseIt(int format, int back, @TempDir Path folder) {
+    rig.replica.useFormat(format);
+    list(2, 10);
+    listWithOthers(3, 1);
+    listWithOthers(4, back);
+    rig.replica.restart(folder);
+    listWithOthers(5, back);
+    assertThat(members()).isEqualTo(10);
+    assertThat(rig.alarms()).contains("catalog-removal-held");
+
+    list(6, 10);
+    assertThat(rig.upstream.sources()).hasSize(12);
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  private void publishOther(int serial, String... members) {
+    List<String> records = new ArrayList<>(List.of("version.other. 0 IN TXT 2"));
+    Stream.of(members).map("%s.zones.other. 0 IN PTR %<s.earth."::formatted).forEach(records::add);
+    rig.serve("other.", serial, records.toArray(String[]::new));
+    if (serial == 1) {
+      rig.follow("other.", true);
+    }
+    rig.notifyOf("other.");
+  }
+
+  @Test
+  void aMemberThatAnotherCatalogListsPassesToItWithItsHistory(@TempDir Path folder) {
+    publishOther(1, "one");
+    assertThat(rig.alarms()).containsExactly("catalog-member-ignored");
+    rig.replica.restart(folder);
+    Head before = one().head();
+
+    publish(2, VERSION, TWO);
+
+    assertThat(one().head()).isEqualTo(before);
+    assertThat(rig.upstream.source(one().apex()))
+        .matches(source -> source.isMemberOf(Name.of("other.")));
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void itDoesNotPassToACatalogThatHasDroppedIt() {
+    publishOther(1, "one");
+    publishOther(2);
+    publish(2, VERSION, TWO);
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
+  @Test
+  void aMemberThatWasIgnoredIsFollowedOnceItsWayIsClear() {
+    publish(2, VERSION, ONE, "c.zones.cat. 0 IN PTR earth.");
+    assertThat(rig.alarms()).containsExactly("catalog-member-ignored");
+    rig.order(new UpstreamCommand.Unfollow(Rig.EARTH, true));
+    assertThat(zones()).containsExactly("earth.", "one.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aCatalogThatWentBackIsReadWhenItsSerialReturns() {
+    publish(0, VERSION, ONE);
+    publish(1, VERSION, ONE, TWO);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+  }
+
+  @Test
+  void aMembersOwnBoundOutlastsAChangeOfItsEntry() {
+    rig.order(new OwnZoneCommand.SetBound(one().apex(), 40_000));
+    publish(2, VERSION, "new.zones.cat. 0 IN PTR one.earth.");
+    assertThat(one().info().staleAfterMs()).isEqualTo(40_000);
   }
 
   private Zone one() {

@@ -10,6 +10,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Step;
 import java.net.InetAddress;
@@ -272,5 +273,19 @@ class FollowingTest {
     rig.scheduler.runFor(Rig.REFRESH_MS + 5000);
     assertThat(rig.infoChanges).hasSize(1200);
     assertThat(rig.replica.state.position() - before).isLessThan(10);
+  }
+
+  @Test
+  void aBoundThatWasSetStaysAndIsKeptByMoreFrequentChecks() {
+    begin(5, A);
+    rig.order(new OwnZoneCommand.SetBound(EARTH, 40_000));
+    rig.scheduler.runFor(Rig.REFRESH_MS / 2);
+    assertThat(rig.ageMs()).isLessThan(20_000);
+    rig.serve("earth.", 6, B);
+    rig.notifyOf("earth.");
+    assertThat(rig.earth().info().staleAfterMs()).isEqualTo(40_000);
+
+    rig.follow("earth.", false);
+    assertThat(rig.earth().info().staleAfterMs()).isEqualTo(Rig.BOUND_MS);
   }
 }

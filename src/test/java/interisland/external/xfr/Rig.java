@@ -2,6 +2,7 @@ package interisland.external.xfr;
 
 import interisland.base.health.Alarms;
 import interisland.base.time.Scheduler;
+import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -9,6 +10,7 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.zones.OwnZones;
 import interisland.zone.Zone;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
@@ -45,6 +47,14 @@ final class Rig {
   final Upstream upstream =
       replica.state.add(
           new Upstream(replica.state, ledger, () -> federation("earth."), infoChanges::add));
+  final OwnZones ownZones =
+      replica.state.add(
+          new OwnZones(
+              replica.state,
+              ledger,
+              () -> federation("earth."),
+              upstream::makeDue,
+              upstream::follows));
   final Refresher refresher = new Refresher(replica.state, upstream);
   final ScriptedDialer dialer = new ScriptedDialer();
 
@@ -106,7 +116,7 @@ final class Rig {
     order(new UpstreamCommand.Follow(new Source(Name.of(zone), PRIMARY, BOUND_MS, catalog, null)));
   }
 
-  void order(UpstreamCommand command) {
+  void order(Command<?> command) {
     replica.await(replica.state.propose(command));
     scheduler.runFor(3000);
   }

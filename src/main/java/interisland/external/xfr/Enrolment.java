@@ -1,0 +1,98 @@
+package interisland.external.xfr;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.external.xfr.UpstreamCommand.Hold;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Works out the commands that take one version of a catalog. It runs on the state loop. */
+final class Enrolment {
+  private static final int MEMBERS_A_COMMAND = 200;
+
+  private final Replica replica;
+  private final Upstream upstream;
+  private final Source catalog;
+  private final List<UpstreamCommand> commands = new ArrayList<>();
+
+  Enrolment(Replica replica, Upstream upstream, Source catalog) {
+    this.replica = replica;
+    this.upstream = upstream;
+    this.catalog = catalog;
+  }
+
+  /** Call it once. It takes the members that need no change out of the map. */
+  List<UpstreamCommand> commands(Rr soa, SortedMap<Name, Source> members, long confirmedAt) {
+    Name apex = catalog.apex();
+    boolean emptied = members.isEmpty();
+    List<Name> removed = new ArrayList<>();
+    for (Source ignored : upstream.ignored.of(apex)) {
+      if (!members.containsKey(ignored.apex())) {
+        removed.add(ignored.apex());
+      }
+    }
+    List<Name> present = new ArrayList<>();
+    List<Name> leaving = new ArrayList<>();
+    for (Source old : upstream.sources()) {
+      if (old.isMemberOf(apex)) {
+        present.add(old.apex());
+        if (!members.containsKey(old.apex())) {
+          leaving.add(old.apex());
+        }
+        members.remove(old.apex(), old);
+      }
+    }
+    Hold held = null;
+    if (upstream.departures.mustHold(apex, leaving, present, emptied)) {
+      held = new Hold(leaving.size(), leaving.getFirst());
+    } else {
+      removed.addAll(leaving);
+    }
+    List<Source> added = new ArrayList<>();
+    List<String> obstacles = new ArrayList<>();
+    for (Source member : members.values()) {
+      String obstacle = upstream.obstacle(member);
+      if (obstacle != null) {
+        obstacles.add(obstacle);
+      }
+      if (obstacle == null
+          || (replica.format() > 3 && !upstream.ignored.at(member.apex()).contains(member))) {
+        added.add(member);
+      }
+    }
+    for (List<Name> some : batches(removed)) {
+      commands.add(new UpstreamCommand.Enrol(catalog, some, List.of(), revision()));
+    }
+    if (held != null && !added.isEmpty() && replica.format() > 3) {
+      commands.add(new UpstreamCommand.Holding(catalog, held, requireNonNull(revision())));
+    }
+    for (List<Source> some : batches(added)) {
+      commands.add(new UpstreamCommand.Enrol(catalog, List.of(), some, revision()));
+    }
+    String ignored =
+        obstacles.isEmpty()
+            ? ""
+            : "%d of its members cannot be followed, the first because %s"
+                .formatted(obstacles.size(), obstacles.getFirst());
+    commands.add(
+        new UpstreamCommand.Catalogued(catalog, soa, confirmedAt, ignored, held, revision()));
+    return commands;
+  }
+
+  private static <T> List<List<T>> batches(List<T> members) {
+    return members.stream().gather(Gatherers.windowFixed(MEMBERS_A_COMMAND)).toList();
+  }
+
+  /** The catalog's revision once the commands so far have been applied. */
+  private @Nullable Long revision() {
+    return replica.format() < 3
+        ? null
+        : upstream.catalogs.revision(catalog.apex()) + commands.size();
+  }
+}
