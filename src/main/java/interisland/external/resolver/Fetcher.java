@@ -7,6 +7,7 @@ import interisland.dns.Rr;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
+import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -151,7 +152,7 @@ final class Fetcher {
 
   /**
    * A site's resolver asks the gateway about names in the island's zones, delegated ones too. It
-   * may then have an override, which must not leave the island.
+   * may then have an override, or still have an earlier one, and neither must leave the island.
    */
   private boolean repeatsOverride(Name name, Verdict verdict) {
     Zones zones = replica.zones().snapshot();
@@ -160,6 +161,9 @@ final class Fetcher {
       return false;
     }
     for (Rr record : verdict.records()) {
+      if (FormerOverrides.includes(replica, record)) {
+        return true;
+      }
       Answer own = Lookup.answer(zones, name, record.type(), replica.clock().now());
       if (own.zones().stream()
               .limit(1)

@@ -392,6 +392,7 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.Mark _ -> subscriptions.markMore();
       case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
       case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
+        FormerOverrides.note(replica, name);
         boolean changed = Overrides.set(replica.zones(), name, records, replica.time());
         listeners.forEach(listener -> listener.arrived(name, Arrival.OTHER));
         return changed;

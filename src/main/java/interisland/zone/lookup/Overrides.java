@@ -92,7 +92,7 @@ public final class Overrides {
    * Replaces a name's records, or with none ends its override. Returns whether that is a change.
    */
   public static boolean set(ZoneEditor editor, Name name, List<Rr> records, long now) {
-    Name key = Name.fromWire(key(name.wire(), name.length(), new byte[Name.MAX_BYTES]), 0);
+    Name key = key(name);
     List<Rr> kept = records.stream().map(record -> at(key, record)).distinct().sorted().toList();
     Zone zone = editor.snapshot().get(APEX);
     Verdict before = zone == null ? null : zone.verdict(key);
@@ -119,6 +119,13 @@ public final class Overrides {
       Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), (int) sequence);
       editor.advance(APEX, soa, new Head(0, sequence, new byte[0], new byte[0]));
     }
+  }
+
+  /** The records that override a name. */
+  public static List<Rr> of(Zones zones, Name name) {
+    Zone zone = zone(zones);
+    Verdict held = zone == null ? null : zone.verdict(key(name));
+    return held == null ? List.of() : held.records().stream().map(each -> at(name, each)).toList();
   }
 
   /** Every overriding record, sorted. */
@@ -149,6 +156,10 @@ public final class Overrides {
 
   private static boolean fits(int length) {
     return length - 1 + APEX.length() <= Name.MAX_BYTES;
+  }
+
+  private static Name key(Name name) {
+    return Name.fromWire(key(name.wire(), name.length(), new byte[Name.MAX_BYTES]), 0);
   }
 
   private static byte[] key(byte[] name, int length, byte[] into) {

@@ -28,6 +28,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
@@ -205,8 +207,8 @@ class OutsideTest {
     assertThat(status("bare.earth.", Type.TXT)).isEqualTo(Status.UNKNOWN_TYPE);
   }
 
-  @Test
-  void anOverrideThatTheResolverLearntFromTheGatewayStaysOnItsIsland() {
+  /** Overrides a delegated name, and has the resolver learn that from the gateway. */
+  private Rr overrideThatTheResolverHas() {
     for (Island island : List.of(earth, mars)) {
       Claim root = new Claim(Name.ROOT, "earth", island.equals(earth));
       island.replica.entry(() -> island.zones.setClaims(List.of(root)));
@@ -218,6 +220,33 @@ class OutsideTest {
         earth.replica.state.propose(
             new PartialCommand.SetOverride(secret.owner(), List.of(secret))));
     publish(secret.toString());
+    return secret;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOverrideThatHasChangedStaysOnItsIslandWhileACacheMayHaveIt(boolean removed) {
+    Rr secret = overrideThatTheResolverHas();
+    List<Rr> next =
+        removed ? List.of() : List.of(RecordText.parse("printer.lab.site. 300 IN A 10.7.7.8"));
+    earth.replica.await(
+        earth.replica.state.propose(new PartialCommand.SetOverride(secret.owner(), next)));
+    String ticket = mars.ask("printer.lab.site.");
+    world.scheduler.runFor(400_000);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    world.skippedMs += 2 * DAY_MS;
+    world.scheduler.runFor(90_000);
+    assertThat(mars.records("printer.lab.site."))
+        .as("by now it is the real address")
+        .singleElement()
+        .asString()
+        .endsWith("10.7.7.7");
+  }
+
+  @Test
+  void anOverrideThatTheResolverLearntFromTheGatewayStaysOnItsIsland() {
+    var _ = overrideThatTheResolverHas();
     String ticket = mars.ask("printer.lab.site.");
     world.scheduler.runFor(30_000);
     assertThat(mars.isAnswered(ticket)).isFalse();

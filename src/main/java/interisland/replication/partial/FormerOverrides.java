@@ -1,0 +1,63 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.codec.Sha256;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.lookup.Overrides;
+import java.time.Duration;
+
+/**
+ * The overriding records that were replaced or removed, for as long as a resolver's cache may have
+ * them. The state loop owns it, and it has rows from format 4 on.
+ */
+public final class FormerOverrides {
+  /** A resolver may keep a record past its TTL, and serve it while it looks again. */
+  private static final long GRACE_MS = Duration.ofDays(1).toMillis();
+
+  /** Keys are hashes, so looking at a few rows beside each new one keeps expired rows scarce. */
+  private static final int ROWS_SWEPT = 4;
+
+  private static final byte[] TABLE = Keyspace.OUTSIDE.key(9).toBytes();
+
+  private FormerOverrides() {}
+
+  /** Call it just before a name's override changes. */
+  static void note(Replica replica, Name name) {
+    if (replica.format() < 4) {
+      return;
+    }
+    Store store = replica.store();
+    for (Rr record : Overrides.of(replica.zones().snapshot(), name)) {
+      byte[] key = key(record);
+      long until = replica.elapsed() + 1000L * record.ttl() + GRACE_MS;
+      store.put(key, Cbor.encode(Math.max(until, until(store, key))));
+      for (Page.Row row : Page.read(store, key, Store.after(TABLE), ROWS_SWEPT).rows()) {
+        if (Cbor.decode(row.value(), Long.class) < replica.elapsed()) {
+          store.delete(row.key());
+        }
+      }
+    }
+  }
+
+  /** For the leader: whether a cache may have this record, at any TTL, from an earlier override. */
+  public static boolean includes(Replica replica, Rr record) {
+    return until(replica.store(), key(record)) >= replica.clock().elapsed();
+  }
+
+  private static long until(Store store, byte[] key) {
+    byte[] row = store.get(key);
+    return row == null ? Long.MIN_VALUE : Cbor.decode(row, Long.class);
+  }
+
+  private static byte[] key(Rr record) {
+    ByteWriter bytes = new ByteWriter();
+    new Rr(record.owner(), record.type(), 0, record.data()).write(bytes);
+    return new ByteWriter().raw(TABLE).raw(Sha256.of(bytes.toBytes())).toBytes();
+  }
+}
