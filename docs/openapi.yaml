@@ -207,7 +207,7 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file with an older serial."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates made since the last load."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -262,6 +262,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Remove a zone that has moved, though it took updates after its last export."}
       responses:
         "200":
           description: Done.

@@ -19,6 +19,7 @@ import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
+import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.origin.zones.OwnZones;
 import interisland.origin.zones.ZoneDifference;
 import interisland.serve.http.Call;
@@ -49,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneRoutes implements RouteGroup {
   static final int MAX_HISTORY = 1000;
   private static final int DEFAULT_HISTORY = 10;
-  private static final int HISTORY_PAGE_BYTES = 256 << 10;
   private static final int LOAD_ATTEMPTS = 3;
 
   private record Loaded(Name zone, boolean changed, ChangeJson change) {}
@@ -60,6 +60,7 @@ public final class ZoneRoutes implements RouteGroup {
   private final Views views;
   private final Orders orders;
   private final Updater updater;
+  private final FileGuard guard;
   private final SecureRandom random = new SecureRandom();
 
   public ZoneRoutes(Island island, Views views) {
@@ -67,6 +68,7 @@ public final class ZoneRoutes implements RouteGroup {
     this.views = views;
     this.updater = new Updater(island.updates(), views);
     this.orders = new Orders(island.state(), views);
+    this.guard = new FileGuard(orders, island.ledger(), island.ownZones().filed());
   }
 
   @Override
@@ -74,7 +76,7 @@ public final class ZoneRoutes implements RouteGroup {
     router.post("/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "format");
     router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
     router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
-    router.post("/v1/admin/zones/remove", this::remove, "zone");
+    router.post("/v1/admin/zones/remove", this::remove, "zone", "force");
     router.get("/v1/admin/zones/export", this::export, "zone");
     router.post("/v1/admin/rewind", this::rewind, "patterns");
     router.get("/v1/admin/history", this::history, "zone", "after", "limit");
@@ -157,6 +159,9 @@ public final class ZoneRoutes implements RouteGroup {
             "the zone " + apex + " is filled name by name, and cannot be loaded");
       }
       Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
+      if (delta.isPresent() && !force && !dryRun) {
+        guard.checkLoad(held, file, delta.get());
+      }
       Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
@@ -164,6 +169,9 @@ public final class ZoneRoutes implements RouteGroup {
         continue;
       } else if (refusal != null) {
         throw refusal;
+      }
+      if (!dryRun) {
+        guard.note(held, held.head().sequence() + (delta.isPresent() ? 1 : 0), Filing.LOADED);
       }
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
@@ -185,6 +193,9 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void remove(Call call) throws IOException {
     Name apex = Orders.zone(call);
+    if (!call.flag("force")) {
+      guard.checkRemoval(apex);
+    }
     int serial = orders.give(new OwnZoneCommand.Remove(apex));
     call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
   }
@@ -199,6 +210,7 @@ public final class ZoneRoutes implements RouteGroup {
       }
     }
     out.flush();
+    guard.note(zone, zone.head().sequence(), Filing.EXPORTED);
   }
 
   private Zone shownWhole(Name apex) {
@@ -238,7 +250,8 @@ public final class ZoneRoutes implements RouteGroup {
     Zone zone = shownWhole(apex);
     Ledger ledger = island.ledger();
     long head = zone.head().sequence();
-    long oldest = orders.read(() -> ledger.oldestSequence(apex));
+    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
+    long oldest = history.oldest();
     long from =
         after.isEmpty()
             ? Math.max(oldest, head - limit)
@@ -255,14 +268,7 @@ public final class ZoneRoutes implements RouteGroup {
                                 + " is not in the history kept here"));
     long to = Math.min(head, from + limit);
     List<ChangeJson> changes = new ArrayList<>();
-    while (from + changes.size() < to) {
-      long at = from + changes.size();
-      List<Step> page = orders.read(() -> ledger.history(apex, at, HISTORY_PAGE_BYTES));
-      if (page.isEmpty()) {
-        break;
-      }
-      page.stream().limit(to - at).forEach(step -> changes.add(change(apex, step)));
-    }
+    history.walk(from, to, step -> changes.add(change(history, step)));
     call.json(
         200,
         new History(
@@ -272,16 +278,10 @@ public final class ZoneRoutes implements RouteGroup {
             changes));
   }
 
-  private ChangeJson change(Name apex, Step step) {
+  private static ChangeJson change(ZoneHistory history, Step step) {
     ChangeJson change = ChangeJson.of(step.delta());
     for (int index = 0; index < step.pieces(); index++) {
-      int at = index;
-      Step piece =
-          orders
-              .read(() -> Optional.ofNullable(island.ledger().piece(apex, step.sequence(), at)))
-              .orElseThrow(
-                  () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));
-      change = change.with(piece.delta());
+      change = change.with(history.piece(step, index).delta());
     }
     return change;
   }

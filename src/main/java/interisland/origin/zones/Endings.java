@@ -118,6 +118,7 @@ public final class Endings {
             zone.head().digest(),
             zone.info().behind() ? 0 : leaps());
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
+    new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());
   }
 

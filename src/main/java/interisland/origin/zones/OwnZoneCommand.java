@@ -41,5 +41,14 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
 
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
 
+  /** In format 4: this version of the zone is in a file that the operator has. */
+  record Filed(Name apex, long epoch, long sequence, Filing how) implements OwnZoneCommand {}
+
+  /** Whether the version came from its file, or went to it. */
+  enum Filing {
+    LOADED,
+    EXPORTED
+  }
+
   record Remove(Name apex) implements OwnZoneCommand {}
 }

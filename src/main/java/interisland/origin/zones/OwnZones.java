@@ -12,6 +12,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
+import interisland.origin.serial.SerialGuard;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
@@ -37,6 +38,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private static final int PARTS = 1;
   static final int REMOVED = 2;
   static final int LEAPS = 3;
+  static final int FILED = 4;
 
   /** About five minutes. */
   private static final int TURNS_A_LOOK = 3000;
@@ -48,6 +50,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
 
   private final Replica replica;
   private final Endings endings;
+  private final FiledVersions filed;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
@@ -64,6 +67,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     this.followsPrimary = followsPrimary;
     this.replica = replica;
     endings = new Endings(replica, ledger);
+    filed = new FiledVersions(replica);
     this.federation = federation;
     this.infoChanged = infoChanged;
   }
@@ -106,8 +110,25 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
       case OwnZoneCommand.Install install -> install(install);
       case OwnZoneCommand.Abandon abandon -> abandon(abandon);
       case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
+      case OwnZoneCommand.Filed version -> note(version);
       case OwnZoneCommand.Remove(Name apex) -> remove(apex);
     };
+  }
+
+  public FiledVersions filed() {
+    return filed;
+  }
+
+  /** Notes each zone's epoch, so that a restore is seen to have cut its history short. */
+  @Override
+  public void upgrade(int format) {
+    if (format == 4) {
+      for (Zone zone : replica.zones().snapshot().all()) {
+        if (SerialGuard.isNumberedBy(replica.island(), zone)) {
+          filed.begin(zone, 0);
+        }
+      }
+    }
   }
 
   @Override
@@ -262,6 +283,8 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     Name apex = built.apex();
     ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
     endings.begin(copy, info);
+    Zone added = own(apex);
+    filed.begin(added, added.head().sequence());
     dropUpload(apex);
     return serial(built);
   }
@@ -275,6 +298,12 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
         .setInfo(
             apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.behind()));
     infoChanged.accept(apex);
+    return serial(zone);
+  }
+
+  private int note(OwnZoneCommand.Filed version) {
+    Zone zone = editable(version.apex());
+    filed.note(zone, version);
     return serial(zone);
   }
 

@@ -51,7 +51,7 @@ public final class ZoneDifference {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("the file has serial %s, but %s is at %s, so the file may lack later updates. It would delete %d records and add %d."
-                  + " Give it a serial from %3$s up, or use --force")
+                  + " Edit a fresh `zone export`, or use --force")
               .formatted(
                   Integer.toUnsignedString(Serials.of(soa)),
                   held.apex(),

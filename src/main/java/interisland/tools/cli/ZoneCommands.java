@@ -109,7 +109,9 @@ final class ZoneCommands {
     @Option(names = "--dry-run", description = "Only show what would change.")
     private boolean dryRun;
 
-    @Option(names = "--force", description = "Load a file whose serial is older than the zone's.")
+    @Option(
+        names = "--force",
+        description = "Load a file that is older than the zone, or that undoes updates.")
     private boolean force;
 
     @Override
@@ -178,9 +180,14 @@ final class ZoneCommands {
     @Parameters(paramLabel = "ZONE", description = "One of the island's own.")
     private String zone = "";
 
+    @Option(
+        names = "--force",
+        description = "Remove a zone that has moved, though no export has its last updates.")
+    private boolean force;
+
     @Override
     JsonNode send() throws IOException {
-      return post("zones/remove", "zone", zone);
+      return post("zones/remove", "zone", zone, "force", force ? true : null);
     }
 
     @Override

@@ -1,0 +1,90 @@
+package interisland.node.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.FiledVersions;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.origin.zones.UndoneUpdates;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a load or a removal from discarding updates that no file has. Every method may block. */
+record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneRoutes.class);
+
+  /** Refuses a load that would undo an update made since the last one. */
+  void checkLoad(Zone held, Zone file, Delta load) {
+    UndoneUpdates undone = new UndoneUpdates(held, load);
+    if (!undone.mayUndoAny() || !isOwn(held)) {
+      return;
+    }
+    ZoneHistory history = new ZoneHistory(orders, ledger, held.apex());
+    OptionalLong loaded = orders.read(() -> filed.loaded(held));
+    long from = Math.max(loaded.orElse(0), history.oldest());
+    boolean kept =
+        history.walk(
+            from,
+            held.head().sequence(),
+            step -> {
+              undone.compare(step);
+              for (int index = 0; index < step.pieces(); index++) {
+                undone.compare(history.piece(step, index));
+              }
+            });
+    undone.requireNone(
+        kept && loaded.equals(OptionalLong.of(from)), Serials.of(requireNonNull(file.soa())));
+  }
+
+  /** Refuses to remove a zone that has moved, unless a file has its last update. */
+  void checkRemoval(Name apex) {
+    String heir = orders.read(() -> heirWithoutLastVersion(apex)).orElse(null);
+    if (heir != null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("%s has moved to %s, and has taken updates since it was last exported here."
+                  + " First `zone export` it and load that file there, or discard them with --force")
+              .formatted(apex, heir));
+    }
+  }
+
+  private Optional<String> heirWithoutLastVersion(Name apex) {
+    Zones zones = orders.replica().zones().snapshot();
+    Zone zone = zones.get(apex);
+    if (orders.replica().format() < 4 || zone == null || !isOwn(zone) || filed.isInAFile(zone)) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(zones.claim(apex))
+        .map(Claim::island)
+        .filter(island -> !island.equals(zone.info().origin()));
+  }
+
+  /**
+   * Notes that a file has the zone at this sequence. The load or the export stands if that fails,
+   * and a later order may then need {@code --force}.
+   */
+  void note(Zone zone, long sequence, OwnZoneCommand.Filing how) {
+    if (orders.replica().format() > 3 && isOwn(zone)) {
+      try {
+        var _ =
+            orders.give(new OwnZoneCommand.Filed(zone.apex(), zone.head().epoch(), sequence, how));
+      } catch (Refusal refusal) {
+        LOG.warn("could not note that a file has {}: {}", zone.apex(), refusal.getMessage());
+      }
+    }
+  }
+
+  private boolean isOwn(Zone zone) {
+    return SerialGuard.isNumberedBy(orders.replica().island(), zone);
+  }
+}

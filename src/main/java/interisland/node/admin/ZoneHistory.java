@@ -1,0 +1,40 @@
+package interisland.node.admin;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
+record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
+  private static final int PAGE_BYTES = 256 << 10;
+
+  long oldest() {
+    return orders.read(() -> ledger.oldestSequence(apex));
+  }
+
+  /** Visits the transactions after one sequence, up to another. False if some were not kept. */
+  boolean walk(long from, long to, Consumer<Step> visitor) {
+    for (long next = from; next < to; ) {
+      long at = next;
+      List<Step> page = orders.read(() -> ledger.history(apex, at, PAGE_BYTES));
+      if (page.isEmpty()) {
+        return false;
+      }
+      page.stream().limit(to - at).forEach(visitor);
+      next += page.size();
+    }
+    return true;
+  }
+
+  /** One piece of a large transaction. */
+  Step piece(Step step, int index) {
+    return orders
+        .read(() -> Optional.ofNullable(ledger.piece(apex, step.sequence(), index)))
+        .orElseThrow(
+            () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));
+  }
+}

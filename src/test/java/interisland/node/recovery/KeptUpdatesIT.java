@@ -1,0 +1,90 @@
+package interisland.node.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.tools.lab.RunningLab;
+import interisland.tools.lab.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** Neither a load nor the end of a move discards acknowledged updates, unless it is forced to. */
+class KeptUpdatesIT {
+  private static final String LAPTOP = "laptop.farm.earth.";
+  private static final String BARN = "barn A 10.0.0.1";
+
+  @Test
+  void aLoadThatWouldUndoAnUpdateIsRefusedWhateverItsSerial() throws Exception {
+    try (Drill drill = Drill.alone("load-undoes", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, "silo A 10.0.0.2")).ok();
+      lab.command("zone", "load", farm(drill, 2, BARN)).ok();
+      drill.add("earth-1", LAPTOP);
+      lab.command("update", "--zone=farm.earth.", "--delete=barn.farm.earth. 60 A 10.0.0.1").ok();
+
+      for (int serial : new int[] {4, 100}) {
+        assertThat(lab.command("zone", "load", farm(drill, serial, BARN)).err())
+            .contains("undo 2 change", "- " + LAPTOP, "+ barn.farm.earth.");
+      }
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
+
+      lab.command("zone", "load", farm(drill, 100, "laptop A 10.9.9.9", "shed TXT tools")).ok();
+      drill.add("earth-1", "tablet.farm.earth.");
+      lab.command("zone", "load", farm(drill, 200, BARN), "--force").ok();
+      assertThat(lab.command("zone", "load", farm(drill, 201)).ok()).contains("- barn.farm.earth.");
+    }
+  }
+
+  @Test
+  void soIsOneThatMayBecauseARestoreHasCutTheHistoryShort() throws Exception {
+    try (Drill drill = Drill.alone("load-after-restore", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      Path backup = drill.file("earth.backup");
+      lab.command("backup", backup).ok();
+      drill.kill("earth-1");
+      Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+      lab.restart("earth-1");
+
+      assertThat(lab.command("zone", "load", farm(drill, 2_000_000_000, BARN)).err())
+          .contains("no longer goes back to its last load");
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      Path edited = Files.writeString(drill.file("edited"), export + "a.farm.earth. 60 TXT a\n");
+      lab.command("zone", "load", edited).ok();
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void aZoneThatHasMovedIsRemovedOnlyOnceAnExportHasItsLastUpdate() throws Exception {
+    try (Drill drill = Drill.up("remove-moved", 1, 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1), "--island=earth").ok();
+      lab.command("zone", "export", "farm.earth.", "--island=earth").ok();
+      drill.add("earth-1", LAPTOP);
+      drill.add("earth-1", "new.library.earth.");
+      String entry =
+          lab.command("party", "export", "tharsis", "--island=earth")
+              .ok()
+              .replace("[\"tharsis.\"]", "[\"tharsis.\", \"farm.earth.\", \"library.earth.\"]");
+      Path moved = Files.writeString(drill.file("party.toml"), entry);
+      lab.command("party", "add", moved, "--island=earth").ok();
+
+      assertThat(lab.command("zone", "remove", "farm.earth.", "--island=earth").err())
+          .contains("has moved to tharsis", "since it was last exported");
+      assertThat(lab.command("zone", "export", "farm.earth.", "--island=earth").ok())
+          .contains(LAPTOP);
+      lab.command("zone", "remove", "farm.earth.", "--island=earth").ok();
+      lab.command("zone", "remove", "library.earth.", "--force", "--island=earth").ok();
+    }
+  }
+
+  private static Path farm(Drill drill, int serial, String... records) throws IOException {
+    return Files.writeString(
+        drill.file("farm.zone"),
+        "$ORIGIN farm.earth.\n$TTL 60\n@ SOA ns.earth. ops.earth. %d 600 60 3600 60\n@ NS ns.earth.\n%s\n"
+            .formatted(serial, String.join("\n", records)));
+  }
+}
