@@ -1,0 +1,16 @@
+# A member that moved between catalogs vanished
+
+Scripts: `moved_catalog_member_vanishes`, from the trials of public bug reports, and `ignored_catalog_member_is_never_taken`, from the independent check of the clients and connectors.
+
+**How it showed.** A second catalog listed a zone, and then the first dropped it. The zone was removed from every island and gave NXDOMAIN, while the alarm said that it was "here already". A member that was ignored for any other reason also stayed ignored once the reason had gone.
+
+**Cause.** An ignored member left only a sentence for the alarm. Nothing looked at it again until its catalog's serial changed.
+
+**Fix.** From format 4, `IgnoredMembers` stores each listing that could not be taken. A member that leaves its catalog passes to the next catalog that lists it, in the same command, so it keeps its history and is never denied; it is then compared whole.
+The leader goes round the other rows, 1,000 a second, and has a catalog read again when one has nothing in its way. Entering format 4 has each catalog with ignored members read again. The working out of a catalog's commands moved from `Check` to `Enrolment`.
+
+**Tests.** `CatalogTest.aMemberThatAnotherCatalogListsPassesToItWithItsHistory` (the zone was gone without the fix), `aMemberThatWasIgnoredIsFollowedOnceItsWayIsClear` and `itDoesNotPassToACatalogThatHasDroppedIt`.
+
+**Cost.** One row for each ignored member.
+
+**Way not taken.** Reading such a catalog again at every check needs no stored data. But the zone would still be removed from every island first, and denied until the next check, which can be hours away.
