@@ -9,6 +9,9 @@ import java.util.function.ToIntFunction;
 final class DataReader {
   private static final int POINTER = 0xc0;
 
+  /** One for each label that a name can have. */
+  private static final int MAX_POINTERS = 127;
+
   private final byte[] bytes;
   private final int end;
   private final boolean inMessage;
@@ -81,7 +84,8 @@ final class DataReader {
 
   /** A name without pointers. The function says how many of its first bytes keep their case. */
   byte[] name(ToIntFunction<byte[]> kept) {
-    ByteWriter name = new ByteWriter(end - at + 1);
+    ByteWriter name = new ByteWriter();
+    int pointers = 0;
     int next = at;
     int limit = end;
     int after = -1;
@@ -90,6 +94,7 @@ final class DataReader {
       length = bytes[next] & 0xff;
       if (length >= POINTER && inMessage && next + 1 < limit) {
         after = after < 0 ? next + 2 : after;
+        require(++pointers <= MAX_POINTERS, "a name has too many pointers");
         // The limit falls with each pointer, so there is no loop.
         limit = next;
         next = Wire.u16(bytes, next) & 0x3fff;

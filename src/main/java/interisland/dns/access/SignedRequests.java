@@ -29,6 +29,9 @@ public interface SignedRequests {
     default Replies gatheredOn(Executor loop) {
       return this;
     }
+
+    /** Hears that the client has proved that it holds a key. */
+    default void keyShown() {}
   }
 
   /** Takes an UPDATE, AXFR, IXFR or NOTIFY. */

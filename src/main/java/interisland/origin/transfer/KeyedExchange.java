@@ -26,16 +26,16 @@ import org.xbill.DNS.Header;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
-import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 /**
- * Checks each request's key and rights, and hands it to the updater or to the transfers. The work
- * is done on one loop, so updates are proposed in the order in which they were handed in.
+ * Checks each request's key and rights, and hands it to the updater or to the transfers. A request
+ * without a valid key is answered at once from its envelope, so strangers hold nothing here. The
+ * others go to one loop, so updates are proposed in the order in which they were handed in.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // each nested future is flattened at once
 public final class KeyedExchange implements SignedRequests {
-  /** For the requests under way, each counted as its size and a fixed overhead. */
+  /** For the requests that await a reply, each counted as its size and a fixed overhead. */
   private static final long MAX_BUSY_BYTES = 32 << 20;
 
   private static final long OVERHEAD_BYTES = 2048;
@@ -81,50 +81,69 @@ public final class KeyedExchange implements SignedRequests {
 
   @Override
   public CompletableFuture<?> handle(byte[] request, Replies replies) {
-    return admit(request, replies.gatheredOn(loop), this::dispatch);
+    return check(request, replies, replies.gatheredOn(loop), this::dispatch);
   }
 
   @Override
   public CompletableFuture<?> handleSigned(
       byte[] request, Replies replies, Supplier<CompletableFuture<byte[]>> answer) {
-    return admit(request, replies, checked -> answer.get().thenComposeAsync(checked::send, loop));
+    return check(
+        request, replies, replies, checked -> answer.get().thenComposeAsync(checked::send, loop));
   }
 
+  /** On the caller's thread, which is all that a request without a valid key ever uses. */
+  private CompletableFuture<?> check(
+      byte[] bytes, Replies now, Replies later, Function<KeyedRequest, CompletableFuture<?>> work) {
+    Messages.Envelope envelope;
+    try {
+      envelope = Messages.envelope(bytes);
+    } catch (IOException | RuntimeException malformed) {
+      return now.send(bareReply(bytes, Rcode.FORMERR));
+    }
+    Message message = envelope.message();
+    if (message.getTSIG() == null) {
+      return serve(new KeyedRequest(message, null, now, () -> {}), work);
+    }
+    Signer signer = new Signer(envelope, bytes, name -> key(name, message), clock);
+    if (signer.error != Rcode.NOERROR) {
+      return new KeyedRequest(message, signer, now, () -> {})
+          .reply(signer.error == Rcode.FORMERR ? Rcode.FORMERR : Rcode.NOTAUTH);
+    }
+    now.keyShown();
+    return admit(bytes, signer, later, work);
+  }
+
+  /** The charge ends with the first reply, since the transport answers for what is unsent. */
   private CompletableFuture<?> admit(
-      byte[] bytes, Replies replies, Function<KeyedRequest, CompletableFuture<?>> work) {
+      byte[] bytes,
+      Signer signer,
+      Replies replies,
+      Function<KeyedRequest, CompletableFuture<?>> work) {
     if (busyBytes.get() > MAX_BUSY_BYTES) {
       return replies.send(bareReply(bytes, Rcode.REFUSED));
     }
-    long weight = bytes.length + OVERHEAD_BYTES;
-    busyBytes.addAndGet(weight);
-    return CompletableFuture.supplyAsync(() -> check(bytes, replies, work), loop)
+    AtomicLong charged = new AtomicLong(bytes.length + OVERHEAD_BYTES);
+    busyBytes.addAndGet(charged.get());
+    Runnable release = () -> busyBytes.addAndGet(-charged.getAndSet(0));
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Message message;
+              try {
+                message = Messages.parse(bytes);
+              } catch (IOException | RuntimeException malformed) {
+                release.run();
+                return replies.send(bareReply(bytes, Rcode.FORMERR));
+              }
+              return serve(new KeyedRequest(message, signer, replies, release), work);
+            },
+            loop)
         .thenCompose(done -> done)
-        .whenComplete((_, _) -> busyBytes.addAndGet(-weight));
+        .whenComplete((_, _) -> release.run());
   }
 
-  private CompletableFuture<?> check(
-      byte[] bytes, Replies replies, Function<KeyedRequest, CompletableFuture<?>> work) {
-    Message message;
-    try {
-      message = Messages.parse(bytes);
-    } catch (IOException | RuntimeException malformed) {
-      return replies.send(bareReply(bytes, Rcode.FORMERR));
-    }
-    // With TC set, the parser would accept a message that stops short.
-    if (message.getHeader().getFlag(Flags.TC)
-        || message.getHeader().getCount(Section.QUESTION) != 1
-        || count(message, Type.TSIG) != (message.getTSIG() == null ? 0 : 1)
-        || count(message, Type.OPT) != (message.getOPT() == null ? 0 : 1)) {
-      return replies.send(bareReply(bytes, Rcode.FORMERR));
-    }
-    Signer signer =
-        message.getTSIG() == null
-            ? null
-            : new Signer(message, bytes, name -> key(name, message), clock);
-    KeyedRequest request = new KeyedRequest(message, signer, replies);
-    if (signer != null && signer.error != Rcode.NOERROR) {
-      return request.reply(signer.error == Rcode.FORMERR ? Rcode.FORMERR : Rcode.NOTAUTH);
-    }
+  private static CompletableFuture<?> serve(
+      KeyedRequest request, Function<KeyedRequest, CompletableFuture<?>> work) {
+    Message message = request.message();
     if (message.getOPT() != null && message.getOPT().getVersion() != 0) {
       return request.reply(Rcode.BADVERS);
     }
@@ -185,16 +204,6 @@ public final class KeyedExchange implements SignedRequests {
             && refusal.reason() == Refusal.Reason.UNAVAILABLE
         ? request.reply(Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, refusal.getMessage())
         : request.fail(failure);
-  }
-
-  private static int count(Message message, int type) {
-    int count = 0;
-    for (int section = Section.ANSWER; section <= Section.ADDITIONAL; section++) {
-      for (org.xbill.DNS.Record record : message.getSection(section)) {
-        count += record.getType() == type ? 1 : 0;
-      }
-    }
-    return count;
   }
 
   /** A header alone, with the request's ID and opcode. */

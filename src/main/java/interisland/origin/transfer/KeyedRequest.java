@@ -23,8 +23,10 @@ import org.xbill.DNS.Section;
  * A request that was understood, and the means to reply to it. One thread at a time uses it.
  *
  * @param signer null if the request had no TSIG
+ * @param answered runs whenever a reply is handed to the transport
  */
-record KeyedRequest(Message message, @Nullable Signer signer, SignedRequests.Replies replies) {
+record KeyedRequest(
+    Message message, @Nullable Signer signer, SignedRequests.Replies replies, Runnable answered) {
   private static final Logger LOG = LoggerFactory.getLogger(KeyedRequest.class);
   private static final int PLAIN_UDP_BYTES = 512;
   private static final int EDNS_UDP_BYTES = 1232;
@@ -63,6 +65,7 @@ record KeyedRequest(Message message, @Nullable Signer signer, SignedRequests.Rep
       empty.getHeader().setFlag(Flags.TC);
       fitting = empty.toWire();
     }
+    answered.run();
     return replies.send(signer == null ? fitting : signer.sign(fitting));
   }
 

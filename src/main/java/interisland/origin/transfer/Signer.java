@@ -1,15 +1,24 @@
 package interisland.origin.transfer;
 
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.dns.access.Grant;
 import interisland.dns.access.TsigKey;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.time.Clock;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.Header;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
@@ -35,8 +44,12 @@ final class Signer {
   /** NOERROR, FORMERR, or the TSIG error that goes with NOTAUTH. */
   final int error;
 
-  Signer(Message request, byte[] bytes, Function<Name, Optional<TsigKey>> keys, Clock clock) {
-    this.request = request;
+  Signer(
+      Messages.Envelope envelope,
+      byte[] bytes,
+      Function<Name, Optional<TsigKey>> keys,
+      Clock clock) {
+    this.request = envelope.message();
     this.clock = clock;
     last = request.getTSIG();
     Name algorithm = Name.of(last.getAlgorithm());
@@ -44,22 +57,15 @@ final class Signer {
         keys.apply(Name.of(last.getName()))
             .filter(k -> k.algorithm().equals(algorithm))
             .orElse(null);
-    tsig =
-        key == null
-            ? null
-            : new TSIG(
-                last.getAlgorithm(),
-                last.getName(),
-                new SecretKeySpec(key.secret(), TSIG.nameToAlgorithm(last.getAlgorithm())),
-                clock);
-    error = check(bytes);
+    tsig = key == null ? null : new TSIG(last.getAlgorithm(), last.getName(), secret(key), clock);
+    error = check(bytes, envelope.signedBytes());
   }
 
-  private int check(byte[] bytes) {
+  private int check(byte[] bytes, int signedBytes) {
     if (last.getDClass() != DClass.ANY || last.getTTL() != 0) {
       return Rcode.FORMERR;
     }
-    if (key == null || tsig == null) {
+    if (key == null) {
       return Rcode.BADKEY;
     }
     int length = last.getSignature().length;
@@ -67,8 +73,44 @@ final class Signer {
     if (length > full || length < Math.max(MIN_MAC_BYTES, full / 2)) {
       return Rcode.FORMERR;
     }
-    int result = tsig.verify(request, bytes, null);
-    return result == Rcode.NOERROR && length < full ? Rcode.BADTRUNC : result;
+    byte[] expected = Arrays.copyOf(mac(key, bytes, signedBytes), length);
+    if (!MessageDigest.isEqual(expected, last.getSignature())) {
+      return Rcode.BADSIG;
+    }
+    Duration skew = Duration.between(last.getTimeSigned(), clock.instant()).abs();
+    if (skew.compareTo(last.getFudge()) > 0) {
+      return Rcode.BADTIME;
+    }
+    return length < full ? Rcode.BADTRUNC : Rcode.NOERROR;
+  }
+
+  /** As in RFC 8945, 4.3. dnsjava checks only a message of which it has parsed every record. */
+  private byte[] mac(TsigKey with, byte[] bytes, int signedBytes) {
+    ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(bytes, Header.LENGTH));
+    header.putChar(0, (char) last.getOriginalID());
+    header.putChar(ADDITIONAL_COUNT, (char) (header.getChar(ADDITIONAL_COUNT) - 1));
+    long time = last.getTimeSigned().getEpochSecond();
+    byte[] other = Objects.requireNonNullElse(last.getOther(), new byte[0]);
+    ByteWriter variables = new ByteWriter();
+    variables.raw(last.getName().toWireCanonical()).u16(DClass.ANY).u32(0);
+    variables.raw(last.getAlgorithm().toWireCanonical());
+    variables.u16((int) (time >>> Integer.SIZE)).u32((int) time);
+    variables.u16((int) last.getFudge().toSeconds()).u16(last.getError());
+    variables.u16(other.length).raw(other);
+    try {
+      SecretKeySpec secret = secret(with);
+      Mac mac = Mac.getInstance(secret.getAlgorithm());
+      mac.init(secret);
+      mac.update(header);
+      mac.update(bytes, Header.LENGTH, signedBytes - Header.LENGTH);
+      return mac.doFinal(variables.finish());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private SecretKeySpec secret(TsigKey of) {
+    return new SecretKeySpec(of.secret(), TSIG.nameToAlgorithm(last.getAlgorithm()));
   }
 
   /** What the key allows, if the request proved that its sender holds it. */

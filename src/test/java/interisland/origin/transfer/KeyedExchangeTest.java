@@ -12,6 +12,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.transfer.ExchangeRig.Client;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
+import org.xbill.DNS.Header;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Opcode;
@@ -196,6 +198,77 @@ class KeyedExchangeTest {
     assertThat(reply.getHeader().getFlag(Flags.TC)).isTrue();
     assertThat(KEY.verify(reply, udp.received.getFirst(), request.getTSIG()))
         .isEqualTo(Rcode.NOERROR);
+  }
+
+  /** A client that takes no reply. */
+  private static final class Deaf extends Client {
+    @Override
+    public CompletableFuture<?> send(byte[] message) {
+      return new CompletableFuture<>();
+    }
+  }
+
+  private static byte[] large(TSIG key, int type, byte[] data) {
+    Message update = update();
+    update.addRecord(
+        org.xbill.DNS.Record.newRecord(EARTH.toDnsjava(), 65_280, DClass.IN, 60, data),
+        Section.UPDATE);
+    key.apply(update, null);
+    byte[] bytes = update.toWire();
+    int typeAt =
+        bytes.length - update.getTSIG().toWire(Section.ADDITIONAL).length - data.length - 10;
+    ByteBuffer.wrap(bytes).putChar(typeAt, (char) type);
+    return bytes;
+  }
+
+  @Test
+  void strangersTakeNothingFromThoseWhoHaveAKey() throws IOException {
+    TSIG guessed = new TSIG(TSIG.HMAC_SHA256, Name.of("ops.").toDnsjava(), new byte[] {1});
+    for (byte[] junk : List.of(update().toWire(), signed(key("nobody.")), signed(guessed))) {
+      for (int i = 0; i < 20_000; i++) {
+        var _ = rig.exchange.handle(junk, new Deaf());
+      }
+      assertThat(rig.rcode(update(), KEY)).isEqualTo(Rcode.NOERROR);
+    }
+  }
+
+  @Test
+  void aStrangerIsRefusedWithoutATurnOfTheLoop() throws IOException {
+    byte[] rootNames = Arrays.copyOf(new byte[] {1, 2, 0, 1, 'A', 'B'}, 64_000);
+    Client stranger = new Client();
+    assertThat(rig.exchange.handle(large(KEY, Type.HIP, rootNames), stranger)).isDone();
+    assertThat(new Header(stranger.received.getFirst()).getRcode()).isEqualTo(Rcode.NOTAUTH);
+  }
+
+  @Test
+  void aKeyHolderWhoTakesNoReplyShutsOutNobody() throws IOException {
+    byte[] request = large(KEY, 65_280, new byte[64_000]);
+    for (int i = 0; i < 600; i++) {
+      var _ = rig.exchange.handle(request, new Deaf());
+      assertThat(rig.rcode(update(), KEY)).isEqualTo(Rcode.NOERROR);
+    }
+    assertThat(applied).hasSize(1200);
+  }
+
+  @Test
+  void requestsThatAwaitTheirRepliesAreBounded() throws IOException {
+    rig.updater = _ -> new CompletableFuture<>();
+    byte[] request = large(KEY, 65_280, new byte[64_000]);
+    for (int i = 0; i < 600; i++) {
+      var _ = rig.exchange.handle(request, new Client());
+    }
+    assertThat(rig.ask(signed(KEY)).getRcode()).isEqualTo(Rcode.REFUSED);
+  }
+
+  @Test
+  void aKeysNameMayPointIntoTheRecordsBeforeIt() throws IOException {
+    Update update = update();
+    update.add(ExchangeRig.record("ops.", Type.A, "10.0.0.2").toDnsjava());
+    update.addRecord(new OPTRecord(1232, 0, 0), Section.ADDITIONAL);
+    update.setTSIG(KEY);
+    Message reply = rig.ask(update.toWire(Message.MAXLENGTH));
+    assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
+    assertThat(reply.getOPT()).isNotNull();
   }
 
   @Test
