@@ -60,7 +60,7 @@ public record AdoptionLoss(String origin, int removed, int replaced, int intact,
       Long kept =
           forked || removed || feed.held(listing.id()) == null
               ? null
-              : Carryover.of(feed, listing.id());
+              : Carryover.of(context, feed, listing.id(), zone);
       if (kept != null && kept >= zone.head().sequence()) {
         intact++;
       } else {

@@ -3,18 +3,32 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.zone.Zone;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a restored origin's backup had got in each zone, by the zone's number in the old epoch.
- * What a replica holds beyond that is lost if it adopts the new epoch. The origin tells each
- * subscriber that is still on the old epoch, and a hub tells those behind it. It is not signed, as
- * it is only shown to an operator. All of this runs while a command is applied.
+ * What a restored origin's backup had of each zone, by the zone's number in the old epoch. Whatever
+ * else a replica holds is lost if it adopts the new epoch. The origin tells each subscriber that is
+ * still on the old epoch, and a hub tells those behind it. It is not signed, as it is only shown to
+ * an operator.
+ *
+ * <p>Format 3 has only the last sequences. They show nothing, since the backup may be of an origin
+ * that had gone back in time and made other transactions. Format 4 has heads with their checks.
  */
 final class Carryover {
+  /** Bounds the heads of a zone, of which the latest are kept. */
+  private static final int MAX_HEADS = 32;
+
+  /** By sequence, the checks of the backup's last head and of those at which replicas stood. */
+  record Heads(NavigableMap<Long, Integer> checks) {}
+
   /** The backup's epoch, and the one that the restore began. */
   record Epochs(long from, long into) {}
 
@@ -24,8 +38,46 @@ final class Carryover {
     begin(own, new Epochs(own.epoch(), context.replica().epoch()));
     for (Listing listing : own.catalog.all()) {
       Zone zone = own.held(listing.id());
-      if (zone != null) {
+      if (zone != null && context.replica().format() > 3) {
+        own.carriedHeads.put(listing.id(), heads(context, own, listing.id(), zone));
+      } else if (zone != null) {
         own.carried.put(listing.id(), zone.head().sequence());
+      }
+    }
+  }
+
+  private static Heads heads(Context context, Feed own, long id, Zone zone) {
+    NavigableSet<Long> sequences = new TreeSet<>(Set.of(zone.head().sequence()));
+    for (FeedSubscriber subscriber : own.served()) {
+      Cursor cursor = subscriber.cursors.get(id);
+      if (cursor != null) {
+        sequences.add(cursor.spot().sent());
+        sequences.addAll(cursor.confirmed().values());
+      }
+    }
+    NavigableMap<Long, Integer> checks = new TreeMap<>();
+    sequences
+        .subSet(context.ledger().oldestSequence(zone.apex()), true, zone.head().sequence(), true)
+        .reversed()
+        .stream()
+        .limit(MAX_HEADS)
+        .forEach(sequence -> checks.put(sequence, check(context, id, zone, sequence)));
+    return new Heads(checks);
+  }
+
+  private static int check(Context context, long id, Zone zone, long sequence) {
+    return Control.Position.check(id, context.ledger().headAt(zone.apex(), sequence));
+  }
+
+  static void hear(Feed feed, Control.CarriedHeads told) {
+    begin(feed, new Epochs(feed.epoch(), told.epoch()));
+    for (Control.Position head : told.heads()) {
+      Heads known = feed.carriedHeads.get(head.id());
+      NavigableMap<Long, Integer> checks =
+          known == null ? new TreeMap<>() : new TreeMap<>(known.checks());
+      checks.put(head.sequence(), head.check());
+      if (feed.catalog.get(head.id()) != null && checks.size() <= MAX_HEADS) {
+        feed.carriedHeads.put(head.id(), new Heads(checks));
       }
     }
   }
@@ -48,6 +100,32 @@ final class Carryover {
         || context.post().format(subscriber.island) < 3) {
       return;
     }
+    if (context.replica().format() < 4) {
+      tellSequences(context, feed, subscriber, epoch);
+    } else if (context.post().format(subscriber.island) > 3) {
+      subscriber.cursors.keys().stream()
+          .flatMap(
+              id ->
+                  Optional.ofNullable(feed.carriedHeads.get(id)).stream()
+                      .flatMap(heads -> heads.checks().reversed().entrySet().stream())
+                      .map(
+                          head ->
+                              new Control.Position(
+                                  id, head.getKey(), head.getValue(), Control.Mode.FOLLOW)))
+          .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
+          .forEach(
+              heads ->
+                  context.send(
+                      subscriber.island,
+                      new Control(
+                          feed.origin,
+                          subscriber.state.session,
+                          new Control.CarriedHeads(epoch, heads))));
+    }
+  }
+
+  private static void tellSequences(
+      Context context, Feed feed, FeedSubscriber subscriber, long epoch) {
     subscriber.cursors.keys().stream()
         .filter(id -> feed.carried.get(id) != null)
         .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
@@ -62,16 +140,30 @@ final class Carryover {
             });
   }
 
-  /** The last sequence of a listed zone that the offered epoch has, if the origin has said. */
-  static @Nullable Long of(Feed feed, long id) {
+  /**
+   * The sequence up to which the offered epoch has a whole zone's transactions and lacks the rest,
+   * if the origin's word shows that.
+   */
+  static @Nullable Long of(Context context, Feed feed, long id, Zone zone) {
     Epochs offered = new Epochs(feed.epoch(), feed.state.offeredEpoch);
-    return offered.equals(feed.state.carriedBetween) ? feed.carried.get(id) : null;
+    Heads heads = offered.equals(feed.state.carriedBetween) ? feed.carriedHeads.get(id) : null;
+    if (heads == null) {
+      return null;
+    }
+    long common = Math.min(heads.checks().lastKey(), zone.head().sequence());
+    Integer told = heads.checks().get(common);
+    return told != null
+            && common >= context.ledger().oldestSequence(zone.apex())
+            && told == check(context, id, zone, common)
+        ? common
+        : null;
   }
 
   private static void begin(Feed feed, Epochs epochs) {
     if (!epochs.equals(feed.state.carriedBetween)) {
       feed.state.carriedBetween = epochs;
       feed.carried.clear();
+      feed.carriedHeads.clear();
     }
   }
 }

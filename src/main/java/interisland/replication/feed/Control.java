@@ -27,13 +27,14 @@ record Control(String origin, long session, Body body) {
   private static final int CARRIED = 7;
   private static final int ASK = 8;
   private static final int KEPT = 9;
+  private static final int CARRIED_HEADS = 10;
 
   /** What is said. */
   sealed interface Body {
     /** The first format that has this message. */
     default int format() {
       return switch (this) {
-        case Ask _, Kept _ -> 4;
+        case Ask _, Kept _, CarriedHeads _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -83,6 +84,9 @@ record Control(String origin, long session, Body body) {
    * sequences.
    */
   record Carried(long epoch, SortedMap<Long, Long> sequences) implements Body {}
+
+  /** From the upstream: the restore that began this epoch had these heads in its history. */
+  record CarriedHeads(long epoch, List<Position> heads) implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   record Unknown() implements Body {}
@@ -136,11 +140,7 @@ record Control(String origin, long session, Body body) {
       case Open open -> {
         write(table.u8(OPEN), open.patterns());
         table.varint(open.epoch() + 1).varint(open.beat()).sized(open.root());
-        table.varint(open.positions().size());
-        for (Position position : open.positions()) {
-          ids.write(table, position.id());
-          table.varint(position.sequence()).u32(position.check()).u8(position.mode().code);
-        }
+        writePositions(table, open.positions());
         table.u8(open.more() ? 1 : 0);
       }
       case Widen widen -> write(table.u8(WIDEN), widen.patterns());
@@ -170,6 +170,8 @@ record Control(String origin, long session, Body body) {
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
+      case CarriedHeads carried ->
+          writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -188,15 +190,7 @@ record Control(String origin, long session, Body body) {
     return switch (in.u8()) {
       case OPEN ->
           new Open(
-              patterns(in),
-              in.varint() - 1,
-              number(in),
-              in.sized(),
-              Packing.list(
-                  in,
-                  MAX_POSITIONS,
-                  () -> new Position(ids.read(in), number(in), in.u32(), Mode.of(in.u8()))),
-              in.u8() == 1);
+              patterns(in), in.varint() - 1, number(in), in.sized(), positions(in), in.u8() == 1);
       case WIDEN -> new Widen(patterns(in));
       case ACKNOWLEDGE ->
           new Acknowledge(
@@ -218,6 +212,7 @@ record Control(String origin, long session, Body body) {
       }
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
+      case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> throw new MalformedException("a feed control message of an unknown kind");
@@ -227,6 +222,23 @@ record Control(String origin, long session, Body body) {
   private static void write(ByteWriter out, List<ZonePattern> patterns) {
     out.varint(patterns.size());
     patterns.forEach(pattern -> out.sized(pattern.name().wire()));
+  }
+
+  private static void writePositions(ByteWriter out, List<Position> positions) {
+    Packing.Gaps ids = new Packing.Gaps();
+    out.varint(positions.size());
+    for (Position position : positions) {
+      ids.write(out, position.id());
+      out.varint(position.sequence()).u32(position.check()).u8(position.mode().code);
+    }
+  }
+
+  private static List<Position> positions(ByteReader in) {
+    Packing.Gaps ids = new Packing.Gaps();
+    return Packing.list(
+        in,
+        MAX_POSITIONS,
+        () -> new Position(ids.read(in), number(in), in.u32(), Mode.of(in.u8())));
   }
 
   private static List<ZonePattern> patterns(ByteReader in) {

@@ -143,6 +143,7 @@ final class Feed {
   /** See {@link Carryover}. */
   final StoredMap<Long> carried;
 
+  final StoredMap<Carryover.Heads> carriedHeads;
   final Seals seals;
   final Copies copies;
   final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
@@ -165,6 +166,8 @@ final class Feed {
     catalog = new Catalog(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
     carried = new StoredMap<>(store, FeedTable.CARRIED.key(origin), Long.class);
+    carriedHeads =
+        new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
     seals = new Seals(store, origin);
     copies = new Copies(store, origin, seals);
     wanted = new Choice(state.wanted);
@@ -291,6 +294,7 @@ final class Feed {
     catalog.flush();
     holdings.flush();
     carried.flush();
+    carriedHeads.flush();
     seals.flush();
     copies.flush();
     subscribers.forEach(

@@ -22,7 +22,8 @@ enum FeedTable {
   PARKED(13),
   FLOORS(14),
   CARRIED(15),
-  LONG_LISTS(16);
+  LONG_LISTS(16),
+  CARRIED_HEADS(17);
 
   private final int code;
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -133,7 +134,7 @@ final class FeedTopology {
               .filter(island -> !island.equals(origin))
               .collect(Collectors.groupingBy(island -> upstream(origin, island)));
     }
-    SortedSet<String> behind = new TreeSet<>();
+    NavigableSet<String> behind = new TreeSet<>();
     for (Deque<String> left = new ArrayDeque<>(List.of(hub)); !left.isEmpty(); ) {
       tree.getOrDefault(left.remove(), List.of()).stream().filter(behind::add).forEach(left::add);
     }

@@ -157,6 +157,12 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
+      case Control.CarriedHeads carried -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          Carryover.hear(feed, carried);
+        }
+      }
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "adopt",
     description =
-        "Say what would be lost, and take the new history of a restored or rebuilt island. At a terminal it asks first.")
+        "Say what would be lost, and take the new history of a restored or rebuilt island. At a terminal it asks first. Elsewhere it loses nothing without --accept-loss.")
 final class AdoptCommand extends Order {
   @Parameters(paramLabel = "ORIGIN", description = "The island that the alarm names.")
   private String origin = "";
@@ -21,7 +21,7 @@ final class AdoptCommand extends Order {
   @Option(names = "--dry-run", description = "Only say what would be lost.")
   private boolean dryRun;
 
-  @Option(names = "--accept-loss", description = "Do not ask.")
+  @Option(names = "--accept-loss", description = "Go ahead without asking, whatever is lost.")
   private boolean acceptLoss;
 
   @Override
@@ -37,6 +37,10 @@ final class AdoptCommand extends Order {
       if (answer == null || !answer.strip().matches("(?i)y(es)?")) {
         throw new Refusal(Refusal.Reason.CONFLICT, "nothing was adopted");
       }
+    } else if (!acceptLoss && !loss.path("zones").isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "nothing was adopted, because changes may be lost: save them, and add --accept-loss");
     }
     return post("adopt", "island", origin);
   }

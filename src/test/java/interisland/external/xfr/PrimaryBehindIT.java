@@ -69,7 +69,7 @@ class PrimaryBehindIT {
       String ticket = earth(lab, "lookup", FARM, "SOA", "--json").json().path("ticket").asString();
       assertThat(lab.dig("earth-1", FARM, "SOA")).contains("SERVFAIL");
       assertThat(lab.dig("earth-1", "-y", lab.endpoints().tsig(), FARM, "AXFR")).contains("failed");
-      eventually(() -> lab.command("adopt", "earth", "--island=tharsis").ok());
+      eventually(() -> lab.command("adopt", "earth", "--accept-loss", "--island=tharsis").ok());
       eventually(
           () ->
               assertThat(lab.command("status", "--island=tharsis").alarmed())

@@ -137,7 +137,7 @@ class DirectoryIT {
                 .start();
         try {
           if (life.equals("rebuilt")) {
-            eventually(() -> at(lab, "tharsis", "adopt", "luna").ok());
+            eventually(() -> at(lab, "tharsis", "adopt", "luna", "--accept-loss").ok());
           }
           eventually(() -> assertThat(lab.dig("tharsis-1", "crater.luna.", "TXT")).contains(life));
           eventually(

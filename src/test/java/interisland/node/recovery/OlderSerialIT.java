@@ -113,7 +113,7 @@ class OlderSerialIT {
     Shell.interisland("form", drill.config("earth-1"), List.of(options)).ok();
     drill.lab().restart("earth-1");
     drill.awaitAlarm("tharsis-1", "new-epoch");
-    drill.lab().command("adopt", "earth", "--island=tharsis").ok();
+    drill.lab().command("adopt", "earth", "--accept-loss", "--island=tharsis").ok();
   }
 
   private static long serial(Drill drill, String node, String name) throws IOException {

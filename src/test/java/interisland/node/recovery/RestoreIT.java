@@ -74,6 +74,8 @@ class RestoreIT {
               assertThat(
                       drill.lab().command("adopt", "earth", "--dry-run", "--island=tharsis").ok())
                   .contains("1 transaction(s) after serial " + (lost - 1)));
+      assertThat(drill.lab().command("adopt", "earth", "--island=tharsis").err())
+          .contains("nothing was adopted", "--accept-loss");
       assertThat(drill.lookUp("tharsis-1", "lost.earth.").path("serial").asLong()).isEqualTo(lost);
       assertThat(drill.outcome("tharsis-1", "lost.earth.")).isEqualTo("ok");
       assertThat(drill.outcome("tharsis-1", "films.library.earth.")).isEqualTo("ok");
@@ -275,7 +277,7 @@ class RestoreIT {
   }
 
   private static void adopt(Drill drill, String island, String origin) {
-    drill.lab().command("adopt", origin, "--island", island).ok();
+    drill.lab().command("adopt", origin, "--accept-loss", "--island", island).ok();
   }
 
   private static String ticket(Drill drill, String name) throws IOException {

@@ -1,0 +1,57 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.replication.feed.Archipelago.Island;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Earth is restored from a backup that it made while Luna was cut off. */
+class AdoptionLossTest {
+  private final Archipelago sea = new Archipelago("earth-luna");
+  private Island earth;
+  private Island luna;
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "4, 3", "4, 5", "3, 1", "3, 3", "3, 5"})
+  void aBackupOfAnotherHistoryVouchesForNothing(int format, int transactionsInTheBackup) {
+    start(format);
+    luna.edit("earth", 3, 1, 1);
+    earth.edit("earth", transactionsInTheBackup, 1, 1);
+
+    AdoptionLoss loss = restore();
+
+    assertThat(loss.intact()).isZero();
+    assertThat(loss.zones())
+        .singleElement()
+        .extracting(AdoptionLoss.Item::lostTransactions)
+        .isNull();
+  }
+
+  @Test
+  void aReplicaThatIsBehindTheBackupLosesNothing() {
+    start(4);
+    earth.edit("earth", 5, 1, 1);
+
+    assertThat(restore().intact()).isOne();
+  }
+
+  private void start(int format) {
+    earth = sea.found("earth", format);
+    luna = sea.found("luna", format, "earth.");
+    sea.awaitEqual("earth", earth, luna);
+    earth.edit("earth", 2, 1, 1);
+    sea.awaitEqual("earth", earth, luna);
+    sea.run(10_000);
+    sea.network.open = (_, _) -> false;
+  }
+
+  private AdoptionLoss restore() {
+    earth.restore();
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+    luna.restart();
+    return luna.feeds.adoptionLoss("earth");
+  }
+}
