@@ -1,5 +1,6 @@
 package interisland.zone;
 
+import interisland.base.time.Loop;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.nio.file.Path;
@@ -26,6 +27,9 @@ public interface ZoneEditor {
      */
     Zone finish();
   }
+
+  /** From now on, a read or a change from outside this loop throws, and changes nothing. */
+  void confineTo(Loop owner);
 
   /** Everything changed so far. It is cheap, and the same object until something changes. */
   Zones snapshot();

@@ -2,6 +2,7 @@ package interisland.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.time.Loop;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.nio.file.Path;
@@ -64,12 +65,18 @@ public final class ZoneTables implements ZoneEditor {
   private boolean confirmationsShared;
   private Consumer<Name> listener = _ -> {};
   private @Nullable TableZones snapshot;
+  private Runnable requireOwner = () -> {};
 
   public ZoneTables() {}
 
   /** The off-heap memory of every zone table in this process, that of old snapshots included. */
   public static long offHeapBytes() {
     return OffHeap.allocatedBytes();
+  }
+
+  @Override
+  public void confineTo(Loop owner) {
+    requireOwner = owner::requireTurn;
   }
 
   @Override
@@ -89,6 +96,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public @Nullable Revision revise(Name apex) {
+    requireOwner.run();
     Held zone = held.get(apex);
     if (zone == null || !zone.contents.summary().whole()) {
       return null;
@@ -98,6 +106,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public Revision revisePartial(Name apex) {
+    requireOwner.run();
     return revise(requireNonNull(held.get(apex)));
   }
 
@@ -109,6 +118,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void commit(Revision revision, Rr soa, Head head) {
+    requireOwner.run();
     if (!revision.isOpen()) {
       throw new IllegalStateException(revision.apex() + " changed under a draft");
     }
@@ -129,6 +139,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void remove(Name apex) {
+    requireOwner.run();
     Held old = held.remove(apex);
     if (old != null) {
       old.unrevised().writer().retire();
@@ -179,6 +190,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void setClaims(List<Claim> list) {
+    requireOwner.run();
     claims = new NameTrie<>();
     for (Claim claim : list) {
       claims = claims.with(claim.suffix(), claim);
@@ -189,6 +201,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void setConfirmedAt(String origin, long time) {
+    requireOwner.run();
     if (confirmationsShared) {
       confirmations = new HashMap<>(confirmations);
       confirmationsShared = false;
@@ -200,6 +213,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public long changedBytes() {
+    requireOwner.run();
     return changes.bytes();
   }
 
@@ -212,6 +226,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void redo(byte[] encoded) {
+    requireOwner.run();
     ZoneChanges.redo(
         encoded,
         new ZoneChanges.Target() {
@@ -271,6 +286,7 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void tidy() {
+    requireOwner.run();
     untidy.entrySet().removeIf(entry -> tidy(entry.getKey(), entry.getValue()));
   }
 
@@ -288,6 +304,7 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   private TableZones freeze() {
+    requireOwner.run();
     if (snapshot == null) {
       // Removing one by one costs nothing for the room that a large batch left in the set.
       for (var rest = changed.entrySet().iterator(); rest.hasNext(); rest.remove()) {
@@ -325,6 +342,7 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   private Held change(Name apex) {
+    requireOwner.run();
     Held zone = held.get(apex);
     if (zone == null) {
       throw new IllegalArgumentException("no zone " + apex + " is held");

@@ -23,6 +23,8 @@ import java.util.function.BiConsumer;
  * transactions from their origin, and works out their effect by itself.
  */
 final class Histories {
+  private static final int BAD_BATCH_EVERY = 3;
+
   /** Hears when an island has saved an update. */
   BiConsumer<Site, Version> saved = (_, _) -> {};
 
@@ -45,23 +47,39 @@ final class Histories {
     workload = layout.workload;
   }
 
-  /** Sends some transactions through a machine of the zone's origin. */
+  /**
+   * Sends some transactions through a machine of the zone's origin. Some batches go on with a bad
+   * one, and then one that must never apply.
+   */
   void write(Machine machine, ZoneModel zone, int bulk, Runnable whenSaved) {
     int first = written.size();
     for (int count = world.random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
       written.add(workload.transaction(zone, written.size(), count == 1 ? bulk : 0));
     }
-    List<Transaction> batch = List.copyOf(written.subList(first, written.size()));
+    List<Transaction> batch = new ArrayList<>(written.subList(first, written.size()));
+    int good = batch.size();
+    if (first % BAD_BATCH_EVERY == 0) {
+      batch.add(Workload.bad(zone, first % 2 == 0));
+      batch.add(Workload.replacement(zone, -1, List.of()));
+    }
     referee.expect(
         machine,
         machine.gateway().updater().apply(batch),
         result -> {
+          Refusal refusal = result.refusal();
+          referee.require(
+              result.count() <= good && (refusal != null || result.count() == batch.size()),
+              Invariant.P3_SAVED_STAYS_SAVED,
+              () -> machine + " gave " + result + " for " + good + " good transactions");
+          referee.require(
+              refusal == null
+                  || refusal.reason() == Refusal.Reason.UNAVAILABLE
+                  || refusal.reason() == Refusal.Reason.DISK_FULL
+                  || (result.count() == good && batch.size() > good),
+              Invariant.PROGRESS,
+              () -> machine + " refused a valid update: " + refusal);
           acknowledge(machine, zone, first, result);
-          if (result.refusal() == null) {
-            referee.require(
-                result.count() == batch.size(),
-                Invariant.P3_SAVED_STAYS_SAVED,
-                () -> machine + " gave no reason for " + result);
+          if (result.count() == good) {
             whenSaved.run();
           }
         });
@@ -85,13 +103,6 @@ final class Histories {
   }
 
   private void acknowledge(Machine machine, ZoneModel zone, int first, Applied result) {
-    Refusal refusal = result.refusal();
-    referee.require(
-        refusal == null
-            || refusal.reason() == Refusal.Reason.UNAVAILABLE
-            || refusal.reason() == Refusal.Reason.DISK_FULL,
-        Invariant.PROGRESS,
-        () -> machine + " refused a valid update: " + refusal);
     if (result.count() > 0) {
       Version last = outcomes.get(first + result.count() - 1);
       if (last == null || !Objects.equals(result.serials().get(zone.apex), last.serial)) {
@@ -100,9 +111,7 @@ final class Histories {
             machine + " acknowledged " + result + ", but applied " + last);
       }
       acknowledged += result.count();
-      if (refusal == null) {
-        saved.accept(machine.site, last);
-      }
+      saved.accept(machine.site, last);
     }
   }
 

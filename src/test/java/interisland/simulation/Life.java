@@ -4,12 +4,14 @@ import interisland.base.time.Loop;
 import interisland.base.time.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a process: its threads, which end together. */
 final class Life {
   private final Scheduler scheduler;
   private final List<Scheduler.Host> threads = new ArrayList<>();
   private boolean alive = true;
+  private Scheduler.@Nullable Host running;
 
   Life(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -35,14 +37,30 @@ final class Life {
         host.schedule(
             delayMs,
             () -> {
+              running = host;
               try {
                 task.run();
               } catch (RuntimeException e) {
                 if (alive) {
                   throw e;
                 }
+              } finally {
+                running = null;
               }
             });
+      }
+
+      /** A test may look at anything between tasks. The throw alone could end in a future. */
+      @Override
+      public void requireTurn() {
+        if (running != null && !running.equals(host)) {
+          var trespass = new IllegalStateException("a loop touched what another owns");
+          host.execute(
+              () -> {
+                throw trespass;
+              });
+          throw trespass;
+        }
       }
     };
   }

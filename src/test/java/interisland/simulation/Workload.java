@@ -154,6 +154,13 @@ final class Workload {
     return new Transaction(zone.apex, deletes, adds);
   }
 
+  /** One that is refused: by the gateway alone, or only once the log applies it. */
+  static Transaction bad(ZoneModel zone, boolean byItself) {
+    Name owner = byItself ? below("*", zone.apex) : zone.apex;
+    Rr record = new Rr(owner, byItself ? Type.NS : Type.CNAME, TTL, NOWHERE.wire());
+    return new Transaction(zone.apex, List.of(), List.of(record, mark(zone, -1)));
+  }
+
   /** Replaces what the records' owners have of their types. */
   static Transaction replacement(ZoneModel zone, int number, List<Rr> records) {
     List<Rr> adds = new ArrayList<>(records);

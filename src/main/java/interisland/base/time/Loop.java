@@ -24,6 +24,12 @@ public interface Loop extends Executor {
     execute(task);
   }
 
+  /**
+   * Throws {@link IllegalStateException} if the caller runs beside this loop and not in one of its
+   * tasks. A loop that shares its one thread with every caller has nothing to check.
+   */
+  default void requireTurn() {}
+
   /** Runs the task for the life of the loop, with about this real pause before each run. */
   default void repeat(long pauseMs, Runnable task) {
     schedule(

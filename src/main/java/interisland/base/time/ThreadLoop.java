@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loop with a thread of its own. Whoever adds a task to an empty loop has the turn, and either
@@ -34,6 +35,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private volatile boolean threadsTurn;
   private volatile boolean closed;
 
+  /** Who runs a task now. It need not be volatile, as a thread only looks for its own writing. */
+  private @Nullable Thread runner;
+
   // Written under the lock of the timers.
   private final Queue<Timer> timers = new PriorityQueue<>();
   private long timersSet;
@@ -57,6 +61,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public void executeHere(Runnable task) {
     add(task, CALLERS_TASKS);
+  }
+
+  @Override
+  public void requireTurn() {
+    if (!Thread.currentThread().equals(runner)) {
+      throw new IllegalStateException(
+          "only the loop '" + thread.getName() + "' may touch this, not " + Thread.currentThread());
+    }
   }
 
   @Override
@@ -152,7 +164,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** Returns whether more tasks wait, and so the caller still has the turn. */
   private boolean runNext() {
+    runner = Thread.currentThread();
     run(tasks.remove());
+    runner = null;
     return unfinished.decrementAndGet() > 0;
   }
 

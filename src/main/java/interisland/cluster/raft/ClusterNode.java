@@ -81,6 +81,7 @@ public final class ClusterNode implements ReplicatedLog {
    */
   public void start(
       ReplicatedMachine machine, Supplier<CompletableFuture<List<Member>>> shownVoters) {
+    store.confineTo(around.state());
     DataFolder data = new DataFolder(around.disk());
     ReplicatedState state = new ReplicatedState(data, store, machine);
     FailedEntries failures =

@@ -4,6 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
 import interisland.base.store.NotedWrites;
 import interisland.base.store.Store;
+import interisland.base.time.Loop;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -21,6 +22,12 @@ final class SwappableStore implements Store {
   private final NotedWrites noted = new NotedWrites();
   private volatile @Nullable Store current;
   private final AtomicLong generation = new AtomicLong();
+  private Runnable requireWriter = () -> {};
+
+  /** From now on, the writer's calls throw outside this loop. */
+  void confineTo(Loop writer) {
+    requireWriter = writer::requireTurn;
+  }
 
   /** The writes since they were last cleared. */
   NotedWrites noted() {
@@ -30,6 +37,7 @@ final class SwappableStore implements Store {
   /** These writes are not noted again. */
   @Override
   public void redo(byte[] writes, int from, int to) {
+    requireWriter.run();
     generation.incrementAndGet();
     store().redo(writes, from, to);
   }
@@ -86,23 +94,27 @@ final class SwappableStore implements Store {
 
   @Override
   public byte @Nullable [] probe(byte[] key) {
+    requireWriter.run();
     return store().probe(key);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
+    requireWriter.run();
     store().put(key, value);
     noted.put(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
+    requireWriter.run();
     store().delete(key);
     noted.delete(key);
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
+    requireWriter.run();
     store().deleteRange(from, to);
     noted.deleteRange(from, to);
   }

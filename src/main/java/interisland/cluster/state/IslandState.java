@@ -60,8 +60,9 @@ public final class IslandState implements ReplicatedMachine, Replica {
   private volatile long epoch;
   private long position;
   private long time;
-  private View view;
+  private volatile View view;
   private boolean viewWanted;
+  private Runnable requireOwner = () -> {};
 
   public IslandState(
       String island,
@@ -101,6 +102,12 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public void keep(Runnable flush, Runnable reload) {
     flushes.add(flush);
     reloads.add(reload);
+  }
+
+  /** Call it once the subjects are added. From then on, a touch from outside the loop throws. */
+  public void confine() {
+    requireOwner = node.loop()::requireTurn;
+    zones.confineTo(node.loop());
   }
 
   /** Lets the subjects lead whenever this node does, and the zones be tidied. */
@@ -318,6 +325,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   @Override
   public void makeView() {
+    requireOwner.run();
     viewWanted = true;
   }
 
@@ -327,7 +335,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
     publisher.accept(next);
   }
 
-  /** The newest view. */
+  /** The newest view. Any thread may call. */
   public View view() {
     return view;
   }
@@ -359,16 +367,19 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   @Override
   public long position() {
+    requireOwner.run();
     return position;
   }
 
   @Override
   public long time() {
+    requireOwner.run();
     return time;
   }
 
   @Override
   public long elapsed() {
+    requireOwner.run();
     return timekeeper.elapsed();
   }
 

@@ -95,7 +95,7 @@ public final class NameRoutes implements RouteGroup {
             .map(text -> RecordText.parse(Objects.requireNonNullElse(text, "")))
             .toList();
     Overrides.check(name, records);
-    Overrides.requireRoom(island.state().zones().snapshot());
+    Overrides.requireRoom(orders.read(() -> island.state().zones().snapshot()));
     requireFormat2();
     if (!orders.give(new PartialCommand.SetOverride(name, records)) && records.isEmpty()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, name + " has no override");

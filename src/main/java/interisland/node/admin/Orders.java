@@ -11,6 +11,7 @@ import interisland.dns.access.Right;
 import interisland.serve.http.Call;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -21,14 +22,35 @@ record Orders(Replica replica, Views views) {
 
   /** Returns once the command is durable, and every later lookup shows its effect. */
   <R> R give(Command<R> command) {
-    R result = Call.await(replica.propose(command), PATIENCE);
-    var _ = Call.await(views.readAtLeast(views.latest().position()));
+    return shown(replica.propose(command), PATIENCE);
+  }
+
+  /**
+   * Reads on the state loop, after all that any node has acknowledged. Returns once every later
+   * lookup shows what was read.
+   */
+  <T> T read(Supplier<T> reading) {
+    return shown(
+        replica.log().barrier().thenApplyAsync(_ -> reading.get(), replica.loop()), Call.PATIENCE);
+  }
+
+  /** The state's refusals tell of it too, so they wait like its results. */
+  private <T> T shown(CompletableFuture<T> outcome, Duration patience) {
+    T result;
+    try {
+      result = Call.await(outcome, patience);
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Refusal.Reason.UNAVAILABLE) {
+        awaitFence();
+      }
+      throw refusal;
+    }
+    awaitFence();
     return result;
   }
 
-  /** Reads on the state loop, after all that any node has acknowledged. */
-  <T> T read(Supplier<T> reading) {
-    return Call.await(replica.log().barrier().thenApplyAsync(_ -> reading.get(), replica.loop()));
+  private void awaitFence() {
+    var _ = Call.await(views.readAtLeast(views.latest().position()));
   }
 
   /** The zone that a call names, once its caller is known to administer it. */

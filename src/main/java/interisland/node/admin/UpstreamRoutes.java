@@ -89,16 +89,20 @@ public final class UpstreamRoutes implements RouteGroup {
   private void primaries(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
     Optional<Name> only = call.parameter("zone").map(Name::of);
-    Zones zones = orders.read(island.state().zones()::snapshot);
+    List<Upstream.Standing> standings = orders.read(() -> standings(only));
     long now = island.state().clock().now();
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode rows = body.putArray("zones");
-    for (Source source : island.upstream().sources()) {
-      if (only.orElse(source.apex()).equals(source.apex())) {
-        describe(rows.addObject(), island.upstream().standing(source, zones), now);
-      }
-    }
+    standings.forEach(standing -> describe(rows.addObject(), standing, now));
     call.json(200, body);
+  }
+
+  private List<Upstream.Standing> standings(Optional<Name> only) {
+    Zones zones = island.state().zones().snapshot();
+    return island.upstream().sources().stream()
+        .filter(source -> only.orElse(source.apex()).equals(source.apex()))
+        .map(source -> island.upstream().standing(source, zones))
+        .toList();
   }
 
   private static void describe(ObjectNode row, Upstream.Standing standing, long now) {

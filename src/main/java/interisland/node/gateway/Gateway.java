@@ -143,6 +143,7 @@ public final class Gateway {
   @SuppressWarnings("FutureReturnValueIgnored") // joining never fails; it only takes longer
   public void start() {
     IslandState state = island.state();
+    state.confine();
     island.post().start(ports.wire(), ports.linkLoop(), fork());
     journal.start();
     cluster.start(state, this::settledVoters);

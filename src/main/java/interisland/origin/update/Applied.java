@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a list of transactions got.
  *
- * @param count how many, from the first, are saved, those that changed nothing included
+ * @param count how many, from the first, are saved and shown, those that changed nothing included
  * @param serials each zone's serial after the last of those
  * @param refusal why the next was not; after UNAVAILABLE, later ones may have been saved too
  */

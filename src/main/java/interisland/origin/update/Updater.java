@@ -185,6 +185,7 @@ public final class Updater {
                 });
   }
 
+  /** What lookups may not show yet is in doubt: it is not counted, and its serials are not told. */
   private CompletableFuture<Applied> shown(Applied applied) {
     if (applied.count() == 0) {
       return CompletableFuture.completedFuture(applied);
@@ -192,13 +193,10 @@ public final class Updater {
     return visible()
         .handle(
             (_, failure) ->
-                failure == null || applied.refusal() != null
+                failure == null
                     ? applied
-                    : applied.refused(
-                        new Refusal(
-                            Refusal.Reason.UNAVAILABLE,
-                            "all were saved, but lookups may not show them yet: "
-                                + refusal(failure).getMessage())));
+                    : Applied.NONE.refused(
+                        new Refusal(Refusal.Reason.UNAVAILABLE, refusal(failure).getMessage())));
   }
 
   /** Null also on a node that has no view yet, where the log refuses the update. */

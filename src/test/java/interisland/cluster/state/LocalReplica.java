@@ -36,6 +36,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
   /** While set, as without a majority, commands get no answer. */
   public boolean stalled;
 
+  /** While set, the log works but the read fence fails. */
+  public boolean fenceDown;
+
   /** How far the island's other nodes have applied. */
   public long appliedByMajority = Long.MAX_VALUE;
 
@@ -150,7 +153,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   @Override
   public CompletableFuture<View> readAtLeast(long wanted) {
-    return CompletableFuture.completedFuture(state.view());
+    return fenceDown
+        ? CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "no majority"))
+        : CompletableFuture.completedFuture(state.view());
   }
 
   @Override

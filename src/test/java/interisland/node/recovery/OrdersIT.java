@@ -70,6 +70,21 @@ class OrdersIT {
     }
   }
 
+  /** A gateway throws if a call's thread touches its state, so no race is needed to show that. */
+  @Test
+  void anOverrideIsSetWithoutTouchingTheStateFromItsCall() throws Exception {
+    try (Drill drill = Drill.up("override", 1, 1)) {
+      String record = "time.earth. 60 IN A 10.0.0.7";
+      var reply =
+          drill
+              .client("earth-1")
+              .post(
+                  "/v1/admin/overrides/set?name=time.earth.",
+                  ("[\"" + record + "\"]").getBytes(UTF_8));
+      assertThat(reply.body().path("overrides").path(0).asString()).isEqualTo(record);
+    }
+  }
+
   /** A file at the zone's own serial is loaded only over that very version, so it loses nothing. */
   @Test
   void aLoadThatRacesUpdatesIsRefusedOrLosesNone() throws Exception {

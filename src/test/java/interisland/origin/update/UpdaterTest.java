@@ -218,6 +218,17 @@ class UpdaterTest {
   }
 
   @Test
+  void whatLookupsMayNotShowIsNeitherCountedNorGivenASerial() {
+    replica.fenceDown = true;
+    for (Transaction next : List.of(add(), add("www.earth. 1 CNAME a."), add("*.earth. 1 NS a."))) {
+      Applied applied = apply(add(SECOND), next);
+      assertThat(applied.refusal().reason()).isEqualTo(Refusal.Reason.UNAVAILABLE);
+      assertThat(applied.count()).isZero();
+      assertThat(applied.serials()).isEmpty();
+    }
+  }
+
+  @Test
   void refusalsNameTheirCause() {
     Map.of(
             "luna.",

@@ -1,0 +1,86 @@
+package interisland.node.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.store.MemoryStore;
+import interisland.base.time.Loop;
+import interisland.base.time.Scheduler;
+import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.state.IslandState;
+import interisland.cluster.state.LocalReplica;
+import interisland.zone.ZoneTables;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class OrdersTest {
+  private final Scheduler scheduler = new Scheduler();
+  private final LocalReplica replica =
+      new LocalReplica("earth", new ZoneTables(), scheduler, () -> 5);
+
+  @Test
+  void aReadingIsToldOnlyOnceLookupsShowIt() {
+    assertThat(read(() -> 7)).isEqualTo(7);
+    replica.fenceDown = true;
+    assertThatThrownBy(() -> read(() -> 7)).hasMessage("no majority");
+  }
+
+  @Test
+  void soIsARefusalThatTellsOfTheState() {
+    Supplier<Integer> refusing =
+        () -> {
+          throw new Refusal(Refusal.Reason.CONFLICT, "the zone is at serial 7");
+        };
+    assertThatThrownBy(() -> read(refusing)).hasMessage("the zone is at serial 7");
+    replica.fenceDown = true;
+    assertThatThrownBy(() -> read(refusing)).hasMessage("no majority");
+  }
+
+  /** A call blocks its thread, so here its turn on the state loop comes at once. */
+  private int read(Supplier<Integer> reading) {
+    var node = new IslandState.Surroundings(new Immediate(), Runnable::run, () -> 5, new Alarms());
+    var state =
+        new IslandState("earth", new MemoryStore(), new ZoneTables(), new Log(), node, _ -> {});
+    return new Orders(state, replica).read(reading);
+  }
+
+  private static final class Immediate implements Loop {
+    @Override
+    public long nanos() {
+      return 0;
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {}
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+  }
+
+  private static final class Log implements ReplicatedLog {
+    @Override
+    public CompletableFuture<Object> propose(byte[] command) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Long> barrier() {
+      return CompletableFuture.completedFuture(0L);
+    }
+
+    @Override
+    public Role role() {
+      return Role.LEADER;
+    }
+
+    @Override
+    public boolean diskNearlyFull() {
+      return false;
+    }
+  }
+}
