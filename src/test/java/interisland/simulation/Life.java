@@ -50,7 +50,7 @@ final class Life {
             });
       }
 
-      /** A test may look at anything between tasks. The throw alone could end in a future. */
+      // A test may look at anything between tasks. The throw alone could end in a future.
       @Override
       public void requireTurn() {
         if (running != null && !running.equals(host)) {
