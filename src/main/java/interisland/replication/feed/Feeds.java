@@ -35,6 +35,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
     default void zoneChanged(Name apex) {}
 
+    /** Suffixes have changed hands, and the replicas have followed. */
+    default void suffixesMoved() {}
+
     /** One of our own zones was hidden or published. */
     default void hidingChanged(Name apex) {}
 
@@ -138,7 +141,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Read on first use, as a node has no store until its first checkpoint is loaded. */
   private Registry registry() {
     if (loaded == null) {
-      loaded = new Registry(context, serving);
+      loaded = new Registry(context, serving, new Broadcast());
     }
     return loaded;
   }
@@ -147,6 +150,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     @Override
     public void zoneChanged(Name apex) {
       listeners.forEach(listener -> listener.zoneChanged(apex));
+    }
+
+    @Override
+    public void suffixesMoved() {
+      listeners.forEach(Listener::suffixesMoved);
     }
 
     @Override
@@ -406,7 +414,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   @Override
   public void reload() {
-    loaded = new Registry(context, serving);
+    loaded = new Registry(context, serving, new Broadcast());
     publisher.reload();
     leader.reload();
   }

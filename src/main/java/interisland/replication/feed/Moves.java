@@ -26,8 +26,10 @@ final class Moves {
 
   private final Context context;
   private final Registry registry;
+  private final Feeds.Listener listener;
 
-  Moves(Context context, Registry registry) {
+  Moves(Context context, Registry registry, Feeds.Listener listener) {
+    this.listener = listener;
     this.context = context;
     this.registry = registry;
     findCeded();
@@ -76,6 +78,7 @@ final class Moves {
                     listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
       }
     }
+    listener.suffixesMoved();
   }
 
   /** A reply can bring a partial replica before any list has named it. */

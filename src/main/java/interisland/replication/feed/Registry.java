@@ -72,7 +72,7 @@ final class Registry {
 
   private final SortedSet<String> unreconciled = new TreeSet<>();
 
-  Registry(Context context, Serving serving) {
+  Registry(Context context, Serving serving, Feeds.Listener listener) {
     this.serving = serving;
     this.context = context;
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
@@ -91,7 +91,7 @@ final class Registry {
               return true;
             });
     states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
-    moves = new Moves(context, this);
+    moves = new Moves(context, this, listener);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow

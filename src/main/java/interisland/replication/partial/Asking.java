@@ -33,6 +33,7 @@ final class Asking {
   private final Holdings holdings;
 
   private final ReplicaDrafts drafts;
+  private final Leftovers leftovers;
   private final Recovery recovery;
   private final ReplyReader reader;
   private final AskingAgain again;
@@ -54,11 +55,12 @@ final class Asking {
     this.holdings = holdings;
 
     drafts = new ReplicaDrafts(replica);
-    recovery = new Recovery(replica, post, lists, drafts, listener);
-    reader = new ReplyReader(replica, post, lists, holdings, drafts, recovery, listener);
+    repairs = new Repairs(replica);
+    leftovers = new Leftovers(replica, lists, holdings, drafts, repairs, listener);
+    recovery = new Recovery(replica, post, lists, drafts, leftovers, listener);
+    reader = new ReplyReader(replica, post, lists, holdings, drafts, recovery, leftovers, listener);
     again = new AskingAgain(replica, post);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
-    repairs = new Repairs(replica);
     post.listen(Transport.Channel.REPLY, new Replies());
   }
 
@@ -108,6 +110,20 @@ final class Asking {
   /** Format 1 could lose a reply, and with it both answers and changes. */
   void upgrade() {
     origins.values().forEach(again::upgraded);
+  }
+
+  /** Format 3 left rows behind when a zone moved. */
+  void clearLeftovers() {
+    origins.values().forEach(leftovers::clearEarlier);
+    leftovers.clearEarlier();
+  }
+
+  void suffixesMoved() {
+    origins.values().forEach(leftovers::endLost);
+  }
+
+  void zoneChanged(Name apex) {
+    leftovers.zoneChanged(apex);
   }
 
   void askMoreAgain(String island) {

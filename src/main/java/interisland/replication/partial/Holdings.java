@@ -6,6 +6,7 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.replication.partial.PartialCommand.HeldName;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** When each held name was last known to be used. The state loop owns it. */
@@ -67,6 +68,18 @@ final class Holdings {
       store.deletePrefix(prefix(apex));
       NameCount.add(store, -count);
     }
+  }
+
+  void removeUnless(Name apex, Predicate<Name> kept) {
+    Page.walk(
+        store,
+        prefix(apex),
+        row -> {
+          HeldName held = Holding.of(row).held();
+          if (!kept.test(held.name())) {
+            remove(held);
+          }
+        });
   }
 
   boolean anyIn(Name apex) {

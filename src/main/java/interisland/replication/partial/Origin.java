@@ -174,6 +174,10 @@ final class Origin {
     return new StoredQueue(store, PartialTable.STAGED.key(island).raw(apex.wire()).toBytes());
   }
 
+  byte[] aheadKey(Name apex) {
+    return PartialTable.AHEAD.key(island).raw(apex.wire()).toBytes();
+  }
+
   /** Drops all that was under way. The outstanding names must then be asked for again. */
   void startOver() {
     unsent.clear();

@@ -12,6 +12,7 @@ import interisland.origin.zones.Endings;
 import interisland.replication.feed.Feeds;
 import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.zone.Claim;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -110,9 +111,15 @@ public final class Partials implements StateModule<PartialCommand> {
         new Feeds.Listener() {
           @Override
           public void zoneChanged(Name apex) {
+            asking.zoneChanged(apex);
             asking.refill(apex);
             subscriptions.released(apex);
             Partials.this.zoneChanged(apex);
+          }
+
+          @Override
+          public void suffixesMoved() {
+            asking.suffixesMoved();
           }
 
           @Override
@@ -148,6 +155,16 @@ public final class Partials implements StateModule<PartialCommand> {
     following = new LeaderTask(replica, this::nextFollow);
     post.listen(Transport.Channel.BULK, new Bulk());
     ledger.listen(subscriptions);
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Ledger.Owners owners) {}
+
+          @Override
+          public void replaced(Name apex) {
+            asking.zoneChanged(apex);
+          }
+        });
   }
 
   /** Local names are never asked for, so only the list can tell of a zone that has them by name. */
@@ -279,6 +296,7 @@ public final class Partials implements StateModule<PartialCommand> {
   /** Tells that an own partial zone was added, empty, or removed with this many names. */
   public void replaced(Name apex, long heldBefore) {
     holdings.removeAll(apex, heldBefore);
+    asking.zoneChanged(apex);
     subscriptions.replaced(apex);
     zoneChanged(apex);
   }
@@ -370,6 +388,8 @@ public final class Partials implements StateModule<PartialCommand> {
       asking.upgrade();
     } else if (format == 3) {
       subscriptions.markAll();
+    } else if (format == 4) {
+      asking.clearLeftovers();
     }
   }
 
@@ -422,7 +442,13 @@ public final class Partials implements StateModule<PartialCommand> {
   private void letGo(HeldName held, boolean evenIfWatched) {
     Holdings.Holding holding = holdings.get(held);
     if (holding != null && !holding.origin().equals(replica.island())) {
-      asking.origin(holding.origin()).forget(held.apex(), held.name());
+      Origin origin = asking.origin(holding.origin());
+      origin.forget(held.apex(), held.name());
+      // No reply is taken from an origin that has lost the zone.
+      Zones zones = replica.zones().snapshot();
+      if (replica.format() > 3 && !Leftovers.speaksFor(origin, zones, held.apex())) {
+        holdings.remove(held);
+      }
     } else if (holding != null
         && (evenIfWatched || !subscriptions.isWatched(held.apex(), held.name()))) {
       resolver.unused(held.apex(), held.name());

@@ -32,6 +32,7 @@ final class Recovery {
   private final ZoneLists lists;
   private final ReplicaDrafts drafts;
   private final Partials.Listener listener;
+  private final Leftovers leftovers;
   private final Repairs repairs;
   private final AskingAgain again;
 
@@ -40,12 +41,14 @@ final class Recovery {
       Transport post,
       ZoneLists lists,
       ReplicaDrafts drafts,
+      Leftovers leftovers,
       Partials.Listener listener) {
     this.listener = listener;
     this.replica = replica;
     this.post = post;
     this.lists = lists;
     this.drafts = drafts;
+    this.leftovers = leftovers;
     repairs = new Repairs(replica);
     again = new AskingAgain(replica, post);
   }
@@ -208,6 +211,7 @@ final class Recovery {
   void drop(Zone zone) {
     new Floors(replica.store()).raise(zone);
     replica.zones().remove(zone.apex());
+    leftovers.zoneChanged(zone.apex());
   }
 
   /** Keeps later replies from vouching for a zone, so that it ages. */

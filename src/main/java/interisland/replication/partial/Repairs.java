@@ -56,6 +56,11 @@ final class Repairs {
     }
   }
 
+  /** Ends a repair or a doubt, as the zone has gone. */
+  void forget(Origin origin, Name apex) {
+    store.delete(key(origin, apex));
+  }
+
   @Nullable Doubt doubt(Origin origin, Name apex) {
     return Doubt.of(store.get(key(origin, apex)));
   }

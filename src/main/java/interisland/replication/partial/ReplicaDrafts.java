@@ -93,6 +93,11 @@ final class ReplicaDrafts {
     drafts.remove(apex);
   }
 
+  /** Leaves a draft that is made of another origin's sections. */
+  void remove(Origin origin, Name apex) {
+    drafts.computeIfPresent(apex, (_, run) -> run.origin.equals(origin.island) ? null : run);
+  }
+
   void clear() {
     drafts.clear();
   }
@@ -105,6 +110,12 @@ final class ReplicaDrafts {
 
   void setDigest(Name apex, long digest) {
     replica.store().put(key(apex), new ByteWriter().u64(digest).toBytes());
+  }
+
+  void forgetDigest(Name apex) {
+    if (replica.store().get(key(apex)) != null) {
+      replica.store().delete(key(apex));
+    }
   }
 
   private static byte[] key(Name apex) {

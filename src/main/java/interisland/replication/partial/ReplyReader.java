@@ -50,6 +50,7 @@ final class ReplyReader {
   private final AskingAgain again;
   private final ReplicaDrafts drafts;
   private final Recovery recovery;
+  private final Leftovers leftovers;
   private final LateReader late;
   private final EarlyReplies early;
   private final Partials.Listener listener;
@@ -61,6 +62,7 @@ final class ReplyReader {
       Holdings holdings,
       ReplicaDrafts drafts,
       Recovery recovery,
+      Leftovers leftovers,
       Partials.Listener listener) {
     this.replica = replica;
     this.post = post;
@@ -71,6 +73,7 @@ final class ReplyReader {
     repairs = new Repairs(replica);
     this.drafts = drafts;
     this.recovery = recovery;
+    this.leftovers = leftovers;
     late = new LateReader(replica, lists, holdings, drafts, repairs, listener);
     early = new EarlyReplies(replica, holdings, listener);
     this.listener = listener;
@@ -195,12 +198,9 @@ final class ReplyReader {
     }
     Zones zones = replica.zones().snapshot();
     for (ReplySection section : reply.sections()) {
-      Claim claim = zones.claim(section.apex());
       Zone zone = zones.get(section.apex());
-      if (claim == null
-          || (replica.format() > 2 && section.apex().equals(Overrides.APEX))
-          || !claim.island().equals(origin.island)
-          || (zone != null && !zone.info().origin().equals(origin.island))) {
+      if (!Leftovers.speaksFor(origin, zones, section.apex())
+          || (replica.format() > 2 && section.apex().equals(Overrides.APEX))) {
         disown(origin, section);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());
@@ -236,8 +236,12 @@ final class ReplyReader {
 
   /** The zone is not that island's here: it has moved away, or the two disagree on whose it is. */
   private void disown(Origin origin, ReplySection section) {
+    leftovers.end(origin, section.apex());
     boolean denied = replica.format() < 3;
     for (Item item : section.items()) {
+      if (replica.format() > 3) {
+        origin.voidLateReplies(item.name());
+      }
       if (replica.format() > 2 && item.verdict() != null) {
         origin.forget(section.apex(), item.name());
       }
@@ -279,7 +283,7 @@ final class ReplyReader {
       if (recovery.refuses(origin, known, seal) || !isSound(origin, draft, apex, seal)) {
         // The zone stays as it is and ages, and its sections stay staged.
         origin.staged(apex).add(new ReplySection(apex, last.fresh(), last.items(), null).toBytes());
-        replica.store().delete(aheadKey(origin, apex));
+        replica.store().delete(origin.aheadKey(apex));
         if (known != null) {
           recovery.stopFollowing(known);
         }
@@ -321,9 +325,9 @@ final class ReplyReader {
     }
     editor.setInfo(apex, info.withWithheld(behind));
     if (follows && own != ZoneInfo.WITH_REPLIES) {
-      replica.store().put(aheadKey(origin, apex), new byte[0]);
+      replica.store().put(origin.aheadKey(apex), new byte[0]);
     } else if (!follows) {
-      replica.store().delete(aheadKey(origin, apex));
+      replica.store().delete(origin.aheadKey(apex));
     }
     if (zone.info().withheld() && !behind) {
       listener.zoneChanged(apex);
@@ -456,7 +460,7 @@ final class ReplyReader {
     drafts.remove(apex);
     repairs.end(origin, apex);
     end(origin, last);
-    replica.store().delete(aheadKey(origin, apex));
+    replica.store().delete(origin.aheadKey(apex));
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone == null || zone.whole()) {
       return;
@@ -467,6 +471,7 @@ final class ReplyReader {
     } else {
       recovery.drop(zone);
     }
+    leftovers.zoneChanged(apex);
     listener.zoneChanged(apex);
   }
 
@@ -491,9 +496,5 @@ final class ReplyReader {
             editor.setInfo(zone.apex(), zone.info().withConfirmedAt(ZoneInfo.WITH_REPLIES));
           }
         });
-  }
-
-  private static byte[] aheadKey(Origin origin, Name apex) {
-    return PartialTable.AHEAD.key(origin.island).raw(apex.wire()).toBytes();
   }
 }

@@ -108,6 +108,20 @@ final class Archipelago {
     return island;
   }
 
+  /** The federation, with this suffix given to that party, or else to none. */
+  Federation giving(String suffix, String taker) {
+    List<Party> parties = new ArrayList<>();
+    for (Party old : federation.parties()) {
+      List<Name> suffixes = new ArrayList<>(old.suffixes());
+      suffixes.remove(Name.of(suffix));
+      if (old.name().equals(taker)) {
+        suffixes.add(Name.of(suffix));
+      }
+      parties.add(new Party(old.name(), old.number(), old.kind(), suffixes, old.keys()));
+    }
+    return new Federation(parties, federation.contacts());
+  }
+
   void replan(Federation next) {
     federation = next;
     islands.values().forEach(island -> island.order(new DirectoryCommand.Replace(next)));

@@ -1,0 +1,21 @@
+# A zone that moved back served old records for good
+
+Script: `zone_that_moves_back_serves_old_records_for_good`. Found by the record that was judged against every promise.
+
+**How it showed.** A zone moved from Earth to Luna and back. Luna then gave an address from before the first move under a later serial. Its replica never moved again, and new misses stayed pending.
+
+**Cause.** A partial replica has rows in five tables, and a move removed only the zone itself. Sections that awaited their seal stayed staged while later ones were dropped, so the next seal after
+the zone's return showed them. A repair row stayed too. It said that a resend was on its way, though that resend had been dropped, so none was asked for again.
+
+**Fix.** `Leftovers` ends all of a zone's rows, when suffixes change hands and whenever a section is dropped. Staged sections are therefore always the latest that the origin sent. Reading the code for the same mistake gave three more:
+
+- A dropped section did not void the late replies that it had overtaken, so one of those could bring an older verdict into a zone that had come back.
+- The digest row of a replica was never deleted.
+- The rows of held names counted against the island's limit for good once the zone had become its own. They now go then. If the zone has gone elsewhere they stay, so that the new origin is asked for those names, and go once they are idle.
+
+Entering format 4 clears the same rows. It cannot tell a stuck repair from a live one, so it empties each replica that awaits a repair, and asks for it afresh.
+
+**Test.** `BusyMoveTest.aZoneThatComesBackShowsNothingFromBefore`, in format 4 and across the upgrade. Without the fix, held names have verdicts that their origin has since replaced. The first version of the test passed without the fix,
+because the request for a resend reached the origin before any seal left it. It now holds that request back. The late replies have no test of their own.
+
+**Cost.** A replica that is under repair at the upgrade misses until its origin has sent it again. Adding a zone that was held here name by name deletes one row for each such name, in that one command.

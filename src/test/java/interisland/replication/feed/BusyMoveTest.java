@@ -1,0 +1,117 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.PartialRows;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.Turn;
+import interisland.zone.file.RecordText;
+import interisland.zone.journal.Draft;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Mars hears that farm.earth. has moved while a change to the names that it holds is crossing. */
+class BusyMoveTest {
+  private static final String FARM = "farm.earth.";
+  private static final List<Name> HELD =
+      IntStream.range(0, 1000).mapToObj(i -> Name.of("host" + i + "." + FARM)).toList();
+
+  private final Archipelago sea = new Archipelago("earth-luna", "earth-mars");
+  private final Island earth = sea.found("earth");
+  private final Island luna = sea.found("luna");
+  private final Island mars = sea.found("mars");
+  private final Partials partials = mars.addPartials();
+  private int changes;
+
+  private void loseTheZoneInTheMidstOfAChange(int format, String taker) {
+    mars.replica.useFormat(format);
+    sea.network.formats.put("mars", format);
+    earth.addPartials();
+    luna.addPartials();
+    earth.add(FARM, HELD.size());
+    mars.replica.entry(() -> HELD.forEach(name -> partials.want(name, Type.A, false)));
+    sea.run(10_000);
+    assertThat(mars.zone(FARM).size()).isEqualTo(HELD.size());
+    sea.network.bytesPerSecond = 10_000;
+    change(HELD);
+    assertThat(sea.scheduler.runUntil(() -> PartialRows.anyStaged(mars.replica.state), 10_000))
+        .isTrue();
+    hear(sea.giving(FARM, taker));
+    sea.run(60_000);
+    sea.network.bytesPerSecond = 0;
+  }
+
+  private void hear(Federation federation) {
+    mars.order(new DirectoryCommand.Replace(federation));
+  }
+
+  private void change(List<Name> names) {
+    changes++;
+    List<Rr> added =
+        names.stream().map(name -> RecordText.parse(name + " 60 IN TXT " + changes)).toList();
+    earth.replica.entry(
+        () -> {
+          Draft draft = earth.ledger.draft(Name.of(FARM));
+          Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
+          draft.apply(new Delta(soa, List.of(), added));
+          earth.ledger.commit(draft);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void bulkRepliesForOtherZonesGoOn(int format) {
+    sea.network.bulkDelayMs = 20_000;
+    loseTheZoneInTheMidstOfAChange(format, "luna");
+    assertThat(PartialRows.outlived(mars.replica.state).isEmpty()).isEqualTo(format > 3);
+    mars.upgrade();
+
+    Name other = Name.of("host1.earth");
+    mars.replica.entry(() -> partials.want(other, Type.A, false, Turn.ORDERED));
+    sea.run(60_000);
+
+    assertThat(mars.zone("earth.").verdict(other)).isNotNull();
+    assertThat(PartialRows.outlived(mars.replica.state)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aZoneThatComesBackShowsNothingFromBefore(int format) {
+    loseTheZoneInTheMidstOfAChange(format, "luna");
+    change(HELD);
+    sea.run(10_000);
+    sea.network.open = (from, _) -> from.equals("earth");
+    hear(sea.federation);
+    change(HELD.subList(999, 1000));
+    sea.run(5000);
+    mars.upgrade();
+
+    for (Name name : mars.zone(FARM).names()) {
+      assertThat(mars.zone(FARM).verdict(name)).isEqualTo(earth.zone(FARM).verdict(name));
+    }
+    sea.network.open = (_, _) -> true;
+    sea.run(10_000);
+    assertThat(mars.zone(FARM).size()).isEqualTo(HELD.size());
+    assertThat(mars.zone(FARM).soa()).isEqualTo(earth.zone(FARM).soa());
+  }
+
+  @Test
+  void theNamesOfAZoneThatHasMovedHereNoLongerCount() {
+    loseTheZoneInTheMidstOfAChange(4, "mars");
+    mars.add(FARM, 3);
+
+    assertThat(partials.names()).isZero();
+    assertThat(PartialRows.outlived(mars.replica.state)).isEmpty();
+  }
+}

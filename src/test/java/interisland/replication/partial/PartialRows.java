@@ -1,0 +1,71 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.store.Page;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Reads what an island stores for its partial replicas. */
+public final class PartialRows {
+  private PartialRows() {}
+
+  public static boolean anyStaged(Replica replica) {
+    byte[] prefix = PartialTable.STAGED.key().toBytes();
+    boolean[] found = {false};
+    Page.walk(replica.store(), prefix, _ -> found[0] = true);
+    return found[0];
+  }
+
+  /** The tables and zones of the rows that have outlived their zone, between two log entries. */
+  public static SortedSet<String> outlived(Replica replica) {
+    Zones zones = replica.zones().snapshot();
+    SortedSet<String> found = new TreeSet<>();
+    for (PartialTable table :
+        List.of(PartialTable.STAGED, PartialTable.REPAIRS, PartialTable.AHEAD)) {
+      Page.walk(
+          replica.store(),
+          table.key().toBytes(),
+          row -> {
+            ByteReader key = PartialTable.read(row.key());
+            String origin = key.text();
+            Name apex = Name.fromWire(row.key(), key.position());
+            Zone zone = zones.get(apex);
+            var claim = zones.claim(apex);
+            if (claim == null
+                || !claim.island().equals(origin)
+                || (zone != null && !zone.info().origin().equals(origin))) {
+              found.add(table + " " + apex + " of " + origin);
+            }
+          });
+    }
+    byte[] digests = PartialTable.DIGESTS.key().toBytes();
+    Page.walk(
+        replica.store(),
+        digests,
+        row -> {
+          Name apex = Name.fromWire(row.key(), digests.length);
+          Zone zone = zones.get(apex);
+          if (zone == null || zone.whole()) {
+            found.add("DIGESTS " + apex);
+          }
+        });
+    Page.walk(
+        replica.store(),
+        Holdings.PREFIX,
+        row -> {
+          Holdings.Holding holding = Holdings.Holding.of(row);
+          Zone zone = zones.get(holding.held().apex());
+          if (zone != null
+              && zone.info().origin().equals(replica.island())
+              && !holding.origin().equals(replica.island())) {
+            found.add("HELD " + zone.apex() + " of " + holding.origin());
+          }
+        });
+    return found;
+  }
+}
