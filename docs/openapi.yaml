@@ -544,7 +544,7 @@ paths:
       x-access: island-admin
       security: [{token: []}]
       parameters:
-        - {name: replace_keys, in: query, schema: {type: boolean}, description: "Replace known parties' keys, and nothing else."}
+        - {name: replace_keys, in: query, schema: {type: boolean}, description: "Replace known parties' keys, and nothing else. With `local`, also take the entries, and the plan and removals of a body with contacts, that have later versions in the body."}
         - {name: local, in: query, schema: {type: boolean}, description: "Change only what this island knows."}
       requestBody:
         description: "contacts is not read."

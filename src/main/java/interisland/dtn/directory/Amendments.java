@@ -54,6 +54,29 @@ final class Amendments {
         .toList();
   }
 
+  /**
+   * The terms and the plan that have later versions in an export. Only a whole export has a plan,
+   * and so shows who was removed. Authorities come first and go last, as there must always be one.
+   */
+  static List<Statement.Body> newer(Federation known, Federation export) {
+    List<Statement.Body> bodies = new ArrayList<>();
+    List<Statement.Body> last = new ArrayList<>();
+    if (!export.contacts().isEmpty()) {
+      bodies.add(new Statement.Contacts(export.contacts()));
+      for (Party party : known.parties()) {
+        if (export.party(party.name()) == null) {
+          (party.authority() ? last : bodies).add(new Statement.Terms(party.name(), null));
+        }
+      }
+    }
+    export.parties().stream()
+        .sorted(Comparator.comparing(party -> !party.authority()))
+        .forEach(party -> bodies.add(Statement.Terms.of(party)));
+    return Stream.concat(bodies.stream(), last.stream())
+        .filter(body -> export.version(body.subject()) > known.version(body.subject()))
+        .toList();
+  }
+
   private static boolean givesUpSuffix(Federation federation, Statement.Body body) {
     return body instanceof Statement.Terms(String name, Party party)
         && party != null

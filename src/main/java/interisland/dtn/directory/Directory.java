@@ -98,8 +98,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     Federation before = federation();
     switch (command) {
       case DirectoryCommand.Replace(Federation federation) -> book().replace(federation);
-      case DirectoryCommand.Introduce order ->
-          state(introductions(order), order.local(), order.file());
+      case DirectoryCommand.Introduce order -> introduce(order);
       case DirectoryCommand.Remove(String party, boolean local) -> {
         requireParty(party);
         state(List.of(new Statement.Terms(party, null)), local, before);
@@ -163,6 +162,19 @@ public final class Directory implements StateModule<DirectoryCommand> {
             && !rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)
         ? null
         : new DirectoryCommand.Tend(parties);
+  }
+
+  private void introduce(DirectoryCommand.Introduce order) {
+    List<Statement.Body> bodies = introductions(order);
+    if (replica.format() > 3 && order.local() && order.replaceKeys()) {
+      book().catchUp(bodies, order.file());
+      gossip().renew(replica.time());
+      return;
+    }
+    if (replica.format() > 3 && !order.local()) {
+      book().requireWhole(bodies);
+    }
+    state(bodies, order.local(), order.file());
   }
 
   private List<Statement.Body> introductions(DirectoryCommand.Introduce order) {

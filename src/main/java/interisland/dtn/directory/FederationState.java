@@ -54,6 +54,10 @@ final class FederationState {
   private final BooleanSupplier takesRivals;
   private final Runnable changed;
   private final Map<String, PartyKey> parsed = new HashMap<>();
+
+  /** By neighbour, the version of each subject that was refused for its issuer. Not stored. */
+  private final Map<String, Map<String, Long>> lacking = new HashMap<>();
+
   private volatile @Nullable Known known;
 
   /**
@@ -164,14 +168,62 @@ final class FederationState {
     issue(statements, contents());
   }
 
+  /**
+   * Refuses an order that other parties would take only in part. They judge each statement by what
+   * those before it have left of its issuer's authority and keys.
+   */
+  void requireWhole(List<Statement.Body> bodies) {
+    for (Statement.Body body : bodies.subList(0, Math.max(0, bodies.size() - 1))) {
+      if (body instanceof Statement.Terms(String name, Party party)
+          && name.equals(self)
+          && topology().party(self).authority()
+          && (party == null || !party.authority())) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "this order would end the authority of "
+                + self
+                + " before its other changes. Put `authority = true` in its entry; to end its"
+                + " authority, give that entry in an order of its own");
+      }
+      if (body instanceof Statement.Keys(String name, List<String> keys)
+          && name.equals(self)
+          && !keys.containsAll(ownKeys())) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "this order would take a key from "
+                + self
+                + " before its other changes. Give its entry in an order of its own");
+      }
+    }
+  }
+
+  /**
+   * Takes the entries and the plan that are newer in an export, and then overrules. The statements
+   * that made them may be signed with a key that has since been retired.
+   */
+  void catchUp(List<Statement.Body> bodies, Federation export) {
+    Contents next = contents();
+    for (Statement.Body body : Amendments.newer(next.federation(), export)) {
+      next = amended(next, body, export.version(body.subject()));
+    }
+    overrule(next, bodies, export);
+  }
+
   /** An operator's change that goes no further. A later statement replaces it. */
   void overrule(List<Statement.Body> bodies, Federation source) {
-    Contents next = contents();
+    overrule(contents(), bodies, source);
+  }
+
+  private void overrule(Contents before, List<Statement.Body> bodies, Federation source) {
+    Contents next = before;
     for (Statement.Body body : bodies) {
       Amendments.requireFreeSuffixes(next.federation(), body);
       next = amended(next, body, source.version(body.subject()));
     }
     save(requireSelf(next));
+    // Every neighbour sends its statements again, and they are judged anew.
+    lacking.keySet().forEach(neighbour -> alarms.clear(REJECTED, neighbour));
+    lacking.clear();
   }
 
   /** Lists a new key after our others. */
@@ -213,6 +265,10 @@ final class FederationState {
         return Optional.empty();
       }
       if (fault != null) {
+        Map<String, Long> versions = lacking.computeIfAbsent(neighbour, _ -> new HashMap<>());
+        if (versions.size() < Amendments.MAX_PARTIES) {
+          versions.put(subject, statement.version());
+        }
         throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + subject + "' " + fault);
       }
       if (!takesRivals.getAsBoolean()) {
@@ -227,10 +283,25 @@ final class FederationState {
           REJECTED, neighbour, "it passed on a statement that cannot stand: " + e.getMessage());
       return Optional.empty();
     }
-    alarms.clear(REJECTED, neighbour);
     save(next);
     log.append(statement, signed);
+    clearAlarms(neighbour);
     return Optional.of(statement.body());
+  }
+
+  /** A neighbour's alarm lasts while what it passed on is newer than what is known here. */
+  private void clearAlarms(String heard) {
+    lacking.putIfAbsent(heard, new HashMap<>());
+    lacking.forEach(
+        (neighbour, versions) -> {
+          versions
+              .entrySet()
+              .removeIf(each -> each.getValue() <= federation().version(each.getKey()));
+          if (versions.isEmpty()) {
+            alarms.clear(REJECTED, neighbour);
+          }
+        });
+    lacking.values().removeIf(Map::isEmpty);
   }
 
   private @Nullable String fault(Statement statement, Statement.Signed signed) {

@@ -117,7 +117,7 @@ public final class DirectoryRoutes implements RouteGroup {
     Federation federation =
         new Federation(
             forPlan ? List.of() : given.parties(),
-            forPlan ? given.contacts() : List.of(),
+            forPlan ? given.contacts() : Objects.requireNonNullElse(given.contacts(), List.of()),
             Objects.requireNonNullElse(given.versions(), Map.of()));
     try {
       for (Party party : federation.parties()) {

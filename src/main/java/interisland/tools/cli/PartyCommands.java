@@ -89,14 +89,14 @@ final class PartyCommands {
 
   @Command(name = "add", description = "Add the parties of a file, or change their entries.")
   static final class Add extends Change {
-    @Parameters(
-        paramLabel = "FILE",
-        description = "The party.toml that init wrote, or an export. Its contacts are not read.")
+    @Parameters(paramLabel = "FILE", description = "The party.toml that init wrote, or an export.")
     private Path file = Path.of("");
 
     @Option(
         names = "--replace-keys",
-        description = "Take back a known party that was rebuilt or restored: only its keys change.")
+        description =
+            "Take back a known party that was rebuilt or restored: only its keys change."
+                + " With --local, also take the entries and the plan that are newer in the file.")
     private boolean replaceKeys;
 
     @Override
@@ -105,7 +105,8 @@ final class PartyCommands {
       done =
           "Entered " + read.parties().stream().map(Party::name).collect(Collectors.joining(", "));
       return change(
-          new Federation(read.parties(), List.of(), read.versions()),
+          new Federation(
+              read.parties(), replaceKeys && local ? read.contacts() : List.of(), read.versions()),
           "parties/add",
           "replace_keys",
           replaceKeys);

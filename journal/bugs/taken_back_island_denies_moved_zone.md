@@ -1,0 +1,16 @@
+# An island that was taken back denied a zone that had moved
+
+Script: `taken_back_island_denies_moved_zone`. Found by the check of the operator's tools.
+
+**How it showed.** Tharsis was restored from before a move and before the authority's key rotation, and was taken back by the guide. It answered NXDOMAIN from the zone above for good, and called itself healthy.
+
+**Cause.** Taking back gave it the present keys and nothing else. The statement of the move was signed with a key that had been retired since, so it was rejected. The next good statement cleared the alarm.
+
+**Fix.** From format 4, `party add --replace-keys --local` also takes each entry, removal and plan that has a later version in the export. Removals and the plan were lost in the same way.
+An export of some parties carries every party's version, so only one with a plan can show a removal. `directory-rejected` now lasts until the rejected subject has caught up.
+
+We thought of having the authority sign its statements again. But a restored authority would then restate an old directory, and it cannot learn its own later orders that way. It now takes a neighbour's export.
+
+**Test.** `OrdersTest.anIslandThatIsTakenBackTakesAllThatIsNewerInTheExport` and `theAlarmLastsUntilWhatWasRejectedIsKnown`. Without the fix the island keeps its old entries and plan, and the alarm goes.
+
+**Cost.** After a forged statement the alarm stays until a `--local` order, a restart, or a later statement on that subject.

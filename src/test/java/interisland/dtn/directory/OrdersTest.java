@@ -1,0 +1,123 @@
+package interisland.dtn.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.health.Alarms;
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.trust.CheapCurves;
+import interisland.zone.ZoneTables;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Orders that could leave parties with different directories. */
+class OrdersTest {
+  private final Parties parties = new Parties(4, 3, 1);
+  private final LocalReplica replica =
+      new LocalReplica("p0", new ZoneTables(), new Scheduler(), () -> parties.now);
+  private final Directory directory =
+      replica.state.add(new Directory(replica.state, CheapCurves.INSTANCE));
+
+  private static Party entry(int index, boolean authority, String... suffixes) {
+    Party old = Parties.entry(index);
+    List<Name> names = Stream.of(suffixes).map(Name::of).toList();
+    return new Party(old.name(), old.number(), old.kind(), names, old.keys(), authority);
+  }
+
+  private void order(Federation file, boolean takeBack) {
+    replica.await(replica.state.propose(new DirectoryCommand.Introduce(file, takeBack, takeBack)));
+  }
+
+  private void add(Party... entries) {
+    order(new Federation(List.of(entries), List.of()), false);
+  }
+
+  @Test
+  void anOrderThatWouldEndItsIssuersAuthorityMidwayIsRefused() {
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    add(entry(0, true, "p0", "lib"), entry(2, true, "p2"));
+    Federation before = directory.federation();
+
+    assertThatThrownBy(() -> add(entry(0, false, "p0"), entry(1, false, "p1", "lib")))
+        .hasMessageContaining("authority = true");
+    assertThat(directory.federation()).isEqualTo(before);
+
+    add(entry(0, true, "p0"), entry(1, false, "p1", "lib"));
+    add(entry(0, false, "p0"));
+    assertThat(directory.federation().party("p0").authority()).isFalse();
+  }
+
+  @Test
+  void format3TakesThatOrderAsItsOlderMembersDo() {
+    replica.useFormat(3);
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    add(entry(0, true, "p0", "lib"), entry(2, true, "p2"));
+    add(entry(0, false, "p0"), entry(1, false, "p1", "lib"));
+    assertThat(directory.federation().party("p0").authority()).isFalse();
+  }
+
+  /** A suffix moves, a party goes, and the plan changes. */
+  private Federation changed() {
+    parties
+        .book(0)
+        .publish(
+            List.of(
+                Statement.Terms.of(entry(1, false, "lib")),
+                Statement.Terms.of(entry(2, false, "p2", "p1")),
+                new Statement.Terms("p3", null),
+                new Statement.Contacts(parties.founded.contacts().reversed())),
+            parties.now);
+    return parties.book(0).federation();
+  }
+
+  @Test
+  void anIslandThatIsTakenBackTakesAllThatIsNewerInTheExport() {
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    Federation export = changed();
+    order(export, true);
+    assertThat(directory.federation()).isEqualTo(export);
+
+    order(
+        new Federation(parties.founded.parties().subList(0, 3), parties.founded.contacts()), true);
+    assertThat(directory.federation()).as("an older file undoes nothing").isEqualTo(export);
+  }
+
+  @Test
+  void anExportOfOnePartyRemovesNoOther() {
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    Federation export = changed();
+    order(new Federation(List.of(export.party("p1")), List.of(), export.versions()), true);
+    assertThat(directory.federation().parties()).hasSize(4);
+    assertThat(directory.federation().contacts()).isEqualTo(parties.founded.contacts());
+  }
+
+  @Test
+  void format3TakesOnlyTheKeys() {
+    replica.useFormat(3);
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    order(changed(), true);
+    assertThat(directory.federation().party("p1")).isEqualTo(Parties.entry(1));
+  }
+
+  @Test
+  void theAlarmLastsUntilWhatWasRejectedIsKnown() {
+    Statement.Body terms = Statement.Terms.of(entry(2, false, "p2", "lib"));
+    FederationState book = parties.book(1);
+    book.accept("p0", new Statement("p0", 5, terms).sign(parties.book(2).topology().keyring()));
+
+    parties.book(0).publish(List.of(Statement.Terms.of(entry(3, false, "x"))), parties.now);
+    parties.settle();
+    assertThat(book.alarms.active())
+        .extracting(Alarms.Alarm::kind)
+        .containsExactly("directory-rejected");
+
+    parties.book(0).publish(List.of(terms), parties.now);
+    parties.settle();
+    assertThat(book.alarms.active()).isEmpty();
+  }
+}
