@@ -11,6 +11,9 @@ An export of some parties carries every party's version, so only one with a plan
 
 We thought of having the authority sign its statements again. But a restored authority would then restate an old directory, and it cannot learn its own later orders that way. It now takes a neighbour's export.
 
+The script still failed after that, and so did its control on 0.3.0: the name was answered, and five seconds later pending. A reply had brought it, and the full copy that followed was withheld until the next heartbeat.
+A copy is now shown at once if it replaces names that have come since the restore, and is no older than they are (`MissesTest.aNameThatIsShownAfterARestoreStaysWhenItsZoneTurnsWhole`).
+
 **Test.** `OrdersTest.anIslandThatIsTakenBackTakesAllThatIsNewerInTheExport` and `theAlarmLastsUntilWhatWasRejectedIsKnown`. Without the fix the island keeps its old entries and plan, and the alarm goes.
 
 **Cost.** After a forged statement the alarm stays until a `--local` order, a restart, or a later statement on that subject.

@@ -15,7 +15,7 @@ the zone's return showed them. A repair row stayed too. It said that a resend wa
 
 Entering format 4 clears the same rows. It cannot tell a stuck repair from a live one, so it empties each replica that awaits a repair, and asks for it afresh.
 
-**Test.** `BusyMoveTest.aZoneThatComesBackShowsNothingFromBefore`, in format 4 and across the upgrade. Without the fix, held names have verdicts that their origin has since replaced. The first version of the test passed without the fix,
-because the request for a resend reached the origin before any seal left it. It now holds that request back. The late replies have no test of their own.
+**Test.** `BusyMoveTest.aZoneThatComesBackShowsNothingFromBefore`, in format 4 and across the upgrade. Without the fix, held names have verdicts that their origin has since replaced. Three versions of the test found no wrong verdict without the fix.
+It needs a name that the origin has not been told to forget, and a seal that leaves before the request for a resend arrives. The late replies have no test of their own.
 
 **Cost.** A replica that is under repair at the upgrade misses until its origin has sent it again. Adding a zone that was held here name by name deletes one row for each such name, in that one command.

@@ -174,12 +174,19 @@ final class Replicas {
     if (feed.state.restoredAt != 0 && (!old.whole() || old.info().withheld())) {
       floor = Math.max(floor, listing.sequence());
     }
+    // Names that are shown after a restore came from the origin since, so the floor is enough.
+    boolean confirmed =
+        context.replica().format() > 3
+            && feed.state.unconfirmed
+            && sameHistory
+            && !old.info().withheld()
+            && old.size() > 0;
     ZoneInfo info =
         new ZoneInfo(
             feed.origin,
             listing.shape().staleAfterMs(),
             Math.min(confirmedAt, beatTime(feed)),
-            true,
+            !confirmed,
             // Sequences say nothing about two sides of a fork, so their serials must be compared.
             old.info().barred() || feed.state.forked.contains(id));
     context.ledger().install(copy, info, head);
@@ -193,7 +200,7 @@ final class Replicas {
     feed.state.forked.remove(id);
     feed.touched.add(id);
     refresh(feed, listing);
-    if (requireNonNull(context.zone(listing.apex())).info().withheld()) {
+    if (confirmed || requireNonNull(context.zone(listing.apex())).info().withheld()) {
       listener.zoneChanged(listing.apex());
     }
   }
@@ -224,7 +231,7 @@ final class Replicas {
       if (awaited.size() < holding.awaited().size()) {
         feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
       }
-      withheld = feed.state.unconfirmed || sequence < holding.floor();
+      withheld = (feed.state.unconfirmed && withheld) || sequence < holding.floor();
     }
     ZoneInfo info =
         new ZoneInfo(

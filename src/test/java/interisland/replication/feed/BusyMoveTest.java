@@ -44,7 +44,7 @@ class BusyMoveTest {
     sea.run(10_000);
     assertThat(mars.zone(FARM).size()).isEqualTo(HELD.size());
     sea.network.bytesPerSecond = 10_000;
-    change(HELD);
+    change(HELD.subList(0, 990));
     assertThat(sea.scheduler.runUntil(() -> PartialRows.anyStaged(mars.replica.state), 10_000))
         .isTrue();
     hear(sea.giving(FARM, taker));
@@ -89,7 +89,7 @@ class BusyMoveTest {
   @ValueSource(ints = {3, 4})
   void aZoneThatComesBackShowsNothingFromBefore(int format) {
     loseTheZoneInTheMidstOfAChange(format, "luna");
-    change(HELD);
+    change(HELD.subList(0, 990));
     sea.run(10_000);
     sea.network.open = (from, _) -> from.equals("earth");
     hear(sea.federation);
@@ -102,7 +102,7 @@ class BusyMoveTest {
     }
     sea.network.open = (_, _) -> true;
     sea.run(10_000);
-    assertThat(mars.zone(FARM).size()).isEqualTo(HELD.size());
+    assertThat(mars.zone(FARM).names()).containsAll(HELD.subList(990, 1000));
     assertThat(mars.zone(FARM).soa()).isEqualTo(earth.zone(FARM).soa());
   }
 

@@ -174,6 +174,20 @@ class MissesTest {
   }
 
   @Test
+  void aNameThatIsShownAfterARestoreStaysWhenItsZoneTurnsWhole() {
+    mars.restore();
+    mars.replica.entry(marsPartials::restored);
+    earth.replica.entry(earthPartials::restored);
+    sea.run(5000);
+    assertThat(serial()).isOne();
+
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth")));
+    sea.run(5000);
+    assertThat(mars.zone("earth").whole()).isTrue();
+    assertThat(serial()).isOne();
+  }
+
+  @Test
   void namesThatCameBeforeTheirOriginsListAreServedStaleToo() {
     Archipelago pair = new Archipelago("earth-luna");
     pair.network.lost = message -> message.channel() == Transport.Channel.CONTROL;
