@@ -180,6 +180,7 @@ paths:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
+        - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -195,6 +196,7 @@ paths:
                 type: object
                 properties:
                   raised: {type: boolean, description: "Whether the serial is above the file's."}
+                  hidden: {type: boolean, description: Whether other islands cannot see it.}
                   zone: {type: string}
                   serial: {type: integer}
                   names: {type: integer}

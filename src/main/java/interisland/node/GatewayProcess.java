@@ -89,6 +89,8 @@ public final class GatewayProcess {
     SettingsWatch settings = new SettingsWatch(gateway.island(), config);
     var _ =
         gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
+    HidingRecord hiding = new HidingRecord(gateway.island(), config.data());
+    var _ = gateway.cluster().joined().thenRunAsync(hiding::start, gateway.island().state().loop());
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().post()::receive);

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class SettingsWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsWatch.class);
   private static final long PAUSE_MS = 2000;
+  private static final long CATCHING_UP_PAUSE_MS = 20;
 
   private final Island island;
   private final Path folder;
@@ -56,6 +57,11 @@ final class SettingsWatch {
 
   /** Call it on the state loop, once the gateway has joined its island. */
   void start() {
+    if (island.state().log().role() == ReplicatedLog.Role.CATCHING_UP) {
+      // A zone could be added through this gateway before the next usual look.
+      island.state().loop().schedule(CATCHING_UP_PAUSE_MS, this::start);
+      return;
+    }
     look();
     island.state().loop().repeat(PAUSE_MS, this::look);
   }
@@ -113,11 +119,12 @@ final class SettingsWatch {
   }
 
   /**
-   * Returns whether it has just given the order. With no record, the zone may have been published.
+   * Returns whether it has just given the order. With no record, a pattern that an operator has
+   * published is taken for an old line.
    */
   private boolean hide(Setting setting) {
     if (!setting.key().equals(Setting.HIDE)
-        || settled == null
+        || (settled == null && island.feeds().wasPublished(ZonePattern.of(setting.subject())))
         || island.state().format() < 2
         || !ordered.add(setting)) {
       return false;

@@ -9,6 +9,7 @@ import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 import interisland.cluster.raft.Member;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LeaderTask;
@@ -196,8 +197,17 @@ public final class Tickets implements StateModule<TicketCommand> {
     return requireNonNull(loaded, "the tickets were neither founded nor loaded");
   }
 
+  /** A secret that never changes after the founding, so that every backup has it. */
+  public static byte[] foundingSecret(Store store) {
+    return settings(store).secret;
+  }
+
   private Settings settings() {
-    byte[] stored = requireNonNull(replica.store().get(SETTINGS), "the tickets' settings");
+    return settings(replica.store());
+  }
+
+  private static Settings settings(Store store) {
+    byte[] stored = requireNonNull(store.get(SETTINGS), "the tickets' settings");
     return Cbor.decode(stored, Settings.class);
   }
 

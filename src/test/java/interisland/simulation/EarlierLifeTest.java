@@ -245,6 +245,68 @@ class EarlierLifeTest {
         .containsExactly(new AdoptionLoss.Item(EARTH, 278, 1, false, false, null, null));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "NOTHING", mode = EnumSource.Mode.EXCLUDE)
+  void anOrderToHideOutlivesARestoreFromAnEarlierBackup(Neighbour mars) {
+    start(mars);
+    Name medical = Name.of("medical.earth.");
+    List<ZonePattern> patterns =
+        List.of(ZonePattern.of("medical.earth."), ZonePattern.of("future.earth."));
+    add(medical, 1);
+    world.run(20_000);
+    Path backup = backUp();
+    order("earth", new FeedCommand.Hide(patterns));
+    world.run(20_000);
+
+    restore(backup);
+    for (String island :
+        mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : List.of("mars")) {
+      order(island, new FeedCommand.Adopt("earth"));
+      world.run(40_000);
+    }
+
+    assertThat(gateway("earth").island().feeds().status().hidden()).hasSameElementsAs(patterns);
+    assertThat(gateway("mars").fence().latest().zones().get(medical)).isNull();
+    assertThat(serial("mars")).isEqualTo(1278);
+    assertThat(alarms("earth")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredOriginTellsANewIslandNothingUntilItKnowsWhatItHid(boolean dismissed) {
+    world =
+        new World(
+                new Blueprint()
+                    .speed(60)
+                    .island(island("earth", 1, List.of()))
+                    .island(island("mars", 1, ALL))
+                    .island(island("luna", 1, List.of()))
+                    .link("earth", "mars", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                    .link("earth", "luna", Hours.ALWAYS, 64_000, 1000, Noise.NONE),
+                1)
+            .start();
+    world.run(20_000);
+    Path backup = backUp();
+    world.space().cutOff("mars", true);
+    restore(backup);
+
+    ask("luna");
+    world.run(40_000);
+    assertThat(answer("luna").status()).isEqualTo(Answer.Status.MISS);
+    assertThat(gateway("luna").island().feeds().isListed(EARTH)).isFalse();
+    assertThat(alarms("earth")).contains("hiding-unknown");
+
+    if (dismissed) {
+      order("earth", new FeedCommand.Dismiss("mars"));
+    } else {
+      world.space().cutOff("mars", false);
+    }
+    world.run(120_000);
+    assertThat(serial("luna")).isEqualTo(1001);
+    assertThat(gateway("luna").island().feeds().isListed(EARTH)).isTrue();
+    assertThat(alarms("earth")).doesNotContain("hiding-unknown");
+  }
+
   private void formAgain(int leap) {
     formAgain(leap, world.now());
   }

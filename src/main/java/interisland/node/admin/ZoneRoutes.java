@@ -22,12 +22,14 @@ import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.origin.zones.OwnZones;
 import interisland.origin.zones.ZoneDifference;
+import interisland.replication.feed.FeedCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.ZoneText;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.io.BufferedWriter;
@@ -73,7 +75,8 @@ public final class ZoneRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post("/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "format");
+    router.post(
+        "/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "hide", "format");
     router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
     router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
     router.post("/v1/admin/zones/remove", this::remove, "zone", "force");
@@ -86,8 +89,10 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = Orders.zone(call);
     long bound = boundOrUsual(call);
     boolean keepSerial = call.flag("keep_serial");
+    boolean hide = call.flag("hide");
     requireRoom();
-    Zone zone = ZoneUpload.read(call, apex);
+    ZoneText received = ZoneUpload.read(call, apex);
+    Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
     int first =
         keepSerial
@@ -100,6 +105,9 @@ public final class ZoneRoutes implements RouteGroup {
           "clients may have seen it before, so sign it with serial %s or later, and use --keep-serial"
               .formatted(Integer.toUnsignedString(first)));
     }
+    if (hide || received.hidden()) {
+      hideNew(apex);
+    }
     int serial = upload(zone, bound, keepSerial);
     call.json(
         200,
@@ -111,7 +119,29 @@ public final class ZoneRoutes implements RouteGroup {
             "raised",
             serial != own,
             "names",
-            zone.size()));
+            zone.size(),
+            "hidden",
+            orders.read(() -> island.feeds().isHidden(apex))));
+  }
+
+  /** Hides a zone that is about to be added. One that is here already is left as it is. */
+  private void hideNew(Name apex) {
+    if (island.state().format() < 2) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, "to hide it, first upgrade every gateway of this island");
+    }
+    boolean needed =
+        orders.read(
+            () ->
+                !isOwn(island.state().zones().snapshot().get(apex))
+                    && !island.feeds().isHidden(apex));
+    if (needed) {
+      var _ = orders.give(new FeedCommand.Hide(List.of(new ZonePattern(apex))));
+    }
+  }
+
+  private boolean isOwn(@Nullable Zone zone) {
+    return zone != null && zone.info().origin().equals(island.state().island());
   }
 
   /** Returns the zone's serial. */
@@ -148,7 +178,7 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = Orders.zone(call);
     boolean force = call.flag("force");
     boolean dryRun = call.flag("dry_run");
-    Zone file = ZoneUpload.read(call, apex);
+    Zone file = ZoneUpload.read(call, apex).zone();
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));
@@ -202,7 +232,11 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void export(Call call) throws IOException {
     Zone zone = shownWhole(Orders.zone(call));
+    boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
+    if (hidden) {
+      out.write(ZoneText.HIDDEN_MARK + "\n");
+    }
     out.write(zone.soa() + "\n");
     for (Name owner : zone.names()) {
       for (Rr record : zone.at(owner)) {

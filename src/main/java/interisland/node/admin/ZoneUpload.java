@@ -12,6 +12,7 @@ import interisland.serve.http.Call;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.file.ZoneText;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -53,21 +54,22 @@ public final class ZoneUpload {
     part.clear();
   }
 
-  static Zone read(Call call, Name apex) throws IOException {
+  static ZoneText read(Call call, Name apex) throws IOException {
     String format = call.parameter("format").orElse("text");
     if (!format.equals("text") && !format.equals("records")) {
       throw new Refusal(Refusal.Reason.INVALID, "'format' must be text or records");
     }
     if (format.equals("records")) {
       call.hold(2L * MAX_PART_BYTES);
-      return readRecords(new DataInputStream(call.body()), apex);
+      return new ZoneText(readRecords(new DataInputStream(call.body()), apex), false);
     }
-    Zone zone = ZoneFiles.parse(call.bytes(MAX_TEXT_BYTES), "body");
+    ZoneText text = ZoneFiles.parseText(call.bytes(MAX_TEXT_BYTES), "body");
+    Zone zone = text.zone();
     if (!zone.apex().equals(apex)) {
       throw new Refusal(
           Refusal.Reason.INVALID, "the body holds the zone " + zone.apex() + ", not " + apex);
     }
-    return zone;
+    return text;
   }
 
   private static Zone readRecords(DataInputStream in, Name apex) throws IOException {

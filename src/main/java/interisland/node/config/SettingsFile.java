@@ -1,10 +1,9 @@
 package interisland.node.config;
 
 import interisland.base.codec.Json;
-import java.io.IOException;
-import java.nio.file.Files;
+import interisland.base.store.SmallFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +43,8 @@ public final class SettingsFile {
 
   public static void save(Path folder, Set<Setting> settings) {
     try {
-      Path draft =
-          Files.write(folder.resolve(FILE + ".new"), Json.MAPPER.writeValueAsBytes(settings));
-      Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
+      SmallFile.replace(folder.resolve(FILE), Json.MAPPER.writeValueAsBytes(settings));
+    } catch (UncheckedIOException e) {
       LOG.warn("the config's settings could not be noted in {}: {}", folder, e.getMessage());
     }
   }

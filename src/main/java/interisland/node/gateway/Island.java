@@ -40,7 +40,8 @@ public record Island(
         state.add(
             new StreamTransport(
                 state, directory::federation, directory::routes, directory::keyring));
-    Feeds feeds = new Feeds(state, ledger, post, directory);
+    Feeds feeds =
+        new Feeds(state, ledger, post, directory, () -> Tickets.foundingSecret(state.store()));
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, feeds::infoChanged));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));

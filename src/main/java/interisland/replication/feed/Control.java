@@ -28,13 +28,14 @@ record Control(String origin, long session, Body body) {
   private static final int ASK = 8;
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
+  private static final int NOTE = 11;
 
   /** What is said. */
   sealed interface Body {
     /** The first format that has this message. */
     default int format() {
       return switch (this) {
-        case Ask _, Kept _, CarriedHeads _ -> 4;
+        case Ask _, Kept _, CarriedHeads _, Note _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -87,6 +88,11 @@ record Control(String origin, long session, Body body) {
 
   /** From the upstream: the restore that began this epoch had these heads in its history. */
   record CarriedHeads(long epoch, List<Position> heads) implements Body {}
+
+  /**
+   * An origin's {@link HidingNote}: from the upstream to keep, or on its way back to the origin.
+   */
+  record Note(long time, byte[] sealed) implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   record Unknown() implements Body {}
@@ -172,6 +178,7 @@ record Control(String origin, long session, Body body) {
       case Unknown _ -> table.u8(UNKNOWN);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
+      case Note note -> table.u8(NOTE).varint(note.time()).sized(note.sealed());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -213,6 +220,7 @@ record Control(String origin, long session, Body body) {
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
+      case NOTE -> new Note(in.varint(), in.sized());
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> throw new MalformedException("a feed control message of an unknown kind");

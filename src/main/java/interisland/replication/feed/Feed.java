@@ -126,6 +126,22 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> forkedPartials = new TreeSet<>();
 
+    /** The origin's latest note of what it hides. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Control.@Nullable Note note;
+
+    /** Whether the origin may have been restored, and is yet to be sent that note. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean owesNote;
+
+    /** Of our own feed: whether nothing may leave, as a restore may have lost an order to hide. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean inDoubt;
+
+    /** The islands whose word is awaited for that. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<String> witnesses = new TreeSet<>();
+
     /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
     long restoredAt;
 

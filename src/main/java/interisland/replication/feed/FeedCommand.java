@@ -26,6 +26,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Withdraws patterns that were hidden. Format 2. */
   record Publish(List<ZonePattern> patterns) implements FeedCommand {}
 
+  /** Hides what a sealed note of this island hid, unless it was published since. Format 4. */
+  record Recall(byte[] note) implements FeedCommand {}
+
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}
 

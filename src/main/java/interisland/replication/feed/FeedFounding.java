@@ -168,6 +168,9 @@ final class FeedFounding {
     long now = context.replica().time();
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
+    if (context.replica().format() > 3) {
+      Hiding.doubt(registry.own());
+    }
     for (Feed feed : registry.all()) {
       if (!feed.own && context.replica().format() > 2) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

@@ -77,6 +77,9 @@ final class FeedSender {
     if (feed.state.intake != null) {
       return; // the list is not that of any heartbeat
     }
+    if (feed.state.inDoubt) {
+      return;
+    }
     List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
     waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     // The others wait for a message or an order, which wakes the feed.

@@ -47,6 +47,10 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean asks;
 
+    /** The time of the hiding note that it has been sent, or 0. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long noteSent;
+
     /** The islands that an earlier plan put behind it during this session. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> formerlyBehind = new TreeSet<>();

@@ -74,6 +74,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   private final Replicas replicas;
   private final Heartbeats heartbeats;
   private final Publisher publisher;
+  private final Hiding hiding;
   private final FeedReceiver receiver;
   private final Inbox inbox;
   private final Reporter reporter;
@@ -84,20 +85,36 @@ public final class Feeds implements StateModule<FeedCommand> {
   private @Nullable Registry loaded;
   private long checksToMeasure = CHECKS_A_MEASURE;
 
-  public Feeds(Replica replica, Ledger ledger, Transport post, Directory directory) {
+  /**
+   * @param secret one that the island has had since its founding
+   */
+  public Feeds(
+      Replica replica,
+      Ledger ledger,
+      Transport post,
+      Directory directory,
+      Supplier<byte[]> secret) {
     context = new Context(replica, ledger, post, directory);
     serving = new Serving(context, () -> registry().topology());
     replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
     heartbeats =
         new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
     publisher = new Publisher(context, heartbeats, this::isHidden);
+    hiding =
+        new Hiding(
+            context,
+            this::registry,
+            publisher,
+            secret,
+            apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
     Handover handover = new Handover(context, () -> registry().topology());
     reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
     sessions =
-        new Sessions(context, this::registry, serving, replicas, inbox, handover, new Broadcast());
+        new Sessions(
+            context, this::registry, serving, replicas, inbox, handover, hiding, new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -201,6 +218,16 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed == null || !feed.listed() || (feed.epoch() == epoch && !feed.isChangingEpoch());
   }
 
+  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  public boolean isUnlistedAfter(String origin, Name apex, long time) {
+    Feed feed = registry().feeds.get(origin);
+    return feed != null
+        && feed.listed()
+        && feed.state.intake == null
+        && feed.state.beat.time() > time
+        && feed.catalog.get(apex) == null;
+  }
+
   /** Whether the zone is in the list of the island that it belongs to. */
   public boolean isListed(Name apex) {
     String origin = registry().topology().owner(apex);
@@ -238,6 +265,23 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
   public boolean isHidden(Name apex) {
     return registry().isHidden(apex);
+  }
+
+  /** Whether no own zone may leave yet, as a restore may have lost an order to hide it. */
+  public boolean isHidingInDoubt() {
+    Feed own = registry().feeds.get(context.island());
+    return own != null && own.state.inDoubt;
+  }
+
+  /** Whether an operator is known to have published this pattern, after it was last hidden. */
+  public boolean wasPublished(ZonePattern pattern) {
+    return registry().settings.published.containsKey(pattern.toString());
+  }
+
+  /** The hidden patterns, sealed for {@link FeedCommand.Recall}. Empty if none were ever noted. */
+  public byte[] hidingNote() {
+    Feed own = registry().feeds.get(context.island());
+    return own == null || own.state.note == null ? new byte[0] : own.state.note.sealed();
   }
 
   /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
@@ -340,10 +384,13 @@ public final class Feeds implements StateModule<FeedCommand> {
       }
       case FeedCommand.Unsubscribe unsubscribe -> orders.unsubscribe(unsubscribe.patterns());
       case FeedCommand.Hide(var patterns) -> {
-        return announce(orders.hide(patterns));
+        return hiding.announce(orders.hide(patterns));
       }
       case FeedCommand.Publish(var patterns) -> {
-        return announce(orders.publish(patterns));
+        return hiding.announce(orders.publish(patterns));
+      }
+      case FeedCommand.Recall(byte[] note) -> {
+        return hiding.recall(note);
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt(String origin) -> {
@@ -357,7 +404,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         listeners.forEach(listener -> listener.servedStale(origin, time));
       }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
-      case FeedCommand.Report report -> reporter.report(registry().follow(report.origin()));
+      case FeedCommand.Report(String origin) -> {
+        Feed feed = registry().follow(origin);
+        hiding.deliver(feed); // ahead of any opening
+        reporter.report(feed);
+      }
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();
@@ -367,20 +418,6 @@ public final class Feeds implements StateModule<FeedCommand> {
           serving.send(registry().follow(send.origin()), send, others);
     }
     return true;
-  }
-
-  /** Follows up a change to the hidden patterns, and says whether there was one. */
-  private boolean announce(List<ZonePattern> before) {
-    Choice old = new Choice(before);
-    for (Zone zone : context.editor().snapshot().all()) {
-      Name apex = zone.apex();
-      if (zone.info().origin().equals(context.island()) && old.matches(apex) != isHidden(apex)) {
-        publisher.replaced(registry().own(), apex);
-        listeners.forEach(listener -> listener.hidingChanged(apex));
-      }
-    }
-    publisher.finishEntry(registry().own());
-    return !before.equals(registry().settings.hidden);
   }
 
   private void spool(byte[] message) {
@@ -395,7 +432,11 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void finishEntry() {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
+    if (hiding.endDoubt()) {
+      registry().own().catalog.all().forEach(listing -> released(listing.apex()));
+    }
     for (Feed feed : registry().takeChanged()) {
+      hiding.deliver(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {
         List<FeedSubscriber> served = feed.served();
@@ -409,6 +450,9 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Format 2 passed over a zone that moved away from here for good, and could not decline one. */
   @Override
   public void upgrade(int format) {
+    if (format == 4 && !registry().settings.hidden.isEmpty()) {
+      hiding.note(List.of());
+    }
     if (format == 3) {
       registry().moves.reassign(replicas, serving);
     }

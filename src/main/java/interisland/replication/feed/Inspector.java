@@ -217,6 +217,13 @@ final class Inspector {
                 + feed.origin);
       }
       checkStopped(feed, now);
+      if (state.inDoubt && !feed.subscribers.isEmpty()) {
+        now.put(
+            new Key("hiding-unknown", feed.origin),
+            "this island was restored, and sends none of its zones until it hears from one of "
+                + state.witnesses
+                + " what it hid after the backup. To go on without them, repeat any later `interisland hide`, and `interisland dismiss` each");
+      }
       if (!feed.own && state.unconfirmed && feed.listed() && holdsNames(feed, measure)) {
         now.put(
             new Key("withheld", feed.origin),
@@ -281,7 +288,7 @@ final class Inspector {
                   apex ->
                       ". "
                           + apex
-                          + " is hidden here, and that does not move: first `interisland hide` it there")
+                          + "  is hidden here, and its export says so. If it moves without one, first `interisland hide` it there")
               .orElse("");
       alarms.put(
           new Key("zone-moved", owner),

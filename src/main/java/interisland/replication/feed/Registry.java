@@ -37,6 +37,10 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<ZonePattern> hidden = List.of();
 
+    /** When each pattern that is no longer hidden was published, from format 4. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<String, Long> published = new TreeMap<>();
+
     List<Claim> claims = List.of();
     long restoredAt;
 

@@ -24,6 +24,7 @@ final class Sessions implements Transport.Reader {
   private final Replicas replicas;
   private final Inbox inbox;
   private final Handover handover;
+  private final Hiding hiding;
   private final Feeds.Listener listener;
 
   Sessions(
@@ -33,6 +34,7 @@ final class Sessions implements Transport.Reader {
       Replicas replicas,
       Inbox inbox,
       Handover handover,
+      Hiding hiding,
       Feeds.Listener listener) {
     this.context = context;
     this.registry = registry;
@@ -40,6 +42,7 @@ final class Sessions implements Transport.Reader {
     this.replicas = replicas;
     this.inbox = inbox;
     this.handover = handover;
+    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -100,10 +103,13 @@ final class Sessions implements Transport.Reader {
     switch (control.body()) {
       case Control.Open open -> {
         context.spendOnZones(open.positions().size());
-        if (origin.equals(context.island())
-            && open.epoch() != SignedHeartbeat.NO_EPOCH
-            && open.epoch() != context.replica().epoch()) {
-          knewEarlierEpoch(from);
+        if (origin.equals(context.island())) {
+          boolean knew =
+              open.epoch() != SignedHeartbeat.NO_EPOCH && open.epoch() != context.replica().epoch();
+          if (knew) {
+            knewEarlierEpoch(from);
+          }
+          Hiding.opened(registry.get().own(), from, knew);
         }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
@@ -163,6 +169,13 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
+      case Control.Note note when origin.equals(context.island()) -> hiding.recall(note.sealed());
+      case Control.Note note -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          Hiding.hold(feed, note);
+        }
+      }
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
@@ -178,6 +191,7 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
+      feed.state.owesNote |= island.equals(feed.origin) && feed.state.note != null;
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {

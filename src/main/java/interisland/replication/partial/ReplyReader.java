@@ -210,6 +210,13 @@ final class ReplyReader {
         } else {
           drafts.remove(section.apex());
         }
+      } else if (zone == null
+          && replica.format() > 3
+          && lists.isUnlistedAfter(origin.island, section.apex(), reply.time())) {
+        // The list has overtaken this reply, and the zone has been hidden or removed since.
+        remove(
+            origin,
+            new ReplySection(section.apex(), false, section.items(), new ReplySection.Gone()));
       } else if (section.end() instanceof Seal seal) {
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked = reply.late() == origin.applied.late ? seal : seal.withDigest(null);

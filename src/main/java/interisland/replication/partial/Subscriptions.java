@@ -229,9 +229,10 @@ final class Subscriptions implements Ledger.Listener {
         : zone.verdict(name);
   }
 
-  /** Whether requests for its names must wait, because the island was formed again. */
+  /** Whether requests for its names must wait, because the island was formed again or restored. */
   boolean isHeldBack(Zone zone) {
-    return SerialGuard.isHeldBack(replica.island(), zone);
+    return SerialGuard.isHeldBack(replica.island(), zone)
+        || (zone.whole() && lists.isHidingInDoubt());
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */

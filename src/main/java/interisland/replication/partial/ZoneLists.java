@@ -26,6 +26,16 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether requests for own zones must wait, as a restore may have lost an order to hide one. */
+  default boolean isHidingInDoubt() {
+    return false;
+  }
+
+  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  default boolean isUnlistedAfter(String origin, Name apex, long time) {
+    return false;
+  }
+
   /** Whether that island has confirmed that it holds an own zone whole. */
   default boolean isHeldWhole(Name apex, String island) {
     return false;
@@ -61,6 +71,16 @@ public interface ZoneLists {
       @Override
       public boolean isHidden(Name apex) {
         return feeds.isHidden(apex);
+      }
+
+      @Override
+      public boolean isHidingInDoubt() {
+        return feeds.isHidingInDoubt();
+      }
+
+      @Override
+      public boolean isUnlistedAfter(String origin, Name apex, long time) {
+        return feeds.isUnlistedAfter(origin, apex, time);
       }
 
       @Override

@@ -6,6 +6,7 @@ import interisland.serve.http.Call;
 import interisland.tools.client.Wording;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.file.ZoneText;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -51,24 +52,29 @@ final class ZoneCommands {
     @Option(names = "--origin", paramLabel = "ZONE", description = ORIGIN)
     private @Nullable Name origin;
 
-    JsonNode sendFile(String call, @Nullable Object... query) throws IOException {
+    private boolean large;
+
+    ZoneText readFile() throws IOException {
       var _ = target.authorized();
-      boolean large = Files.size(file) > LARGE_FILE_BYTES;
-      step(large, "[1/3] reading " + file);
-      Zone zone = ZoneFiles.read(file, origin, text -> output.note("warning: " + text));
-      step(large, "[2/3] sending %,d names".formatted(zone.size()));
+      large = Files.size(file) > LARGE_FILE_BYTES;
+      step("[1/3] reading " + file);
+      return ZoneFiles.readText(file, origin, text -> output.note("warning: " + text));
+    }
+
+    JsonNode sendZone(Zone zone, String call, @Nullable Object... query) throws IOException {
+      step("[2/3] sending %,d names".formatted(zone.size()));
       return upload(
           out -> {
             ZoneUpload.write(zone, out);
-            step(large, "[3/3] waiting for the island");
+            step("[3/3] waiting for the island");
           },
           call,
           Stream.concat(Stream.of("zone", zone.apex(), "format", "records"), Arrays.stream(query))
               .toArray());
     }
 
-    private void step(boolean shown, String text) {
-      if (shown) {
+    private void step(String text) {
+      if (large) {
         output.note(text);
       }
     }
@@ -90,7 +96,16 @@ final class ZoneCommands {
 
     @Override
     JsonNode send() throws IOException {
-      return sendFile("zones/add", "stale_after_s", bound, "keep_serial", keepSerial);
+      ZoneText text = readFile();
+      return sendZone(
+          text.zone(),
+          "zones/add",
+          "stale_after_s",
+          bound,
+          "keep_serial",
+          keepSerial,
+          "hide",
+          text.hidden() ? true : null);
     }
 
     @Override
@@ -100,7 +115,8 @@ final class ZoneCommands {
                   result.path("zone").asString(), result.path("serial"), result.path("names"))
           + (result.path("raised").asBoolean()
               ? " That is above the file's, as clients may have seen this zone before."
-              : "");
+              : "")
+          + (result.path("hidden").asBoolean() ? " It is hidden from other islands." : "");
     }
   }
 
@@ -116,7 +132,7 @@ final class ZoneCommands {
 
     @Override
     JsonNode send() throws IOException {
-      return sendFile("zones/load", "dry_run", dryRun, "force", force);
+      return sendZone(readFile().zone(), "zones/load", "dry_run", dryRun, "force", force);
     }
 
     @Override

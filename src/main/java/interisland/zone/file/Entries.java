@@ -32,6 +32,7 @@ final class Entries {
   private int line = 1;
   private int entryLine = 1;
   private boolean indented;
+  private boolean markedHidden;
 
   Entries(InputStream in) throws IOException {
     this.in = in;
@@ -72,6 +73,24 @@ final class Entries {
     return indented;
   }
 
+  /** Whether a comment so far has begun with the {@link ZoneText#HIDDEN_MARK}. */
+  boolean markedHidden() {
+    return markedHidden;
+  }
+
+  private void readComment() throws IOException {
+    String mark = ZoneText.HIDDEN_MARK;
+    for (int matched = 1; peek() == mark.charAt(matched); at++) {
+      if (++matched == mark.length()) {
+        markedHidden = true;
+        break;
+      }
+    }
+    while (peek() >= 0 && peek() != '\n' && peek() != '\r') {
+      at++;
+    }
+  }
+
   private void readEntry() throws IOException {
     int depth = 0;
     boolean quoted = false;
@@ -101,9 +120,7 @@ final class Entries {
         }
         quoted ^= mark;
       } else if (next == ';') {
-        while (peek() >= 0 && peek() != '\n' && peek() != '\r') {
-          at++;
-        }
+        readComment();
       } else if (next == ' ' || next == '\t' || next == '(' || next == ')') {
         endWord();
         depth += next == '(' ? 1 : next == ')' ? -1 : 0;

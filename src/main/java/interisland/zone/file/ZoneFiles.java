@@ -45,12 +45,18 @@ public final class ZoneFiles {
 
   /** As above, and tells the caller, not the log, what is left out. */
   public static Zone read(Path file, @Nullable Name origin, Consumer<String> warnings) {
-    Zone zone = build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings);
+    return readText(file, origin, warnings).zone();
+  }
+
+  public static ZoneText readText(Path file, @Nullable Name origin, Consumer<String> warnings) {
+    ZoneText text =
+        build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings);
+    Zone zone = text.zone();
     if (origin != null && !zone.apex().equals(origin)) {
       throw new Refusal(
           Refusal.Reason.INVALID, file + ": holds the zone " + zone.apex() + ", not " + origin);
     }
-    return zone;
+    return text;
   }
 
   /**
@@ -62,6 +68,10 @@ public final class ZoneFiles {
 
   /** As above, with the same result as for a file of these bytes. */
   public static Zone parse(byte[] text, String label) {
+    return parseText(text, label).zone();
+  }
+
+  public static ZoneText parseText(byte[] text, String label) {
     return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn);
   }
 
@@ -105,7 +115,7 @@ public final class ZoneFiles {
     return name.endsWith(".zone") && !name.startsWith(".") && !Files.isDirectory(file);
   }
 
-  private static Zone build(
+  private static ZoneText build(
       String label, Consumer<ZoneReader.Sink> reading, Consumer<String> warnings) {
     Collector collector = new Collector();
     reading.accept(collector);
@@ -115,7 +125,7 @@ public final class ZoneFiles {
     }
     collector.strays.warning().ifPresent(warnings);
     try {
-      return builder.finish();
+      return new ZoneText(builder.finish(), collector.hidden);
     } catch (Refusal refusal) {
       // The builder keeps no places, so read again for the bad record, or its name's last.
       AtomicReference<String> place = new AtomicReference<>(label);
@@ -138,6 +148,12 @@ public final class ZoneFiles {
     private Name apex = Name.ROOT;
     final Strays strays = new Strays();
     @Nullable ZoneBuilder builder;
+    boolean hidden;
+
+    @Override
+    public void hidden() {
+      hidden = true;
+    }
 
     @Override
     public void accept(Rr record, String file, int line) {

@@ -37,6 +37,9 @@ final class ZoneReader {
   /** Takes each record with its place. */
   interface Sink {
     void accept(Rr record, String file, int line);
+
+    /** Hears that the text has the {@link ZoneText#HIDDEN_MARK}. */
+    default void hidden() {}
   }
 
   private final Sink sink;
@@ -79,6 +82,9 @@ final class ZoneReader {
         } else {
           sink.accept(record(entries), label, entries.line());
         }
+      }
+      if (entries.markedHidden()) {
+        sink.hidden();
       }
     } catch (IOException e) {
       throw new Refusal(

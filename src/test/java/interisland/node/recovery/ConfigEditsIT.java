@@ -44,6 +44,18 @@ class ConfigEditsIT {
   }
 
   @Test
+  void aGatewayWithNoRecordOfItsSettingsHidesANewPattern() throws Exception {
+    try (Drill drill = Drill.up("config-unrecorded", 1, 1)) {
+      drill.await("tharsis-1", "films.library.earth.", "ok");
+      drill.kill(NODE);
+      Files.delete(drill.data(NODE).resolve("settings.json"));
+      edit(drill, "(?m)^replicate = ", "hide = ['library.earth.']\nreplicate = ");
+      drill.lab().restart(NODE);
+      drill.await("tharsis-1", "films.library.earth.", "referral");
+    }
+  }
+
+  @Test
   void editsOnAStoppedNodeHideAtOnceOrRaiseAnAlarmUntilTheIslandAgrees() throws Exception {
     try (Drill drill = Drill.up("config-edits", 1, 1)) {
       drill.await("tharsis-1", "films.library.earth.", "ok");

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Jimfs;
@@ -213,7 +214,9 @@ final class Archipelago {
       directory.found(federation, List.of(CheapCurves.key(name)));
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
       post = network.join(replica);
-      feeds = replica.state.add(new Feeds(replica.state, ledger, post, directory));
+      feeds =
+          replica.state.add(
+              new Feeds(replica.state, ledger, post, directory, () -> name.getBytes(UTF_8)));
       replica.state.add(new SerialGuard(replica.state, feeds::released));
     }
 

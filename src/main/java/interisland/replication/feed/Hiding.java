@@ -1,0 +1,157 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.zone.Zone;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Follows up changes to the hidden patterns, and keeps them through a restore. From format 4, every
+ * island that follows our feed holds our latest {@link HidingNote}, and sends it back when it hears
+ * that we were restored. Until the first of them is heard, no own zone leaves the island. It runs
+ * only while a command is applied.
+ */
+final class Hiding {
+  private final Context context;
+  private final Supplier<Registry> registry;
+  private final Publisher publisher;
+  private final Supplier<byte[]> secret;
+  private final Consumer<Name> changed;
+
+  /**
+   * @param secret one that all the island's backups have
+   * @param changed hears of each own zone that is hidden or published
+   */
+  Hiding(
+      Context context,
+      Supplier<Registry> registry,
+      Publisher publisher,
+      Supplier<byte[]> secret,
+      Consumer<Name> changed) {
+    this.context = context;
+    this.registry = registry;
+    this.publisher = publisher;
+    this.secret = secret;
+    this.changed = changed;
+  }
+
+  /** Follows up a change to the hidden patterns, and says whether there was one. */
+  boolean announce(List<ZonePattern> before) {
+    Feed own = registry.get().own();
+    Choice old = new Choice(before);
+    for (Zone zone : context.editor().snapshot().all()) {
+      Name apex = zone.apex();
+      if (zone.info().origin().equals(context.island())
+          && old.matches(apex) != registry.get().isHidden(apex)) {
+        publisher.replaced(own, apex);
+        changed.accept(apex);
+      }
+    }
+    publisher.finishEntry(own);
+    boolean differs = !before.equals(registry.get().settings.hidden);
+    if (differs && context.replica().format() > 3) {
+      note(before);
+    }
+    return differs;
+  }
+
+  /** Writes a new note, and remembers what has been published, so that no older note hides it. */
+  void note(List<ZonePattern> before) {
+    Registry.Settings settings = registry.get().settings;
+    Feed.State state = registry.get().own().state;
+    long time = Math.max(context.replica().time(), state.note == null ? 0 : state.note.time() + 1);
+    SortedMap<String, Long> published = settings.published;
+    before.forEach(pattern -> published.put(pattern.toString(), time));
+    settings.hidden.forEach(pattern -> published.remove(pattern.toString()));
+    while (published.size() > Choice.MAX_PATTERNS) {
+      published.remove(
+          Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
+    }
+    state.note = new Control.Note(time, new HidingNote(time, settings.hidden).seal(secret.get()));
+  }
+
+  /** Hides what a note of ours hid, unless it was published since. Says whether anything was. */
+  boolean recall(byte[] sealed) {
+    HidingNote note = HidingNote.open(sealed, secret.get()).orElse(null);
+    if (note == null) {
+      return false;
+    }
+    Registry.Settings settings = registry.get().settings;
+    List<ZonePattern> before = settings.hidden;
+    Stream<ZonePattern> recalled =
+        note.patterns().stream()
+            .filter(each -> settings.published.getOrDefault(each.toString(), 0L) < note.time());
+    List<ZonePattern> after =
+        new Choice(Stream.concat(before.stream(), recalled).toList()).patterns();
+    // Those that hold that note take only a later one, whatever our clock says.
+    Feed.State state = registry.get().own().state;
+    if (state.note == null || state.note.time() < note.time()) {
+      state.note = new Control.Note(note.time(), sealed);
+      note(before);
+    }
+    if (after.equals(before)) {
+      return false;
+    }
+    registry.get().hide(after);
+    return announce(before);
+  }
+
+  /** At a restore. The backup may be older than an order to hide, of which these islands know. */
+  static void doubt(Feed own) {
+    own.state.witnesses.addAll(own.subscribers.keySet());
+    own.state.inDoubt = !own.state.witnesses.isEmpty();
+  }
+
+  /** An island that opens a session has already returned its note, if it had one. */
+  static void opened(Feed own, String island, boolean knewEarlierEpoch) {
+    own.state.witnesses.remove(island);
+    if (knewEarlierEpoch) {
+      own.state.witnesses.clear();
+    }
+  }
+
+  /** Ends the doubt if no witness is awaited any more, and says whether it has. */
+  boolean endDoubt() {
+    Feed.State state = registry.get().own().state;
+    if (!state.inDoubt) {
+      return false;
+    }
+    state.witnesses.removeIf(island -> !registry.get().topology().isIsland(island));
+    state.inDoubt = !state.witnesses.isEmpty();
+    return !state.inDoubt;
+  }
+
+  /** Keeps an origin's note that the upstream has sent. */
+  static void hold(Feed feed, Control.Note note) {
+    if (feed.state.note == null || note.time() > feed.state.note.time()) {
+      feed.state.note = note;
+    }
+  }
+
+  /** Sends the feed's note to those that lack it, and read it. */
+  void deliver(Feed feed) {
+    Control.Note note = feed.state.note;
+    if (note == null) {
+      return;
+    }
+    if (feed.state.owesNote && context.post().format(feed.origin) > 3) {
+      feed.state.owesNote = false;
+      context.send(feed.origin, new Control(feed.origin, 0, note));
+    }
+    for (FeedSubscriber subscriber : feed.subscribers.values()) {
+      FeedSubscriber.State state = subscriber.state;
+      if (state.noteSent != note.time()
+          && !state.suspended
+          && context.post().format(subscriber.island) > 3) {
+        state.noteSent = note.time();
+        context.send(subscriber.island, new Control(feed.origin, state.session, note));
+      }
+    }
+  }
+}
