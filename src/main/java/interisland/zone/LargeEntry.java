@@ -28,7 +28,7 @@ final class LargeEntry {
 
   /** The types that steer a lookup, whichever is asked for. */
   private static final int[] STEERING = {
-    Type.NS, Type.CNAME, Type.DNAME, Type.DS, Verdict.KNOWN_TYPES
+    Type.NS, Type.CNAME, Type.DNAME, Type.DS, Verdict.KNOWN_TYPES, Verdict.CONFIRMED_AT
   };
 
   private static final ValueLayout.OfChar U16 =

@@ -19,6 +19,29 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    */
   public static final int KNOWN_TYPES = 200;
 
+  /**
+   * The type of a record which says that part of a verdict is older than its zone. It holds a type,
+   * or {@link #EVERY_TYPE}, in two bytes, and then in eight the mission time of that part's last
+   * confirmation. It is a meta type too.
+   */
+  public static final int CONFIRMED_AT = 201;
+
+  public static final int EVERY_TYPE = 0;
+
+  public static Rr confirmedAt(Name name, int type, long time) {
+    ByteBuffer data = ByteBuffer.allocate(Short.BYTES + Long.BYTES);
+    return new Rr(name, CONFIRMED_AT, 0, data.putShort((short) type).putLong(time).array());
+  }
+
+  /** The type in the data of a {@link #CONFIRMED_AT} record, which starts at an offset. */
+  public static int confirmedType(byte[] data, int from) {
+    return Wire.u16(data, from);
+  }
+
+  public static long confirmedTime(byte[] data, int from) {
+    return ByteBuffer.wrap(data).getLong(from + Short.BYTES);
+  }
+
   public static Rr knownTypes(Name name, SortedSet<Integer> types) {
     ByteBuffer data = ByteBuffer.allocate(types.size() * Short.BYTES);
     types.forEach(type -> data.putShort(type.shortValue()));

@@ -27,6 +27,10 @@ public record ZoneInfo(
     this(origin, staleAfterMs, confirmedAt, behind, false);
   }
 
+  public boolean isStaleAt(long ageMs) {
+    return ageMs > staleAfterMs;
+  }
+
   /** Whether every lookup must miss. */
   public boolean withheld() {
     return behind || barred;

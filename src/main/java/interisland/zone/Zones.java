@@ -49,6 +49,6 @@ public interface Zones {
   }
 
   default boolean isStale(Zone zone, long now) {
-    return ageMs(zone, now) > zone.info().staleAfterMs();
+    return zone.info().isStaleAt(ageMs(zone, now));
   }
 }

@@ -3,21 +3,14 @@ package interisland.external.resolver;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
-import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
-import interisland.zone.Zones;
-import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.LocalZones;
-import interisland.zone.lookup.Lookup;
-import interisland.zone.lookup.Overrides;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +19,8 @@ import org.xbill.DNS.Type;
 
 /**
  * The leader's work for one way out: it resolves each name when it is first wanted, and again by
- * its TTL. Only changes reach the log, so a new leader looks at every name. The state loop owns it.
+ * its TTL. Only changes and the zone's oldest confirmation reach the log, so a new leader looks at
+ * every name. The state loop owns it.
  */
 final class Fetcher {
   private static final int NAMES_AT_ONCE = 32;
@@ -38,54 +32,109 @@ final class Fetcher {
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
   private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
 
-  final Agenda agenda;
+  /** New names and held ones have places of their own, so that neither starves the other. */
+  private final Agenda fetching;
+
+  private final Agenda refreshing;
   private final Replica replica;
+  private final Outside outside;
   private final OutsideZone zone;
   private final WayOut way;
   private final DnsClient client;
-  private final LeaderTask health;
+  private final LeaderTask reporting;
 
-  /** For each failing name, the count of successes at its last failure. */
+  /** When each held name was last confirmed, apart from what has a time of its own. */
+  private final NameTimes confirmations = new NameTimes();
+
+  /** For each new name that is failing, the count of successes when its last look began. */
   private final Map<Name, Long> successesBefore = new HashMap<>();
 
+  /** The number under which its commands count. */
+  private final long lead;
+
   private long successes;
+  private long succeededAt;
   private int failuresInARow;
   private @Nullable String trouble;
   private boolean closed;
 
-  Fetcher(Replica replica, Outside outside, OutsideZone zone, DnsClient client) {
+  Fetcher(Replica replica, Outside outside, OutsideZone zone, DnsClient client, long lead) {
     this.replica = replica;
+    this.outside = outside;
     this.zone = zone;
     this.client = client;
+    this.lead = lead;
     way = outside.way(zone.apex);
     trouble = outside.trouble(zone.apex);
-    agenda = new Agenda(replica, NAMES_AT_ONCE, this::look);
-    health =
-        new LeaderTask(
-            replica,
-            () ->
-                closed || (trouble == null) == (outside.trouble(zone.apex) == null)
-                    ? null
-                    : new OutsideCommand.Health(zone.apex, trouble));
+    fetching = new Agenda(replica, NAMES_AT_ONCE, this::fetch);
+    refreshing = new Agenda(replica, NAMES_AT_ONCE, this::look);
+    reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
-    zone.names()
-        .forEach(name -> agenda.add(name, held.verdict(name) == null ? Turn.LAST.level() : now));
+    for (Name name : zone.names()) {
+      if (held.verdict(name) == null) {
+        fetching.add(name, Turn.LAST.level());
+      } else {
+        refreshing.add(name, now);
+        confirmations.put(name, held.info().confirmedAt());
+      }
+    }
   }
 
   void run() {
-    agenda.run();
-    health.lead();
+    fetching.run();
+    refreshing.run();
+    reporting.lead();
+  }
+
+  void want(Name name, Turn turn) {
+    // Such early times are all due, and only set the order.
+    fetching.add(name, Agenda.AT_ONCE + turn.level());
   }
 
   void forget(Name name) {
-    agenda.remove(name);
+    fetching.remove(name);
+    refreshing.remove(name);
+    confirmations.remove(name);
     successesBefore.remove(name);
   }
 
   void close() {
     closed = true;
-    agenda.close();
+    fetching.close();
+    refreshing.close();
+  }
+
+  private @Nullable OutsideCommand nextReport() {
+    if (closed) {
+      return null;
+    }
+    if ((trouble == null) != (outside.trouble(zone.apex) == null)) {
+      return led(new OutsideCommand.Health(zone.apex, trouble));
+    }
+    if (replica.format() < 4) {
+      return null;
+    }
+    long oldest = outside.asStated(zone, confirmations.earliest(replica.clock().now()));
+    long stepMs = Math.clamp(bound() / 16, 100, 60_000);
+    return Math.abs(oldest - zone.zone().info().confirmedAt()) < stepMs
+        ? null
+        : led(new OutsideCommand.Confirmed(zone.apex, oldest));
+  }
+
+  /** A name that has come goes on to the other agenda. */
+  private CompletableFuture<Agenda.Next> fetch(Name name, int failures) {
+    return look(name, failures)
+        .thenApplyAsync(
+            next -> {
+              if (closed || zone.zone().verdict(name) == null) {
+                return next;
+              }
+              refreshing.add(
+                  name, replica.clock().now() + (next.failed() ? 0 : Math.max(0, next.delayMs())));
+              return Agenda.Next.NEVER;
+            },
+            replica.loop());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
@@ -101,6 +150,8 @@ final class Fetcher {
     if (entry.abandoned()) {
       return commit(new OutsideCommand.Forgive(zone.apex, name), Agenda.Next.NEVER);
     }
+    long beganAt = replica.clock().now();
+    long successesAtStart = successes;
     return new Inquiry(client, way, name)
         .run()
         .handleAsync(
@@ -109,133 +160,169 @@ final class Fetcher {
               if (closed || now == null) {
                 return CompletableFuture.completedFuture(Agenda.Next.NEVER);
               }
-              Verdict held = zone.zone().verdict(name);
-              String cause =
-                  failure != null
-                      ? DnsClient.explain(failure)
-                      : fault(name, finding, held, failures);
-              if (cause != null) {
-                return fail(name, now, cause);
+              Look look = new Look(name, now, zone.zone().verdict(name), beganAt, successesAtStart);
+              if (failure != null) {
+                return look.fail(DnsClient.explain(failure));
               }
-              return finding.stale()
-                  ? takeStale(name, now, held, finding)
-                  : succeed(name, now, held, finding);
+              return OverrideFilter.repeatsOverride(replica, zone.apex, name, finding.verdict())
+                  ? look.fail("it repeats this island's override")
+                  : look.take(finding, failures);
             },
             replica.loop())
         .thenCompose(next -> next);
   }
 
   /**
-   * Why a finding will not do, or null. What is known of a name is never given up for a failure.
+   * What comes of one look at a name. Whatever the resolver said was so when it began, or later.
    */
-  private @Nullable String fault(
-      Name name, Inquiry.Finding finding, @Nullable Verdict held, int failures) {
-    if (repeatsOverride(name, finding.verdict())) {
-      return "it repeats this island's override";
-    }
-    Rr known =
-        held == null
-            ? null
-            : held.records().stream()
-                .filter(record -> record.type() == Verdict.KNOWN_TYPES)
-                .findFirst()
-                .orElse(null);
-    for (var failure : finding.failures().entrySet()) {
-      if (known == null
-          ? failures < PATIENCE
-          : Verdict.lists(known.data(), 0, known.data().length, failure.getKey())) {
-        return Type.string(failure.getKey()) + ": " + failure.getValue();
-      }
-    }
-    return null;
-  }
+  private final class Look {
+    private final Name name;
+    private final Entry entry;
+    private final @Nullable Verdict held;
+    private final long beganAt;
+    private final long successesAtStart;
 
-  /**
-   * A site's resolver asks the gateway about names in the island's zones, delegated ones too. It
-   * may then have an override, or still have an earlier one, and neither must leave the island.
-   */
-  private boolean repeatsOverride(Name name, Verdict verdict) {
-    Zones zones = replica.zones().snapshot();
-    Zone around = zones.enclosing(name);
-    if (around == null || around.apex().equals(zone.apex)) {
-      return false;
+    Look(Name name, Entry entry, @Nullable Verdict held, long beganAt, long successesAtStart) {
+      this.successesAtStart = successesAtStart;
+      this.name = name;
+      this.entry = entry;
+      this.held = held;
+      this.beganAt = beganAt;
     }
-    for (Rr record : verdict.records()) {
-      if (FormerOverrides.includes(replica, record)) {
-        return true;
+
+    CompletableFuture<Agenda.Next> take(Inquiry.Finding finding, int failures) {
+      if (held == null) {
+        return finding.failures().isEmpty() || failures >= PATIENCE
+            ? takeFirst(finding)
+            : fail(firstFailure(finding));
       }
-      Answer own = Lookup.answer(zones, name, record.type(), replica.clock().now());
-      if (own.zones().stream()
-              .limit(1)
-              .anyMatch(first -> first.zone().apex().equals(Overrides.APEX))
-          && own.records().stream().anyMatch(each -> Arrays.equals(each.data(), record.data()))) {
-        return true;
+      if (finding.stale()) {
+        // Many resolvers give an expired answer while they refresh, so only a second is trouble.
+        return entry.isSound()
+            ? store(Renewal.unchanged(name, held), retry())
+            : fail("it has only an expired answer");
       }
+      Renewal renewal = Renewal.of(name, held, finding);
+      if (renewal.unconfirmed().isEmpty()) {
+        return store(renewal, succeed(finding));
+      }
+      if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE)) {
+        return fail(firstFailure(finding));
+      }
+      var _ = succeed(finding);
+      return store(renewal, retry());
     }
-    return false;
-  }
 
-  private CompletableFuture<Agenda.Next> succeed(
-      Name name, Entry entry, @Nullable Verdict held, Inquiry.Finding finding) {
-    successes++;
-    successesBefore.remove(name);
-    failuresInARow = 0;
-    trouble = null;
-    long ttlS = finding.failures().isEmpty() ? finding.ttlS() : 0;
-    Agenda.Next next =
-        new Agenda.Next(1000L * Math.clamp(ttlS, way.minTtlS(), WayOut.MAX_TTL_S), false);
-    return finding.verdict().equals(held) && entry.isSound()
-        ? CompletableFuture.completedFuture(next)
-        : commit(new OutsideCommand.Resolved(zone.apex, name, finding.verdict()), next);
-  }
-
-  /**
-   * An expired answer is better than none, but confirms nothing, so the name ages as if the
-   * resolver had failed. Many resolvers give one while they refresh, so only a second counts as
-   * trouble.
-   */
-  private CompletableFuture<Agenda.Next> takeStale(
-      Name name, Entry entry, @Nullable Verdict held, Inquiry.Finding finding) {
-    if (held == null) {
+    /** An expired answer is better than none, but the name then counts as failing. */
+    private CompletableFuture<Agenda.Next> takeFirst(Inquiry.Finding finding) {
+      confirmations.put(name, beganAt);
+      var resolved = new OutsideCommand.Resolved(zone.apex, name, finding.verdict());
+      if (!finding.stale()) {
+        return commit(resolved, succeed(finding));
+      }
       // A node's commands apply in the order proposed.
-      var _ = replica.propose(new OutsideCommand.Resolved(zone.apex, name, finding.verdict()));
-    }
-    return held == null || entry.failingSince() == 0
-        ? commit(new OutsideCommand.Failed(zone.apex, name), retry())
-        : fail(name, entry, "it has only an expired answer");
-  }
-
-  private CompletableFuture<Agenda.Next> fail(Name name, Entry entry, String cause) {
-    if (++failuresInARow >= FAILURES_AN_ALARM) {
-      trouble =
-          "%s failed %d times in a row, last for %s: %s. Held names are still served, and age"
-              .formatted(way.resolver(), FAILURES_AN_ALARM, name, cause);
-    }
-    Long before = successesBefore.put(name, successes);
-    if (entry.failingSince() == 0) {
+      var _ = replica.propose(led(resolved));
       return commit(new OutsideCommand.Failed(zone.apex, name), retry());
     }
-    // One broken name must not make the whole zone stale; but if all are broken, all are kept.
-    boolean othersWork = before != null && successes > before;
-    // A name that has no verdict has nothing to lose, and tickets that must end.
-    boolean held = zone.zone().verdict(name) != null;
-    long failingMs = replica.clock().now() - entry.failingSince();
-    long patienceMs = Math.min(way.staleAfterMs() / 2, held ? Long.MAX_VALUE : REFUSED_MS);
-    if (othersWork ? failingMs > patienceMs : !held && failingMs > GIVE_UP_MS) {
+
+    private Agenda.Next succeed(Inquiry.Finding finding) {
+      successes++;
+      succeededAt = beganAt;
       successesBefore.remove(name);
-      return commit(
-          new OutsideCommand.Abandon(zone.apex, name), new Agenda.Next(REFUSED_MS, false));
+      failuresInARow = 0;
+      trouble = null;
+      long ttlMs = finding.failures().isEmpty() ? 1000 * finding.ttlS() : 0;
+      long pauseMs = Math.max(1000L * way.minTtlS(), Math.min(ttlMs, bound() / 4));
+      long tookMs = Math.max(0, replica.clock().now() - beganAt);
+      return new Agenda.Next(Math.max(0, pauseMs - tookMs), false);
     }
-    return CompletableFuture.completedFuture(retry());
+
+    CompletableFuture<Agenda.Next> fail(String cause) {
+      if (++failuresInARow >= FAILURES_AN_ALARM) {
+        trouble =
+            "%s failed %d times in a row, last for %s: %s. Held names are still served, and age"
+                .formatted(way.resolver(), FAILURES_AN_ALARM, name, cause);
+      }
+      return held == null ? failNew() : store(Renewal.unchanged(name, held), retry());
+    }
+
+    /** A name that has no verdict has nothing to lose, and tickets that must end. */
+    private CompletableFuture<Agenda.Next> failNew() {
+      confirmations.remove(name);
+      Long before = successesBefore.put(name, successesAtStart);
+      if (entry.failingSince() == 0) {
+        return commit(new OutsideCommand.Failed(zone.apex, name), retry());
+      }
+      // A success that came during this look may only mean that the resolver has just returned.
+      boolean othersWork = before != null && successesAtStart > before;
+      long failingMs = replica.clock().now() - entry.failingSince();
+      if (failingMs > (othersWork ? Math.min(way.staleAfterMs() / 2, REFUSED_MS) : GIVE_UP_MS)) {
+        successesBefore.remove(name);
+        return commit(
+            new OutsideCommand.Abandon(zone.apex, name), new Agenda.Next(REFUSED_MS, false));
+      }
+      return CompletableFuture.completedFuture(retry());
+    }
+
+    private CompletableFuture<Agenda.Next> store(Renewal found, Agenda.Next next) {
+      Renewal renewal = found.agesTheZone() ? setApartIfAlone(found) : found;
+      Verdict verdict = renewal.verdict();
+      boolean sound = renewal.unconfirmed().isEmpty();
+      CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
+      boolean changes = !verdict.equals(held) || (sound && !entry.isSound());
+      if (changes) {
+        stored = replica.propose(led(new OutsideCommand.Resolved(zone.apex, name, verdict)));
+      }
+      if (!sound && (changes || entry.isSound())) {
+        var failed = replica.propose(led(new OutsideCommand.Failed(zone.apex, name)));
+        stored = CompletableFuture.allOf(stored, failed);
+      }
+      return stored.handleAsync(
+          (_, failure) -> {
+            if (failure == null && !renewal.agesTheZone() && confirmations.get(name) != null) {
+              confirmations.put(name, beganAt);
+            }
+            return failure == null ? next : retry();
+          },
+          replica.loop());
+    }
+
+    /**
+     * One broken name must not make the whole zone stale, so it gets an age of its own. If all are
+     * broken the zone ages instead, which costs the links nothing.
+     */
+    private Renewal setApartIfAlone(Renewal renewal) {
+      Long confirmedAt = confirmations.get(name);
+      long now = replica.clock().now();
+      return replica.format() > 3
+              && confirmedAt != null
+              && now - confirmedAt > bound() / 2
+              && now - succeededAt < bound() / 4
+          ? renewal.apart(confirmedAt)
+          : renewal;
+    }
+  }
+
+  private static String firstFailure(Inquiry.Finding finding) {
+    var first = finding.failures().firstEntry();
+    return Type.string(first.getKey()) + ": " + first.getValue();
+  }
+
+  private long bound() {
+    return zone.zone().info().staleAfterMs();
   }
 
   private Agenda.Next retry() {
     return new Agenda.Next(1000L * way.minTtlS(), true);
   }
 
+  private OutsideCommand led(OutsideCommand command) {
+    return replica.format() < 4 ? command : new OutsideCommand.Led(lead, command);
+  }
+
   private CompletableFuture<Agenda.Next> commit(OutsideCommand command, Agenda.Next next) {
     return replica
-        .propose(command)
+        .propose(led(command))
         .handleAsync((_, failure) -> failure == null ? next : retry(), replica.loop());
   }
 }

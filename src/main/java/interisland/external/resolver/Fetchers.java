@@ -3,7 +3,6 @@ package interisland.external.resolver;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
-import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
 import interisland.replication.partial.Turn;
 import java.util.Map;
@@ -12,11 +11,17 @@ import java.util.TreeMap;
 /** Runs a fetcher for each way out while this node leads. The state loop owns it. */
 public final class Fetchers {
   private static final long TICK_MS = 50;
+  private static final long NONE = -1;
 
   private final Replica replica;
   private final Outside outside;
   private final DnsClient client;
   private final Map<Name, Fetcher> fetchers = new TreeMap<>();
+
+  /** The number that this node took for its present fetchers. */
+  private long lead = NONE;
+
+  private boolean claiming;
 
   public Fetchers(Replica replica, Outside outside, DnsClient client) {
     this.replica = replica;
@@ -30,10 +35,9 @@ public final class Fetchers {
         new Outside.Watcher() {
           @Override
           public void wanted(Name apex, Name name, Turn turn) {
-            // Such early times are all due, and only set the order.
             Fetcher fetcher = fetchers.get(apex);
             if (fetcher != null) {
-              fetcher.agenda.add(name, Agenda.AT_ONCE + turn.level());
+              fetcher.want(name, turn);
             }
           }
 
@@ -61,12 +65,38 @@ public final class Fetchers {
       stop();
       return;
     }
+    if (replica.format() > 3 && !outside.zones().isEmpty() && lead != outside.leadNumber()) {
+      takeTheLead();
+      return;
+    }
     for (OutsideZone zone : outside.zones()) {
-      fetchers.computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client)).run();
+      fetchers
+          .computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead))
+          .run();
     }
   }
 
+  /** Makes void whatever earlier fetchers, here or at an earlier leader, may still propose. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the next tick tries again
+  private void takeTheLead() {
+    if (claiming) {
+      return;
+    }
+    stop();
+    claiming = true;
+    long number = outside.leadNumber() + 1;
+    replica
+        .propose(new OutsideCommand.Lead(number))
+        .whenCompleteAsync(
+            (taken, _) -> {
+              claiming = false;
+              lead = Boolean.TRUE.equals(taken) ? number : NONE;
+            },
+            replica.loop());
+  }
+
   private void stop() {
+    lead = NONE;
     fetchers.values().forEach(Fetcher::close);
     fetchers.clear();
   }

@@ -42,9 +42,15 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
    *
    * @param ttlS the least TTL among the replies
    * @param failures why each type that is not known is not
+   * @param denied whether every sound reply denied the name
    * @param stale whether the resolver said that some reply had expired
    */
-  record Finding(Verdict verdict, long ttlS, SortedMap<Integer, String> failures, boolean stale) {}
+  record Finding(
+      Verdict verdict,
+      long ttlS,
+      SortedMap<Integer, String> failures,
+      boolean denied,
+      boolean stale) {}
 
   /** One reply. */
   private record Part(boolean absent, List<Rr> records, long ttlS, boolean stale) {
@@ -61,7 +67,7 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
               if (first.isAlias()) {
                 Verdict alias = new Verdict(Verdict.Kind.EXISTS, first.records, List.of());
                 return CompletableFuture.completedFuture(
-                    new Finding(alias, first.ttlS, new TreeMap<>(), first.stale));
+                    new Finding(alias, first.ttlS, new TreeMap<>(), false, first.stale));
               }
               Map<Integer, CompletableFuture<Part>> parts = new LinkedHashMap<>();
               for (int type : way.types()) {
@@ -107,11 +113,12 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
     }
     if (denied && failures.isEmpty()) {
       return new Finding(
-          new Verdict(Verdict.Kind.ABSENT, records, List.of()), ttlS, failures, stale);
+          new Verdict(Verdict.Kind.ABSENT, records, List.of()), ttlS, failures, denied, stale);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);
-    return new Finding(new Verdict(Verdict.Kind.EXISTS, records, List.of()), ttlS, failures, stale);
+    return new Finding(
+        new Verdict(Verdict.Kind.EXISTS, records, List.of()), ttlS, failures, denied, stale);
   }
 
   private CompletableFuture<Part> ask(int type) {
@@ -121,8 +128,12 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
   }
 
   private Part read(Message reply, int type) {
+    boolean absent = reply.getRcode() == Rcode.NXDOMAIN;
+    // A resolver that filters names denies them with neither flag.
     if (reply.getQuestion() == null
-        || !(reply.getHeader().getFlag(Flags.RA) || reply.getHeader().getFlag(Flags.AA))) {
+        || !(absent
+            || reply.getHeader().getFlag(Flags.RA)
+            || reply.getHeader().getFlag(Flags.AA))) {
       throw unsound("it does not recurse for this island");
     }
     // After an alias, the rcode and the other records are about its target.
@@ -134,7 +145,6 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
       return alias;
     }
     Part own = answer(reply, type);
-    boolean absent = reply.getRcode() == Rcode.NXDOMAIN;
     if (!own.records.isEmpty() && !absent) {
       return own;
     }

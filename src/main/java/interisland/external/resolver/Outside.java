@@ -1,5 +1,6 @@
 package interisland.external.resolver;
 
+import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
@@ -35,6 +36,7 @@ import org.xbill.DNS.Type;
 /** The replicated side of an island's ways out. The state loop owns it. */
 public final class Outside implements StateModule<OutsideCommand>, Partials.Resolver {
   public static final int MAX_WAYS = 100;
+  private static final byte[] LEAD = Keyspace.OUTSIDE.key(4).toBytes();
   private static final int TRIM_AT_ONCE = 500;
   private static final String FAILING_ALARM = "resolver-failing";
   private static final String FULL_ALARM = "resolver-full";
@@ -121,6 +123,20 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     return troubles.get(apex);
   }
 
+  /** The number of the last {@link OutsideCommand.Lead}. */
+  long leadNumber() {
+    byte[] row = replica.store().get(LEAD);
+    return row == null ? 0 : Cbor.decode(row, Long.class);
+  }
+
+  /**
+   * The time to state for a zone whose names were confirmed at this one. An island before format 4
+   * reads no name's own time, so for it the zone must be as old as its oldest name.
+   */
+  long asStated(OutsideZone zone, long confirmedAt) {
+    return partials.subscribersRead(4) ? confirmedAt : zone.oldestApart(confirmedAt);
+  }
+
   /** The listener hears when the ways out change, or the state is replaced. */
   void onChange(Runnable listener) {
     changed = listener;
@@ -202,6 +218,9 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
   public void upgrade(int format) {
     if (format == 3) {
       zones.keySet().forEach(this::advance);
+    } else if (format == 4) {
+      zones.values().forEach(OutsideZone::beginTiming);
+      changed.run();
     }
   }
 
@@ -246,6 +265,24 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
       case OutsideCommand.Preload preload -> {
         return preload(preload.names());
       }
+      case OutsideCommand.Lead(long number) -> {
+        if (number != leadNumber() + 1) {
+          return false;
+        }
+        replica.store().put(LEAD, Cbor.encode(number));
+      }
+      case OutsideCommand.Led(long lead, OutsideCommand finding) -> {
+        if (lead != leadNumber()) {
+          throw new Refusal(Refusal.Reason.UNAVAILABLE, "another leader has begun its lookups");
+        }
+        return apply(finding);
+      }
+      case OutsideCommand.Confirmed(Name apex, long at) -> {
+        OutsideZone zone = zones.get(apex);
+        if (zone != null) {
+          zone.confirm(at);
+        }
+      }
       case OutsideCommand.Resolved(Name apex, Name name, Verdict verdict) ->
           change(
               apex,
@@ -265,7 +302,8 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               apex,
               name,
               (zone, entry) -> {
-                if (entry.failingSince() != 0) {
+                if (entry.failingSince() != 0
+                    && (replica.format() < 4 || zone.zone().verdict(name) == null)) {
                   zone.note(name, entry.with(0, true));
                   zone.hold(name, null);
                 }

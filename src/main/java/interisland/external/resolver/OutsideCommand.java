@@ -22,12 +22,24 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** The names of a preload that are not yet held, or never will be. */
   record Preloaded(List<Name> pending, List<Name> refused) {}
 
+  /**
+   * In format 4: a leader begins its lookups, unless another has since it read the last number. It
+   * gives whether this one counts.
+   */
+  record Lead(long number) implements OutsideCommand {}
+
+  /** In format 4: what a leader has learnt, which is refused once another {@link Lead} has come. */
+  record Led(long lead, OutsideCommand finding) implements OutsideCommand {}
+
+  /** In format 4: each held name without a time of its own was confirmed at this time or later. */
+  record Confirmed(Name apex, long at) implements OutsideCommand {}
+
   record Resolved(Name apex, Name name, Verdict verdict) implements OutsideCommand {}
 
   /** The first of a run of failures. */
   record Failed(Name apex, Name name) implements OutsideCommand {}
 
-  /** The name keeps failing while others do not. It is dropped, and refused for a while. */
+  /** A new name keeps failing. It is refused for a while. */
   record Abandon(Name apex, Name name) implements OutsideCommand {}
 
   /** An abandoned name may be asked for again. */

@@ -27,8 +27,8 @@ import org.xbill.DNS.Type;
 
 /**
  * The replicated state of one way out: a partial zone, and a row for each name that it holds or
- * awaits. Invariant: the zone's age runs from the oldest failure of a held name, and is nil if none
- * is failing. The state loop owns it.
+ * awaits. The zone's age runs from the oldest confirmation of a held name that has no time of its
+ * own. Before format 4 it runs from the oldest failure. The state loop owns it.
  */
 final class OutsideZone {
   private static final int SOA_EXPIRE_S = 1_209_600;
@@ -73,6 +73,7 @@ final class OutsideZone {
   private final MirroredTable<Name, Entry> entries;
   private final NavigableSet<Failing> failing =
       new TreeSet<>(Comparator.comparingLong(Failing::since).thenComparing(Failing::name));
+  private final NameTimes apart = new NameTimes();
   private final NavigableSet<Ranked> ranking =
       new TreeSet<>(
           Comparator.comparingInt((Ranked each) -> -each.rank.weight)
@@ -99,6 +100,27 @@ final class OutsideZone {
             new ZoneInfo(replica.island(), way.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
             head);
     replica.zones().advance(apex, soa(way, serial), head);
+    if (replica.format() > 3) {
+      beginTiming();
+    }
+  }
+
+  /** Gives the zone a time of confirmation, unless a failure has. */
+  void beginTiming() {
+    if (zone().info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
+      confirm(replica.time());
+    }
+  }
+
+  void confirm(long at) {
+    if (zone().info().confirmedAt() != at) {
+      replica.zones().setInfo(apex, zone().info().withConfirmedAt(at));
+    }
+  }
+
+  /** The earliest time that a name has of its own, or the limit if that is earlier. */
+  long oldestApart(long limit) {
+    return apart.earliest(limit);
   }
 
   void configure(WayOut way) {
@@ -159,13 +181,13 @@ final class OutsideZone {
     if (old != null) {
       ranking.remove(new Ranked(old.ranked(), name));
       failing.remove(new Failing(old.failingSince, name));
+      apart.remove(name);
     }
     if (entry != null) {
       index(name, entry);
     }
-    long confirmedAt = failing.isEmpty() ? ZoneInfo.WITH_ORIGIN : failing.first().since;
-    if (zone().info().confirmedAt() != confirmedAt) {
-      replica.zones().setInfo(apex, zone().info().withConfirmedAt(confirmedAt));
+    if (replica.format() < 4) {
+      confirm(failing.isEmpty() ? ZoneInfo.WITH_ORIGIN : failing.first().since);
     }
   }
 
@@ -180,8 +202,10 @@ final class OutsideZone {
 
   private void index(Name name, Entry entry) {
     ranking.add(new Ranked(entry.ranked(), name));
-    if (entry.failingSince != 0 && zone().verdict(name) != null) {
+    Verdict verdict = entry.failingSince == 0 ? null : zone().verdict(name);
+    if (verdict != null) {
       failing.add(new Failing(entry.failingSince, name));
+      Renewal.oldestTime(verdict).ifPresent(time -> apart.put(name, time));
     }
   }
 

@@ -326,6 +326,12 @@ public final class Partials implements StateModule<PartialCommand> {
     return NameCount.get(replica.store());
   }
 
+  /** Whether every island that asks this one for names reads a format. */
+  public boolean subscribersRead(int format) {
+    return subscriptions.subscribers().stream()
+        .allMatch(each -> post.format(each.island) >= format);
+  }
+
   /** How many names this island has ever requested. Any thread may call. */
   public long requestsSent() {
     return asking.requestsSent();

@@ -253,6 +253,7 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
             int second = Name.lengthAt(data, 0);
             yield second + Name.lengthAt(data, second) + 5 * Integer.BYTES;
           }
+          case Verdict.CONFIRMED_AT -> Short.BYTES + Long.BYTES;
           default -> Math.min(data.length, 0xffff);
         };
     if (end != data.length) {

@@ -35,6 +35,9 @@ final class ChainStep {
   /** Whether the selection is a DNAME that an earlier link has already given. */
   boolean repeats;
 
+  /** The age of what was read for the name, if it has one apart from its zone's, or else 0. */
+  long ownAgeMs;
+
   /** Starts on the name that has been written to {@link #name}. */
   void start(int nameLength, long nameHash) {
     length = nameLength;
@@ -43,6 +46,7 @@ final class ChainStep {
     selected = NOTHING;
     redirects = false;
     repeats = false;
+    ownAgeMs = 0;
   }
 
   /** Selects the set of a type, or for ANY the first set, and says whether there is one. */
@@ -69,6 +73,20 @@ final class ChainStep {
     return silent;
   }
 
+  /** Sets {@link #ownAgeMs} for a type. It leaves nothing selected. */
+  void readOwnAge(int type, long now) {
+    byte[] bytes = node.bytes();
+    select(Verdict.CONFIRMED_AT);
+    for (int at = from; isSelected(at); at = Records.next(bytes, at)) {
+      int covered = Verdict.confirmedType(bytes, at + Records.HEADER_BYTES);
+      if (covered == type || covered == Verdict.EVERY_TYPE) {
+        long time = Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
+        ownAgeMs = Math.max(ownAgeMs, Math.abs(now - time));
+      }
+    }
+    selected = NOTHING;
+  }
+
   boolean selectAll() {
     from = node.recordsFrom();
     selected = Type.ANY;
@@ -78,6 +96,9 @@ final class ChainStep {
   void emit(RecordSink sink, int maxTtl) {
     byte[] bytes = node.bytes();
     for (int at = from; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
+      if (Records.type(bytes, at) == Verdict.CONFIRMED_AT) {
+        continue;
+      }
       sink.accept(
           name,
           node.ownerOffset(),

@@ -47,8 +47,8 @@ public final class Lookup {
     List<Answer.Source> sources = new ArrayList<>();
     for (Zone zone : walk.zonesRead()) {
       int serial = Serials.of(Walk.soa(zone));
-      sources.add(
-          new Answer.Source(zone, serial, zones.isStale(zone, now), zones.ageMs(zone, now)));
+      long ageMs = walk.ageMs(zones, zone);
+      sources.add(new Answer.Source(zone, serial, zone.info().isStaleAt(ageMs), ageMs));
     }
     return new Answer(status, records, authority, sources, walk.chain());
   }

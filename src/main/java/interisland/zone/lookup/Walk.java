@@ -49,6 +49,7 @@ final class Walk {
   private @Nullable Rr overriddenDenial;
 
   private long staleAgeMs;
+  private long now;
   private int maxReplyBytes;
 
   /** A walk for clients. */
@@ -85,7 +86,8 @@ final class Walk {
    * @param acrossZones whether an alias is followed out of the first zone
    * @param everySet whether ANY gives all of a name's sets, not one
    */
-  Status run(Zones zones, int type, boolean acrossZones, boolean everySet, long now) {
+  Status run(Zones zones, int type, boolean acrossZones, boolean everySet, long time) {
+    now = time;
     count = 1;
     staleAgeMs = -1;
     Zone overrides = format > 2 ? Overrides.zone(zones) : zones.get(Overrides.APEX);
@@ -117,12 +119,24 @@ final class Walk {
       }
     }
     for (int i = 0; i < zonesRead.size(); i++) {
-      if (zones.isStale(zonesRead.get(i), now)) {
-        staleAgeMs = Math.max(staleAgeMs, zones.ageMs(zonesRead.get(i), now));
+      long ageMs = ageMs(zones, zonesRead.get(i));
+      if (zonesRead.get(i).info().isStaleAt(ageMs)) {
+        staleAgeMs = Math.max(staleAgeMs, ageMs);
       }
     }
     status = ended;
     return ended;
+  }
+
+  /** The age of what was read from a zone. */
+  long ageMs(Zones zones, Zone zone) {
+    long ageMs = zones.ageMs(zone, now);
+    for (int i = 0; i < count; i++) {
+      if (links[i].ownAgeMs > ageMs && zone.equals(links[i].zone)) {
+        ageMs = links[i].ownAgeMs;
+      }
+    }
+    return ageMs;
   }
 
   /** Lets go of the zones, so that an idle thread keeps no old version in memory. */
@@ -302,6 +316,9 @@ final class Walk {
       return Status.MISS;
     }
     note(zone, link);
+    if (!zone.whole()) {
+      link.readOwnAge(type, now);
+    }
     if (count == 1) {
       firstSoa = zone.soa();
     }

@@ -1,6 +1,7 @@
 package interisland.external.resolver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
@@ -16,6 +17,7 @@ import interisland.ticket.Island;
 import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,11 +80,15 @@ class OutsideTest {
   }
 
   private void open(Name apex, int maxNames) {
+    open(apex, maxNames, BOUND_MS);
+  }
+
+  private void open(Name apex, int maxNames, long boundMs) {
     var way =
         new WayOut(
             apex,
             new Server("192.0.2.53", 53, null),
-            BOUND_MS,
+            boundMs,
             60,
             maxNames,
             List.of(Type.AAAA, Type.MX));
@@ -115,7 +122,11 @@ class OutsideTest {
   }
 
   private Status status(String name, int type) {
-    return Lookup.answer(mars.zones.snapshot(), Name.of(name), type, world.clock.now()).status();
+    return answer(name, type).status();
+  }
+
+  private Answer answer(String name, int type) {
+    return Lookup.answer(mars.zones.snapshot(), Name.of(name), type, world.clock.now());
   }
 
   private List<String> alarms() {
@@ -141,6 +152,7 @@ class OutsideTest {
 
   @Test
   void aNameIsRefreshedByItsTtlWithAFloorAndOnlyAChangeIsASerial(@TempDir Path folder) {
+    open(APEX, 100, 20 * BOUND_MS);
     fetch(mars, "www.earth.", "slow.earth.");
     Rr soa = mars.zone("earth").soa();
     dialer.requests.clear();
@@ -382,19 +394,140 @@ class OutsideTest {
   }
 
   @Test
-  void oneBrokenNameIsDroppedBeforeItMakesTheOthersStale() {
-    fetch(mars, "www.earth.", "other.earth.");
-    broken.addAll(List.of("www.earth.", "never.earth."));
+  void oneBrokenNameGoesStaleAlone(@TempDir Path folder) {
+    publish(
+        "www.earth. 5 IN A 10.0.0.1",
+        "alias.earth. 5 IN CNAME other.earth.",
+        "other.earth. 5 IN A 10.0.0.2");
+    List<String> held = List.of("www.earth.", "alias.earth.", "none.earth.");
+    fetch(mars, "www.earth.", "alias.earth.", "none.earth.", "other.earth.");
+    broken.addAll(held);
+    broken.add("never.earth.");
     String ticket = mars.ask("never.earth.");
-    world.scheduler.runFor(2 * BOUND_MS);
-    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.MISS);
+    world.scheduler.runFor(BOUND_MS * 3 / 4);
+    assertThat(held).noneMatch(name -> mars.lookUp(name).stale());
+    earth.replica.restart(folder);
+    world.scheduler.runFor(BOUND_MS * 5 / 4);
+    assertThat(held).allMatch(name -> mars.lookUp(name).stale() && earth.lookUp(name).stale());
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 30 IN A 10.0.0.1");
+    assertThat(answer("alias.earth.", Type.ANY).records())
+        .extracting(Rr::type)
+        .containsExactly(Type.CNAME);
+    assertThat(status("none.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
     assertThat(mars.lookUp("other.earth.").stale()).isFalse();
     assertThat(mars.slip(ticket).homeless()).isTrue();
 
     broken.clear();
+    world.scheduler.runFor(100_000);
+    assertThat(held).noneMatch(name -> mars.lookUp(name).stale());
     world.scheduler.runFor(3_600_000);
+    fetch(mars, "never.earth.");
+    assertThat(status("never.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void inFormat3ABrokenNameIsKeptAndAgesItsZoneUntilTheUpgrade() {
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Close(APEX)));
+    earth.replica.useFormat(3);
+    open(100);
+    fetch(earth, "www.earth.", "other.earth.");
+    broken.add("www.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(List.of("www.earth.", "other.earth.")).allMatch(name -> earth.lookUp(name).stale());
+
+    earth.replica.upgrade();
+    world.scheduler.runFor(200_000);
+    assertThat(earth.lookUp("www.earth.").stale()).isTrue();
+    assertThat(earth.lookUp("other.earth.").stale()).isFalse();
+  }
+
+  @Test
+  void aTypeThatFailsKeepsItsRecordsAndAgesWhileTheOthersChange() {
     fetch(mars, "www.earth.");
+    broken.add("www.earth.MX");
+    publish("www.earth. 5 IN A 10.9.9.9");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+    assertThat(answer("www.earth.", Type.MX).records()).hasSize(1);
+    assertThat(answer("www.earth.", Type.MX).stale()).isTrue();
+  }
+
+  @Test
+  void typesThatFailDoNotReplaceAHeldDenial() {
+    fetch(mars, "none.earth.");
+    broken.addAll(List.of("none.earth.AAAA", "none.earth.MX"));
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(List.of(Type.A, Type.AAAA))
+        .allMatch(type -> status("none.earth.", type) == Status.NXDOMAIN);
+    assertThat(mars.lookUp("none.earth.").stale()).isTrue();
+  }
+
+  @Test
+  void aFilteringResolversDenialCounts() {
+    dialer.script =
+        request -> {
+          Message reply = ScriptedDialer.reply(request, Rcode.NXDOMAIN, List.of());
+          reply.getHeader().unsetFlag(Flags.AA);
+          return List.of(reply);
+        };
+    fetch(mars, "www.earth.");
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void theTimeInWhichNoLeaderLookedCountsTowardsTheAge(@TempDir Path folder) {
+    fetch(mars, "slow.earth.");
+    dialer.script = _ -> List.of();
+    world.skippedMs += 2 * BOUND_MS;
+    earth.replica.restart(folder);
+    world.scheduler.runFor(100_000);
+    assertThat(List.of(earth, mars)).allMatch(island -> island.lookUp("slow.earth.").stale());
+  }
+
+  @Test
+  void newNamesThatHangDoNotHoldUpTheHeldOnes() {
+    fetch(mars, "www.earth.");
+    dialer.hangs = request -> request.getQuestion().getName().toString().startsWith("dead");
+    IntStream.range(0, 50).forEach(i -> want("dead" + i + ".earth.", 0));
+    world.scheduler.runFor(15_000);
+    publish("www.earth. 5 IN A 10.9.9.9");
+    world.scheduler.runFor(65_000);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+  }
+
+  @Test
+  void aResolverThatReturnsCostsNoNameAndNoTicket() {
+    fetch(mars, "www.earth.", "other.earth.");
+    dialer.script = _ -> List.of();
+    String ticket = mars.ask("slow.earth.");
+    world.scheduler.runFor(BOUND_MS);
+    List<String> late = List.of("www.earth.", "slow.earth.");
+    dialer.hangs = request -> late.contains(request.getQuestion().getName().toString());
+    world.scheduler.runFor(65_000);
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(65_000);
+    dialer.hangs = _ -> false;
+    broken.addAll(late);
+    dialer.timeOut();
+    world.scheduler.runFor(15_000);
     assertThat(mars.records("www.earth.")).hasSize(1);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+  }
+
+  @Test
+  void whatAnEarlierLeaderFoundDoesNotApply(@TempDir Path folder) {
+    fetch(mars, "www.earth.");
+    Name name = Name.of("www.earth.");
+    Verdict old = Objects.requireNonNull(earth.zone("earth").verdict(name));
+    var late =
+        new OutsideCommand.Led(outside.leadNumber(), new OutsideCommand.Resolved(APEX, name, old));
+    publish("www.earth. 3600 IN A 10.9.9.9");
+    earth.replica.restart(folder);
+    world.scheduler.runFor(15_000);
+
+    assertThatThrownBy(() -> earth.replica.await(earth.replica.state.propose(late)))
+        .hasMessageContaining("another leader");
+    assertThat(earth.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
   }
 
   @Test

@@ -18,6 +18,16 @@ public final class ScriptedDialer implements Dialer {
   public final List<Message> requests = new ArrayList<>();
   public Function<Message, List<Message>> script = _ -> List.of();
 
+  /** The requests that get no outcome until {@link #timeOut}. */
+  public Predicate<Message> hangs = _ -> false;
+
+  private final List<CompletableFuture<?>> hanging = new ArrayList<>();
+
+  public void timeOut() {
+    List.copyOf(hanging)
+        .forEach(each -> each.completeExceptionally(new SocketTimeoutException("no reply")));
+  }
+
   /** An authoritative reply with these records as its answer. */
   public static Message reply(Message request, int rcode, List<Rr> answer) {
     Message reply = new Message(request.getHeader().getID());
@@ -50,6 +60,10 @@ public final class ScriptedDialer implements Dialer {
       InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
     try {
       requests.add(new Message(request));
+      if (hangs.test(requests.getLast())) {
+        hanging.add(new CompletableFuture<>());
+        return hanging.getLast();
+      }
       for (Message reply : script.apply(requests.getLast())) {
         if (reader.test(reply.toWire())) {
           return CompletableFuture.completedFuture(true);

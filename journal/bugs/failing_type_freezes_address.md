@@ -1,0 +1,15 @@
+# One failing type froze a name's address
+
+Script: `failing_type_freezes_address`. Found by the trials of public bug reports.
+
+**How it showed.** A name moved to a new address, and to servers that fail AAAA. The new address was thrown away with the failed type, and the old one was served as fresh.
+
+**Cause.** A look was taken whole or not at all.
+
+**Fix.** `Renewal` joins a look with what is held. A type that got a sound reply is replaced. One that failed keeps its records, and gets [an age of its own](failing_outside_name_is_dropped.md), so AAAA goes stale while A stays fresh.
+
+**Test.** `OutsideTest.aTypeThatFailsKeepsItsRecordsAndAgesWhileTheOthersChange`. Without the fix the name was dropped.
+
+**Cost.** Such a name is looked up at the floor's pace, and not by its TTL.
+
+**What is left.** If A itself fails, no other type is asked for, since A settles whether the name is an alias. The whole name then ages.

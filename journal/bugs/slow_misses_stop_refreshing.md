@@ -1,0 +1,15 @@
+# Slow misses stopped the refreshing of held names
+
+Script: `slow_misses_stop_refreshing`. Found by the check of existing DNS servers.
+
+**How it showed.** One host asked for ten names a second in a dead domain. No held name was looked up again, and a changed address was served as fresh far past the bound.
+
+**Cause.** New names outranked every timer, and filled all 32 places. A look that never began did not count towards the age.
+
+**Fix.** New names and held names have an agenda each, of 32 places. The age now comes from [confirmations](restart_makes_old_outside_names_fresh.md), so a refresh that is starved in any other way shows.
+
+**Test.** `OutsideTest.newNamesThatHangDoNotHoldUpTheHeldOnes`. Without the fix the address stayed the old one.
+
+**Cost.** A resolver may be asked about 64 names at once.
+
+**Way not taken.** A share of the places for timers is not enough. The dead names' retries are timers too, and would fill that share.

@@ -1,0 +1,114 @@
+package interisland.external.resolver;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Wire;
+import interisland.zone.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A held name's verdict after another look. Each type is judged by its own reply: one that failed
+ * keeps what was held for it, and grows older.
+ *
+ * @param plain the verdict, without times
+ * @param unconfirmed the types that it speaks for and the look did not confirm
+ * @param times the last confirmation of those among them that age apart from their zone
+ */
+record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, Long> times) {
+  /** After a look that confirmed nothing. */
+  static Renewal unchanged(Name name, Verdict held) {
+    List<Rr> records =
+        held.records().stream().filter(each -> each.type() != Verdict.CONFIRMED_AT).toList();
+    return new Renewal(
+        name,
+        new Verdict(held.kind(), records, List.of()),
+        Set.of(Verdict.EVERY_TYPE),
+        times(held));
+  }
+
+  static Renewal of(Name name, Verdict held, Inquiry.Finding finding) {
+    if (held.kind() == Verdict.Kind.ABSENT && finding.denied() && !finding.failures().isEmpty()) {
+      return unchanged(name, held);
+    }
+    SortedSet<Integer> kept = knownTypes(held);
+    kept.retainAll(finding.failures().keySet());
+    if (kept.isEmpty()) {
+      return new Renewal(name, finding.verdict(), kept, Map.of());
+    }
+    SortedSet<Integer> known = knownTypes(finding.verdict());
+    known.addAll(kept);
+    List<Rr> records = new ArrayList<>(finding.verdict().records());
+    records.removeIf(record -> record.type() == Verdict.KNOWN_TYPES);
+    records.add(Verdict.knownTypes(name, known));
+    held.records().stream().filter(record -> kept.contains(record.type())).forEach(records::add);
+    records.sort(null);
+    Map<Integer, Long> before = times(held);
+    Map<Integer, Long> times = new TreeMap<>();
+    for (int type : kept) {
+      Long time = before.getOrDefault(type, before.get(Verdict.EVERY_TYPE));
+      if (time != null) {
+        times.put(type, time);
+      }
+    }
+    return new Renewal(name, new Verdict(Verdict.Kind.EXISTS, records, List.of()), kept, times);
+  }
+
+  /** The earliest time that a verdict has of its own. */
+  static OptionalLong oldestTime(@Nullable Verdict verdict) {
+    return verdict == null
+        ? OptionalLong.empty()
+        : times(verdict).values().stream().mapToLong(time -> time).min();
+  }
+
+  /** Whether some part is unconfirmed and has no time of its own, so that it ages the zone. */
+  boolean agesTheZone() {
+    return !times.keySet().containsAll(unconfirmed);
+  }
+
+  /** Gives each such part this time. */
+  Renewal apart(long confirmedAt) {
+    Map<Integer, Long> all = new TreeMap<>(times);
+    unconfirmed.forEach(type -> all.putIfAbsent(type, confirmedAt));
+    return new Renewal(name, plain, unconfirmed, all);
+  }
+
+  Verdict verdict() {
+    Stream<Rr> marks =
+        times.entrySet().stream()
+            .map(each -> Verdict.confirmedAt(name, each.getKey(), each.getValue()));
+    return new Verdict(
+        plain.kind(), Stream.concat(plain.records().stream(), marks).sorted().toList(), List.of());
+  }
+
+  private static Map<Integer, Long> times(Verdict verdict) {
+    Map<Integer, Long> times = new TreeMap<>();
+    for (Rr record : verdict.records()) {
+      if (record.type() == Verdict.CONFIRMED_AT) {
+        times.put(Verdict.confirmedType(record.data(), 0), Verdict.confirmedTime(record.data(), 0));
+      }
+    }
+    return times;
+  }
+
+  /** None for an alias or a denial. */
+  private static SortedSet<Integer> knownTypes(Verdict verdict) {
+    SortedSet<Integer> types = new TreeSet<>();
+    for (Rr record : verdict.records()) {
+      for (int at = 0;
+          record.type() == Verdict.KNOWN_TYPES && at < record.data().length;
+          at += Short.BYTES) {
+        types.add(Wire.u16(record.data(), at));
+      }
+    }
+    return types;
+  }
+}
