@@ -59,8 +59,12 @@ final class Feed {
     /** Whether to go round the plan's upstream, which could not serve us, to the origin itself. */
     boolean direct;
 
-    /** Sessions that only keep our history, until we are current by way of another. */
+    /** Sessions that only keep our history, until the origin keeps it by way of another. */
     SortedMap<String, Long> formerSessions = new TreeMap<>();
+
+    /** The question that this session has asked, until it is answered. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Handover.@Nullable Question question;
 
     long openedAt;
     long heardAt;
@@ -139,6 +143,7 @@ final class Feed {
   /** See {@link Carryover}. */
   final StoredMap<Long> carried;
 
+  final StoredMap<Carryover.Heads> carriedHeads;
   final Seals seals;
   final Copies copies;
   final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
@@ -161,6 +166,8 @@ final class Feed {
     catalog = new Catalog(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
     carried = new StoredMap<>(store, FeedTable.CARRIED.key(origin), Long.class);
+    carriedHeads =
+        new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
     seals = new Seals(store, origin);
     copies = new Copies(store, origin, seals);
     wanted = new Choice(state.wanted);
@@ -287,6 +294,7 @@ final class Feed {
     catalog.flush();
     holdings.flush();
     carried.flush();
+    carriedHeads.flush();
     seals.flush();
     copies.flush();
     subscribers.forEach(
