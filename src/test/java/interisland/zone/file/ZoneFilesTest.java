@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,17 @@ class ZoneFilesTest {
           """;
 
   @TempDir Path folder;
+
+  @Test
+  void findsTheMarkOfAHiddenZoneOnlyInAComment() {
+    String zone = "a. 60 SOA ns.a. root.a. 1 1 1 1 1\na. 60 NS ns.b.\n";
+    Predicate<String> hidden =
+        text -> ZoneFiles.parseText(text.getBytes(StandardCharsets.UTF_8), "test").hidden();
+
+    assertThat(hidden)
+        .accepts("; interisland: hidden\r\n" + zone, zone + "; interisland: hidden")
+        .rejects(zone, "; interisland: hid\n" + zone, zone + "a. 60 TXT \"; interisland: hidden\"");
+  }
 
   @Test
   void readsWhatPeopleWrite() {

@@ -1,0 +1,20 @@
+# A restore published a hidden zone
+
+Script: `restore_publishes_hidden_zone` (K41). Found by trying the list of known limits.
+
+**How it showed.** Earth hid a zone after its backup, lost its disk and was restored. Tharsis adopted the new epoch, and read a record that had been written since.
+
+**Cause.** The hidden patterns were only in the replicated state, which a restore takes back.
+
+**Fix.** `Hiding`. At each change the island seals its patterns in a note, under a secret that all its backups have. Each gateway keeps the note in its data folder, and the feed carries it to every island that follows. A gateway hands it back at a start, and another island when it hears of a restore or opens a session with the origin. The island hides what a note names, unless it has published that pattern since. After a restore it sends no list, copy or name of a whole zone until an island that knew the old epoch has opened its session.
+
+**Tests.** `EarlierLifeTest.anOrderToHideOutlivesARestoreFromAnEarlierBackup` and `aRestoredOriginTellsANewIslandNothingUntilItKnowsWhatItHid`, and `HiddenZonesIT.aReplacedFolderKnowsWhatWasHiddenAfterTheBackup`. `HidingTest` covers old, damaged and foreign notes, and format 3. Without the fix the restored island hid nothing, and answered the new island at once.
+
+**Cost.** Format 4 has a new message, command and file. Other islands can see when the patterns change, and about how long they are. An island that is new to a restored origin waits until an earlier one is heard, which raises `hiding-unknown`.
+
+**What no evidence reaches.** An order is lost if every data folder is gone and it had reached no other island. If it had reached only some, the zone can leave until one of those is heard. Waiting for all would stop every zone for the longest blackout. A backup of format 3 gets the notes once it has entered format 4, but does not wait for them.
+
+**Rejected.**
+- A neighbour's last zone list cannot tell a hidden zone from a removed one, so a restore to undo a removal would hide the zone. It also knows no pattern for zones still to come.
+- A mark beside the config cannot be written under the packaged service, and is lost with the machine.
+- Reading the replaced folder in `restore` would give each machine a different first checkpoint.
