@@ -14,6 +14,8 @@ Script: `restore_publishes_hidden_zone` (K41). Found by trying the list of known
 
 **What no evidence reaches.** An order is lost if every data folder is gone and it had reached no other island. If it had reached only some, the zone can leave until one of those is heard. Waiting for all would stop every zone for the longest blackout. A backup of format 3 gets the notes once it has entered format 4, but does not wait for them.
 
+**A failed attempt.** The tests passed and the script did not. In a lab whose replicas start current, a subscriber has never written, so its format was unknown and the note waited for its first acknowledgement. The disk was lost before that. Such a subscriber now counts as reading format 4.
+
 **Rejected.**
 - A neighbour's last zone list cannot tell a hidden zone from a removed one, so a restore to undo a removal would hide the zone. It also knows no pattern for zones still to come.
 - A mark beside the config cannot be written under the packaged service, and is lost with the machine.

@@ -98,7 +98,7 @@ record Control(String origin, long session, Body body) {
   record Unknown() implements Body {}
 
   /**
-   * What a subscriber wants of a zone. An upstream before format 3 takes the last two for the
+   * What a subscriber wants of a zone. An upstream takes a mode that it does not know for the
    * first.
    */
   enum Mode {
@@ -108,7 +108,9 @@ record Control(String origin, long session, Body body) {
     /** Transactions in segments of their own, so that a failure shows which zone is at fault. */
     APART(2),
     /** No transactions, though their history must be kept. */
-    PAUSE(3);
+    PAUSE(3),
+    /** As the first, from a subscriber that knows that the zone has forked. Format 4. */
+    FORKED(4);
 
     private final int code;
 

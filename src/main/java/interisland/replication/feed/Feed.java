@@ -126,6 +126,17 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> forkedPartials = new TreeSet<>();
 
+    /** By apex; see {@link Remnants}. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<String, Remnants.Heir> remnants = new TreeMap<>();
+
+    /**
+     * Whether this session has brought a list that lacks a forked zone, and so waits for an
+     * adoption.
+     */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean listRefused;
+
     /** The origin's latest note of what it hides. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     Control.@Nullable Note note;

@@ -210,7 +210,11 @@ final class FeedSender {
         continue;
       }
       Cursor.Spot spot = planned.getOrDefault(id, cursor.spot());
-      boolean copyReady = spot.owesCopy() && Serving.copyFor(feed, zone, id, spot) != null;
+      // Its receiver could not know that a copy is of our side of a fork.
+      boolean copyReady =
+          spot.owesCopy()
+              && !feed.state.forked.contains(id)
+              && Serving.copyFor(feed, zone, id, spot) != null;
       if (copyReady) {
         owedCopies.add(id);
       } else if (spot.owesCopy() && feed.own) {

@@ -228,11 +228,12 @@ public final class Feeds implements StateModule<FeedCommand> {
         && feed.catalog.get(apex) == null;
   }
 
-  /** Whether the zone is in the list of the island that it belongs to. */
+  /** Whether the zone is in the list of the island that it belongs to, or has left a remnant. */
   public boolean isListed(Name apex) {
     String origin = registry().topology().owner(apex);
     Feed feed = origin == null ? null : registry().feeds.get(origin);
-    return feed != null && feed.catalog.get(apex) != null;
+    return feed != null
+        && (feed.catalog.get(apex) != null || feed.state.remnants.containsKey(apex.toString()));
   }
 
   /** Whether an island has confirmed, itself or through a hub, that it holds an own zone whole. */
@@ -437,6 +438,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
     for (Feed feed : registry().takeChanged()) {
       hiding.deliver(feed);
+      new Remnants(context, replicas).review(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {
         List<FeedSubscriber> served = feed.served();

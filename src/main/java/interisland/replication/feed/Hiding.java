@@ -148,7 +148,7 @@ final class Hiding {
       FeedSubscriber.State state = subscriber.state;
       if (state.noteSent != note.time()
           && !state.suspended
-          && context.post().format(subscriber.island) > 3) {
+          && (state.seeded || context.post().format(subscriber.island) > 3)) {
         state.noteSent = note.time();
         context.send(subscriber.island, new Control(feed.origin, state.session, note));
       }

@@ -19,14 +19,17 @@ final class Opening {
   /** The zones of which no transaction may be sent. */
   private final SortedSet<Long> unwanted = new TreeSet<>();
 
-  private Opening(Feed feed) {
+  private final boolean namesForks;
+
+  private Opening(Feed feed, boolean namesForks) {
+    this.namesForks = namesForks;
     this.feed = feed;
     state = feed.state;
   }
 
   /** The messages that open the session which has just begun on our side. */
   static List<Control.Open> of(Context context, Feed feed) {
-    Opening opening = new Opening(feed);
+    Opening opening = new Opening(feed, context.replica().format() > 3);
     if (context.replica().format() > 2 && feed.state.adoptedEpoch <= feed.epoch()) {
       feed.catalog.all().stream()
           .filter(listing -> feed.declines(listing) || feed.isStopped(listing.id()))
@@ -100,6 +103,9 @@ final class Opening {
   private Control.Mode mode(long id) {
     if (state.refills.contains(id)) {
       return Control.Mode.REFILL;
+    }
+    if (namesForks && state.forked.contains(id)) {
+      return Control.Mode.FORKED;
     }
     if (feed.isStopped(id)) {
       return Control.Mode.PAUSE;

@@ -52,6 +52,13 @@ final class Replicas {
     return stale;
   }
 
+  /** Withholds the whole replicas until they have caught up with a heartbeat made from now on. */
+  void awaitOrigin(Feed feed) {
+    feed.state.restoredAt = context.replica().time();
+    feed.state.unconfirmed = true;
+    feed.holdings.keys().forEach(id -> refresh(feed, feed.catalog.require(id)));
+  }
+
   /** Places every zone again, after the patterns or the suffixes changed. */
   void placeAll(Feed feed) {
     feed.catalog.all().forEach(listing -> place(feed, listing));
@@ -83,7 +90,7 @@ final class Replicas {
     }
   }
 
-  private void makePartial(Feed feed, Listing listing, long sequence) {
+  void makePartial(Feed feed, Listing listing, long sequence) {
     Zone zone = context.zone(listing.apex());
     if (zone != null && zone.whole()) {
       context.ledger().remove(listing.apex());

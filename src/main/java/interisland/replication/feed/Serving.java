@@ -45,6 +45,7 @@ final class Serving {
     }
     boolean served = feed.listed() && subscriber.state.epoch == feed.epoch();
     List<Long> forked = new ArrayList<>();
+    boolean news = false;
     for (Control.Position position : open.positions()) {
       long sequence = position.sequence();
       Cursor old = subscriber.cursors.get(position.id());
@@ -63,9 +64,15 @@ final class Serving {
       feed.touched.add(position.id());
       if (served && !declined && isFork(feed, position)) {
         forked.add(position.id());
+        news |= position.mode() != Control.Mode.FORKED;
       }
     }
     fork(feed, subscriber, forked);
+    if (news && feed.own && context.post().format(island) > 3) {
+      // Our list may lack these zones, and could overtake this news. So it waits for a new session.
+      subscriber.state.suspended = true;
+      context.send(island, new Control(feed.origin, session, new Control.Unknown()));
+    }
     subscriber.state.opening = open.more() && subscriber.cursors.rows().size() < Catalog.MAX_ZONES;
     if (!subscriber.state.opening) {
       for (long id : subscriber.cursors.keys()) {
@@ -182,6 +189,9 @@ final class Serving {
   }
 
   private boolean isFork(Feed feed, Control.Position position) {
+    if (feed.own && position.id() > feed.state.lastZoneId && context.replica().format() > 3) {
+      return true; // we have forgotten the whole zone
+    }
     Zone zone = feed.held(position.id());
     if (zone == null || position.sequence() < context.ledger().oldestSequence(zone.apex())) {
       return false;

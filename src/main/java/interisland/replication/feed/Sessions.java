@@ -86,7 +86,9 @@ final class Sessions implements Transport.Reader {
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed != null) {
       feed.state.heardAt = context.replica().time();
-      inbox.receive(feed, lane, envelope, message);
+      if (!feed.state.listRefused) {
+        inbox.receive(feed, lane, envelope, message);
+      }
     }
   }
 
@@ -217,6 +219,10 @@ final class Sessions implements Transport.Reader {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Endings(context.replica(), context.ledger()).holdBackAll();
+      if (context.replica().format() > 3) {
+        settings.restoredAt = context.replica().time();
+        registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
+      }
       listener.formedAgain();
     }
   }
@@ -253,6 +259,8 @@ final class Sessions implements Transport.Reader {
       if (zone != null && feed.state.forked.add(id)) {
         replicas.stopClock(feed, zone.apex());
         found.add(id);
+      } else if (zone == null && context.replica().format() > 3) {
+        feed.endSession(); // a copy of the upstream's side may be on its way
       }
     }
     for (FeedSubscriber subscriber : feed.served()) {

@@ -96,7 +96,8 @@ final class ToldList {
     }
   }
 
-  private boolean keeps(Listing held) {
+  /** Whether a listing that is held stays in the list. */
+  boolean keeps(Listing held) {
     FeedMessage.Entry entry = entries.get(held.id());
     if (entry == null) {
       return !bulletin.complete() && !delisted.contains(held.id());

@@ -210,7 +210,7 @@ final class ReplyReader {
         } else {
           drafts.remove(section.apex());
         }
-      } else if (zone == null
+      } else if ((zone == null || !zone.whole())
           && replica.format() > 3
           && lists.isUnlistedAfter(origin.island, section.apex(), reply.time())) {
         // The list has overtaken this reply, and the zone has been hidden or removed since.

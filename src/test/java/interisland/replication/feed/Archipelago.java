@@ -123,6 +123,13 @@ final class Archipelago {
     return new Federation(parties, federation.contacts());
   }
 
+  /** Takes an island that subscribes to nothing back to its founding, in the same epoch. */
+  Island rollBack(String name) {
+    LocalReplica old = islands.remove(name).replica;
+    ((Scheduler.Host) old.state.loop()).kill();
+    return found(name, old.state.format());
+  }
+
   void replan(Federation next) {
     federation = next;
     islands.values().forEach(island -> island.order(new DirectoryCommand.Replace(next)));

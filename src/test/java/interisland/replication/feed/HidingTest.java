@@ -11,6 +11,7 @@ import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
@@ -94,6 +95,17 @@ class HidingTest {
 
     mars.upgrade();
     sea.run(70_000);
+    assertThat(notesSent()).isOne();
+  }
+
+  @Test
+  void aSeededSubscriberIsSentTheNoteBeforeItHasEverWritten() {
+    Island seeded = sea.new Island("earth");
+    seeded.replica.entry(() -> seeded.feeds.seed(Map.of("mars", MEDICAL), List.of()));
+    sea.network.formats.put("mars", 1);
+
+    seeded.order(new FeedCommand.Hide(MEDICAL));
+
     assertThat(notesSent()).isOne();
   }
 

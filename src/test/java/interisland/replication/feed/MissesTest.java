@@ -3,7 +3,9 @@ package interisland.replication.feed;
 import static interisland.ticket.Island.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
@@ -14,12 +16,16 @@ import interisland.ticket.TicketIssuer;
 import interisland.ticket.Tickets;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.journal.Draft;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Partial replicas and tickets beside the real feeds, which list and reset their zones. */
@@ -95,6 +101,40 @@ class MissesTest {
     assertThat(mars.zone("medical.earth")).isNull();
     assertThat(ask("host1.medical.earth").status()).isEqualTo(Answer.Status.NXDOMAIN);
     assertThat(serial()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth.", "*.earth."})
+  void theNamesOfARemovedZoneMissUntilTheZoneAboveHasCaughtUp(String alsoWhole) {
+    Name name = Name.of("host1.shop.earth");
+    earth.add("shop.earth", 3);
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.", alsoWhole)));
+    assertThat(ask("host1.shop.earth").status()).isEqualTo(Answer.Status.OK);
+    sea.network.bytesPerSecond = 20_000;
+    earth.edit("earth", 400, 10, 250);
+    earth.replica.entry(
+        () -> {
+          Draft draft = earth.ledger.draft(Name.of("earth"));
+          Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
+          draft.apply(new Delta(soa, List.of(), earth.zone("shop.earth").at(name)));
+          earth.ledger.commit(draft);
+        });
+    earth.replica.entry(() -> earth.remove(Name.of("shop.earth")));
+    Supplier<Answer.Status> status =
+        () -> Lookup.answer(mars.zones(), name, Type.A, sea.now()).status();
+
+    assertThat(sea.scheduler.runUntil(() -> status.get() != Answer.Status.OK, 60_000)).isTrue();
+    assertThat(status.get()).isEqualTo(Answer.Status.MISS);
+    mars.restart();
+    mars.replica.await(
+        desk.issue(
+            new Requester(InetAddress.getLoopbackAddress(), "in the drain"), name, Type.A, false));
+    assertThat(sea.scheduler.runUntil(() -> status.get() != Answer.Status.MISS, 200_000)).isTrue();
+    assertThat(status.get()).isEqualTo(Answer.Status.OK);
+
+    sea.run(10_000);
+    assertThat(mars.zone("shop.earth")).isNull();
+    assertThat(tickets.open()).isZero();
   }
 
   @Test

@@ -1,0 +1,15 @@
+# An origin that went back in time made a replica delete a zone
+
+Script: `rolled_back_origin_deletes_replica`. Found by the independent check of the operator's tools.
+
+**How it showed.** Earth added a zone, saved three updates in it, and was put back to an earlier snapshot. Tharsis took Earth's next list, and deleted the only copy with no alarm.
+
+**Cause.** The origin looked for a fork only in zones that it held, and the subscriber took any signed list with a later heartbeat.
+
+**Fix.** In format 4 a position in a zone whose number the origin has never given out is a fork. A subscriber refuses a list that drops a forked zone, until an operator adopts. The list could overtake the news of the fork, so the origin ends the session with that news, and sends the list only in one whose opening names the fork.
+
+**Test.** `RollbackTest.aZoneThatItsOriginHasForgottenStaysUntilTheAdoption`, also with the number given to another zone, and with the news held up. Without the fix the zone was gone.
+
+**Cost.** A fork takes one more round trip before the other zones go on. While a list is refused, all that origin's zones age.
+
+**Not covered.** A partial replica of the forgotten zone is dropped, as it gives no position. So is a whole one whose number the origin has given out again and then removed, all before the subscriber is heard.

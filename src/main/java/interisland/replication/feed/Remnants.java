@@ -1,0 +1,77 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone list travels ahead of the transactions. When it drops a zone, the zone above takes over
+ * its names, but the replica of that may still be from before it had them. From format 4 the
+ * dropped zone then leaves a <em>remnant</em>: an empty partial replica, in which every name
+ * misses, until the zone above has caught up with that list. It runs only while a command is
+ * applied.
+ */
+record Remnants(Context context, Replicas replicas) {
+  /** The zone above, by its number, and the sequence that it must reach. */
+  record Heir(long id, long sequence) {
+    /** While a long list is being taken. */
+    static final Heir UNKNOWN = new Heir(0, 0);
+  }
+
+  /** After the replica of a zone that is no longer listed has been removed. */
+  void leave(Feed feed, Listing gone) {
+    Name apex = gone.apex();
+    if (context.replica().format() < 4
+        || context.zone(apex) != null
+        || !replicas.isEntitled(feed, apex)) {
+      return;
+    }
+    Heir heir = feed.state.intake == null ? awaited(feed, apex, Heir.UNKNOWN) : Heir.UNKNOWN;
+    if (heir != null) {
+      feed.state.remnants.put(apex.toString(), heir);
+      replicas.makePartial(feed, gone, 0);
+    }
+  }
+
+  /** Removes those that are no longer needed. */
+  void review(Feed feed) {
+    if (feed.state.remnants.isEmpty() || feed.state.intake != null) {
+      return;
+    }
+    for (String key : List.copyOf(feed.state.remnants.keySet())) {
+      Name apex = Name.of(key);
+      boolean listed = feed.catalog.get(apex) != null;
+      Heir heir =
+          feed.state.remnants.compute(key, (_, old) -> listed ? null : awaited(feed, apex, old));
+      if (heir == null && !listed) {
+        replicas.remove(feed, apex);
+      }
+    }
+  }
+
+  /**
+   * What must still come, or null. A partial replica asks for the names, and so is never behind.
+   */
+  private @Nullable Heir awaited(Feed feed, Name apex, Heir known) {
+    Listing above = null;
+    for (Name name = apex; above == null && !name.isRoot(); ) {
+      name = name.parent();
+      above = feed.catalog.get(name);
+    }
+    Zone zone = above == null ? null : context.zone(above.apex());
+    if (above == null
+        || zone == null
+        || !zone.whole()
+        || !zone.info().origin().equals(feed.origin)) {
+      return null;
+    }
+    Heir heir =
+        new Heir(
+            above.id(),
+            known.id() == above.id()
+                ? Math.min(known.sequence(), above.sequence())
+                : above.sequence());
+    return feed.held(above.id()) != null && zone.head().sequence() >= heir.sequence() ? null : heir;
+  }
+}
