@@ -288,7 +288,7 @@ final class Inspector {
                   apex ->
                       ". "
                           + apex
-                          + "  is hidden here, and its export says so. If it moves without one, first `interisland hide` it there")
+                          + " is hidden here, and its export says so. If it moves without one, first `interisland hide` it there")
               .orElse("");
       alarms.put(
           new Key("zone-moved", owner),
