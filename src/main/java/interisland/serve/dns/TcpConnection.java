@@ -1,7 +1,10 @@
 package interisland.serve.dns;
 
 import interisland.base.health.Refusal;
+import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
+import interisland.serve.ConnectionBudget;
+import interisland.serve.Standing;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.StandardSocketOptions;
@@ -9,28 +12,34 @@ import java.nio.ByteBuffer;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's connection. Replies leave in the order in which they are ready. Its worker alone
- * reads and writes; any thread may call the other methods.
+ * One client's connection. Replies leave in the order in which they are ready. All that it holds is
+ * charged to its account, and let go as it closes. Its worker alone reads and writes; any thread
+ * may call the other methods.
  */
 final class TcpConnection implements SignedRequests.Replies {
   /** Requests under way. Each counts once, and once more for each whole KiB of its size. */
   private static final int WINDOW = 256;
 
-  /** Unsent replies on all connections. Past it, a connection with a backlog is closed. */
-  private static final long MAX_UNSENT_BYTES = 32 << 20;
+  /** While more is unsent, its lookups wait. */
+  private static final int BACKLOG_BYTES = 64 << 10;
 
-  private static final long BACKLOG_BYTES = 64 << 10;
+  /** While the budget is tight, the window and the backlog are this many times smaller. */
+  private static final int TIGHTENING = 16;
+
+  /** What a request or a reply holds beside its bytes. */
+  private static final int OVERHEAD_BYTES = 128;
+
   private static final int MAX_MESSAGE_BYTES = 0xffff;
 
   /** The bytes begin with the message's length. */
@@ -39,34 +48,32 @@ final class TcpConnection implements SignedRequests.Replies {
   private final SocketChannel channel;
   private final InetAddress client;
   private final TcpWorker worker;
-  private final Counters counters;
-  private final AtomicLong unsentByAll;
-  private final Consumer<TcpConnection> closed;
+  private final TcpListener listener;
+  private final ConnectionBudget.Account account;
   private final AtomicLong unsent = new AtomicLong();
   private final AtomicInteger underWay = new AtomicInteger();
   private final AtomicBoolean due = new AtomicBoolean();
-  private final Queue<Outgoing> outgoing = new ConcurrentLinkedQueue<>();
   private volatile long progressAt = System.nanoTime();
+
+  // The connection's lock guards these, so that any thread can empty them as it closes.
+  private final Queue<Outgoing> outgoing = new ArrayDeque<>();
+  private final Queue<byte[]> atFence = new ArrayDeque<>();
+  private final Queue<byte[]> deferred = new ArrayDeque<>();
 
   // The worker owns these.
   private final TcpFraming requests = new TcpFraming();
   private @Nullable SelectionKey key;
+  private int framingBytes;
   private int writtenOfFirst;
   private boolean socketFull;
   private boolean endOfRequests;
 
-  TcpConnection(
-      SocketChannel channel,
-      TcpWorker worker,
-      Counters counters,
-      AtomicLong unsentByAll,
-      Consumer<TcpConnection> closed) {
+  TcpConnection(SocketChannel channel, TcpWorker worker, TcpListener listener, Access access) {
     this.channel = channel;
     this.client = channel.socket().getInetAddress();
     this.worker = worker;
-    this.counters = counters;
-    this.unsentByAll = unsentByAll;
-    this.closed = closed;
+    this.listener = listener;
+    this.account = listener.budget.open(client, Standing.of(client, access), this::drop);
   }
 
   /** Has the worker look at it, which the first time begins to serve it. */
@@ -83,6 +90,8 @@ final class TcpConnection implements SignedRequests.Replies {
       socketFull &= !selected.isWritable();
       if (selected.isReadable()) {
         endOfRequests = !requests.readFrom(channel);
+        account.add(requests.heldBytes() - framingBytes);
+        framingBytes = requests.heldBytes();
         takeRequests();
       }
       wake();
@@ -107,13 +116,7 @@ final class TcpConnection implements SignedRequests.Replies {
               (reading ? SelectionKey.OP_READ : 0) | (socketFull ? SelectionKey.OP_WRITE : 0));
     } catch (IOException | CancelledKeyException gone) {
       closeChannel();
-      writtenOfFirst = 0;
-      for (Outgoing reply; (reply = outgoing.poll()) != null; ) {
-        count(-reply.bytes().length);
-        reply
-            .sent()
-            .completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "the client has gone"));
-      }
+      requests.discard();
     }
   }
 
@@ -126,21 +129,60 @@ final class TcpConnection implements SignedRequests.Replies {
   }
 
   private void takeRequests() {
-    while (requests.hasNext() && underWay.get() < WINDOW && channel.isOpen()) {
+    if (!hasBacklog()) {
+      resume();
+    }
+    while (requests.hasNext() && underWay.get() < limit(WINDOW) && channel.isOpen()) {
       byte[] message = requests.next();
       progressAt = System.nanoTime();
       underWay.addAndGet(weight(message));
-      worker.take(this, message);
+      account.add(cost(message));
+      submit(message);
     }
+  }
+
+  private synchronized void resume() {
+    for (byte[] lookup; (lookup = deferred.poll()) != null; ) {
+      submit(lookup);
+    }
+  }
+
+  private synchronized void submit(byte[] message) {
+    if (channel.isOpen()) {
+      atFence.add(message);
+      worker.take(this);
+    }
+  }
+
+  /**
+   * From the worker: the oldest request that it has taken, or null once the connection is closed.
+   */
+  synchronized byte @Nullable [] nextRequest() {
+    return atFence.poll();
+  }
+
+  boolean hasBacklog() {
+    return unsent.get() > limit(BACKLOG_BYTES);
+  }
+
+  /** From the worker: puts a lookup off, to be taken again once the backlog has left. */
+  synchronized void defer(byte[] lookup) {
+    deferred.add(lookup);
+  }
+
+  private int limit(int usual) {
+    return account.isTight() ? usual / TIGHTENING : usual;
   }
 
   /** Counts a request as under way until the future ends. If that fails, so does the connection. */
   @SuppressWarnings("FutureReturnValueIgnored")
   void endWith(byte[] request, CompletableFuture<?> handled) {
     int weight = weight(request);
+    int cost = cost(request);
     handled.whenComplete(
         (_, failure) -> {
           underWay.addAndGet(-weight);
+          account.add(-cost);
           if (failure != null) {
             closeChannel();
           }
@@ -148,47 +190,77 @@ final class TcpConnection implements SignedRequests.Replies {
         });
   }
 
-  private static int weight(byte[] request) {
+  static int weight(byte[] request) {
     return 1 + request.length / 1024;
   }
 
+  private static int cost(byte[] message) {
+    return message.length + OVERHEAD_BYTES;
+  }
+
   private void write() throws IOException {
-    while (!socketFull && !outgoing.isEmpty()) {
-      ByteBuffer buffer = worker.outgoing.clear();
-      int from = writtenOfFirst;
-      for (var each = outgoing.iterator(); each.hasNext() && buffer.hasRemaining(); from = 0) {
-        byte[] bytes = each.next().bytes();
-        buffer.put(bytes, from, Math.min(bytes.length - from, buffer.remaining()));
-      }
-      writtenOfFirst += channel.write(buffer.flip());
+    while (!socketFull && unsent.get() > 0) {
+      ByteBuffer buffer = layOut();
+      writtenOfFirst += channel.write(buffer);
       socketFull = buffer.hasRemaining();
-      while (writtenOfFirst > 0 && writtenOfFirst >= outgoing.element().bytes().length) {
-        Outgoing reply = outgoing.remove();
-        writtenOfFirst -= reply.bytes().length;
+      for (Outgoing reply; (reply = takeWritten()) != null; ) {
         progressAt = System.nanoTime();
-        count(-reply.bytes().length);
+        unsent.addAndGet(-reply.bytes().length);
+        account.add(-cost(reply.bytes()));
         reply.sent().complete(true);
       }
     }
+  }
+
+  private synchronized ByteBuffer layOut() {
+    ByteBuffer buffer = worker.outgoing.clear();
+    int from = writtenOfFirst;
+    for (var each = outgoing.iterator(); each.hasNext() && buffer.hasRemaining(); from = 0) {
+      byte[] bytes = each.next().bytes();
+      buffer.put(bytes, from, Math.min(bytes.length - from, buffer.remaining()));
+    }
+    return buffer.flip();
+  }
+
+  private synchronized @Nullable Outgoing takeWritten() {
+    Outgoing first = outgoing.peek();
+    if (first == null || writtenOfFirst < first.bytes().length) {
+      return null;
+    }
+    writtenOfFirst -= first.bytes().length;
+    return outgoing.remove();
   }
 
   @Override
   public CompletableFuture<?> send(byte[] message) {
     Objects.checkFromIndexSize(0, message.length, MAX_MESSAGE_BYTES);
     Outgoing reply = new Outgoing(TcpFraming.frame(message), new CompletableFuture<>());
-    boolean backlog = unsent.get() > BACKLOG_BYTES;
-    if (count(reply.bytes().length) > MAX_UNSENT_BYTES && backlog) {
-      drop();
+    account.add(cost(reply.bytes()));
+    synchronized (this) {
+      if (!channel.isOpen()) {
+        return CompletableFuture.failedFuture(gone());
+      }
+      unsent.addAndGet(reply.bytes().length);
+      outgoing.add(reply);
     }
-    outgoing.add(reply);
     wake();
     return reply.sent();
   }
 
-  /** Gives what is then unsent on all connections. */
-  private long count(int unsentBytes) {
-    unsent.addAndGet(unsentBytes);
-    return unsentByAll.addAndGet(unsentBytes);
+  private static Refusal gone() {
+    return new Refusal(Refusal.Reason.UNAVAILABLE, "the client has gone");
+  }
+
+  @Override
+  public void keyShown() {
+    if (standing() != Standing.KEYED) {
+      account.keyShown();
+      listener.regroup(this);
+    }
+  }
+
+  Standing standing() {
+    return account.standing();
   }
 
   @Override
@@ -209,7 +281,7 @@ final class TcpConnection implements SignedRequests.Replies {
 
   /** Closes it because of a limit. */
   void drop() {
-    counters.add(Counters.Event.TCP_DROPPED, channel.isOpen() ? 1 : 0);
+    listener.counters().add(Counters.Event.TCP_DROPPED, channel.isOpen() ? 1 : 0);
     close();
   }
 
@@ -224,6 +296,15 @@ final class TcpConnection implements SignedRequests.Replies {
     } catch (IOException alreadyBroken) {
       // Nothing more can be done for it.
     }
-    closed.accept(this);
+    List<Outgoing> lost;
+    synchronized (this) {
+      lost = List.copyOf(outgoing);
+      outgoing.clear();
+      atFence.clear();
+      deferred.clear();
+    }
+    account.close();
+    listener.forget(this);
+    lost.forEach(reply -> reply.sent().completeExceptionally(gone()));
   }
 }

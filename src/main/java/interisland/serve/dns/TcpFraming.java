@@ -7,6 +7,7 @@ import java.nio.channels.ReadableByteChannel;
 /** Cuts a stream into DNS messages, each after its 16-bit length. One thread owns it. */
 final class TcpFraming {
   private static final int USUAL_BYTES = 2048;
+  private static final int MAX_BYTES = Character.BYTES + 0xffff;
 
   /** What has been read and not yet taken. It grows only as a long message really arrives. */
   private ByteBuffer buffer = ByteBuffer.allocate(USUAL_BYTES).flip();
@@ -22,7 +23,7 @@ final class TcpFraming {
   boolean readFrom(ReadableByteChannel channel) throws IOException {
     int held = buffer.remaining();
     if (held == buffer.capacity() || (held == 0 && buffer.capacity() > USUAL_BYTES)) {
-      buffer = ByteBuffer.allocate(Math.max(USUAL_BYTES, 2 * held)).put(buffer);
+      buffer = ByteBuffer.allocate(Math.clamp(2L * held, USUAL_BYTES, MAX_BYTES)).put(buffer);
     } else {
       buffer.compact();
     }
@@ -31,6 +32,15 @@ final class TcpFraming {
     } finally {
       buffer.flip();
     }
+  }
+
+  int heldBytes() {
+    return buffer.capacity();
+  }
+
+  /** Lets go of all that has been read. */
+  void discard() {
+    buffer = ByteBuffer.allocate(0);
   }
 
   boolean hasNext() {

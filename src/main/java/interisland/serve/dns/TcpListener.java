@@ -4,9 +4,10 @@ import static java.net.StandardProtocolFamily.INET;
 import static java.net.StandardProtocolFamily.INET6;
 
 import interisland.cluster.fence.FencePort;
+import interisland.serve.ConnectionBudget;
+import interisland.serve.Standing;
 import java.io.IOException;
 import java.net.Inet4Address;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
@@ -20,9 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,11 +35,18 @@ final class TcpListener implements AutoCloseable {
   /**
    * At a limit on connections, the one that has been idle longest makes room.
    *
+   * @param connections for each standing
    * @param perClient for one address; all that may not look up count as one
    */
   record Limits(int connections, int perClient, Duration idle) {
     static final Limits DEFAULT = new Limits(2048, 256, Duration.ofSeconds(10));
   }
+
+  /** The connections that share one client's limit. */
+  private record Group(Standing standing, String address) {}
+
+  /** The requests and unsent replies of all connections of one standing. */
+  private static final long MAX_HELD_BYTES = 32 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(TcpListener.class);
   private static final int BACKLOG = 1024;
@@ -49,10 +57,10 @@ final class TcpListener implements AutoCloseable {
   private final List<TcpWorker> workers = new ArrayList<>();
   private final RequestDispatcher answerer;
   private final Limits limits;
-  private final AtomicLong unsentBytes = new AtomicLong();
+  final ConnectionBudget budget = new ConnectionBudget(MAX_HELD_BYTES);
 
   /** Each connection, and whose limit it counts against. */
-  private final Map<TcpConnection, String> connections = new ConcurrentHashMap<>();
+  private final Map<TcpConnection, Group> connections = new ConcurrentHashMap<>();
 
   private int nextWorker;
 
@@ -116,32 +124,57 @@ final class TcpListener implements AutoCloseable {
   private void admit(SocketChannel channel) {
     nextWorker = (nextWorker + 1) % workers.size();
     TcpConnection connection =
-        new TcpConnection(
-            channel,
-            workers.get(nextWorker),
-            answerer.counters(),
-            unsentBytes,
-            connections::remove);
-    InetAddress client = connection.client();
-    String group = answerer.access.mayLookUp(client) ? client.getHostAddress() : "outsiders";
-    if (connections.size() >= limits.perClient()
-        && Collections.frequency(connections.values(), group) >= limits.perClient()) {
-      dropIdlest(group::equals);
-    } else if (connections.size() >= limits.connections()) {
-      dropIdlest(_ -> true);
-    }
-    answerer.counters().add(Counters.Event.TCP_ACCEPTED, 1);
+        new TcpConnection(channel, workers.get(nextWorker), this, answerer.access);
+    Group group = groupOf(connection);
+    makeRoom(group);
+    counters().add(Counters.Event.TCP_ACCEPTED, 1);
     connections.put(connection, group);
     connection.wake();
   }
 
-  private void dropIdlest(Predicate<String> groups) {
+  /** From any thread: a connection's standing has changed. */
+  void regroup(TcpConnection connection) {
+    Group group = groupOf(connection);
+    makeRoom(group);
+    connections.replace(connection, group);
+  }
+
+  /** From any thread: a connection has closed. */
+  void forget(TcpConnection connection) {
+    connections.remove(connection);
+  }
+
+  Counters counters() {
+    return answerer.counters();
+  }
+
+  private static Group groupOf(TcpConnection connection) {
+    Standing standing = connection.standing();
+    return new Group(
+        standing, standing == Standing.OUTSIDER ? "" : connection.client().getHostAddress());
+  }
+
+  private void makeRoom(Group group) {
+    keepUnder(limits.perClient(), group::equals);
+    keepUnder(limits.connections(), other -> other.standing() == group.standing());
+  }
+
+  private void keepUnder(int limit, Predicate<Group> groups) {
+    if (connections.size() < limit) {
+      return;
+    }
     long now = System.nanoTime();
-    connections.entrySet().stream()
-        .filter(entry -> groups.test(entry.getValue()))
-        .map(Map.Entry::getKey)
-        .max(Comparator.comparingLong(connection -> connection.idleNanos(now)))
-        .ifPresent(TcpConnection::drop);
+    List<TcpConnection> counted =
+        connections.entrySet().stream()
+            .filter(entry -> groups.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toCollection(ArrayList::new));
+    while (counted.size() >= limit) {
+      TcpConnection idlest =
+          Collections.max(counted, Comparator.comparingLong(each -> each.idleNanos(now)));
+      counted.remove(idlest);
+      idlest.drop();
+    }
   }
 
   @Override

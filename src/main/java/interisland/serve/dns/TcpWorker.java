@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,13 +28,14 @@ import org.slf4j.LoggerFactory;
  * {@link RequestDispatcher}. It never waits for a client.
  */
 final class TcpWorker implements AutoCloseable {
+  /** Lookups with the answerer while the node is behind, by their weight. More are refused. */
+  private static final int MAX_HANDED_OVER = 4096;
+
   private static final int WRITE_BYTES = 64 << 10;
   private static final int MAX_FLOOR_BYTES = 128;
   private static final int FLOORS_A_TURN = 64;
   private static final long NANOS_PER_MS = 1_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(TcpWorker.class);
-
-  private record Request(TcpConnection connection, byte[] message) {}
 
   final Selector selector = Selector.open();
 
@@ -42,13 +44,17 @@ final class TcpWorker implements AutoCloseable {
 
   private final RequestDispatcher answerer;
   private final DatagramChannel probes;
-  private final PendingBatches<List<Request>> lobby;
+  private final PendingBatches<List<TcpConnection>> lobby;
   private final QueryProcessor respondent;
   private final Thread thread;
   private final Queue<TcpConnection> due = new ConcurrentLinkedQueue<>();
   private final ByteBuffer floor = ByteBuffer.allocate(MAX_FLOOR_BYTES);
   private final Query query = new Query();
-  private List<Request> gathered = new ArrayList<>();
+  private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
+
+  /** A connection stands here once for each request, which it keeps until its turn. */
+  private List<TcpConnection> gathered = new ArrayList<>();
+
   private volatile boolean stopped;
 
   TcpWorker(int place, RequestDispatcher answerer, FencePort port) throws IOException {
@@ -69,9 +75,9 @@ final class TcpWorker implements AutoCloseable {
     }
   }
 
-  /** Takes a request that a connection has read. */
-  void take(TcpConnection connection, byte[] message) {
-    gathered.add(new Request(connection, message));
+  /** Gives a turn to a request that a connection has read. */
+  void take(TcpConnection connection) {
+    gathered.add(connection);
   }
 
   private void run() {
@@ -124,29 +130,41 @@ final class TcpWorker implements AutoCloseable {
     }
   }
 
-  private void finish(List<Request> batch, @Nullable View view, boolean behind) {
-    for (Request request : batch) {
-      CompletableFuture<?> handled;
+  private void finish(List<TcpConnection> batch, @Nullable View view, boolean behind) {
+    for (TcpConnection connection : batch) {
+      byte[] message = connection.nextRequest();
+      if (message == null) {
+        continue;
+      }
       try {
-        handled = handle(request.connection(), request.message(), view, behind);
+        if (query.parse(message, 0, message.length, true) != Query.Kind.PLAIN) {
+          connection.endWith(message, answerer.handle(message, connection));
+        } else if (connection.hasBacklog()) {
+          connection.defer(message);
+        } else {
+          connection.endWith(message, lookUp(connection, message, view, behind));
+        }
       } catch (RuntimeException e) {
         LOG.error("cannot answer a query", e);
-        handled = CompletableFuture.failedFuture(e);
+        connection.close();
       }
-      request.connection().endWith(request.message(), handled);
     }
   }
 
-  private CompletableFuture<?> handle(
+  private CompletableFuture<?> lookUp(
       TcpConnection connection, byte[] message, @Nullable View view, boolean behind) {
-    if (behind
-        || query.parse(message, 0, message.length, true) != Query.Kind.PLAIN
-        || !answerer.access.mayLookUp(connection.client())) {
-      return answerer.handle(message, connection);
+    if (!answerer.access.mayLookUp(connection.client())) {
+      respondent.prohibited(query);
+      return connection.send(respondent.take());
     }
-    return answerer
-        .respond(query, connection.client(), view, respondent)
-        .thenCompose(connection::send);
+    int weight = TcpConnection.weight(message);
+    CompletableFuture<byte[]> reply =
+        behind && handedOver.tryAcquire(weight)
+            ? answerer
+                .answer(message, connection.client(), true)
+                .whenComplete((_, _) -> handedOver.release(weight))
+            : answerer.respond(query, connection.client(), view, respondent);
+    return reply.thenCompose(connection::send);
   }
 
   /** Its connections must have been closed. */

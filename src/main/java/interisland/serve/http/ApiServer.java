@@ -3,6 +3,8 @@ package interisland.serve.http;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
+import interisland.serve.ConnectionBudget;
+import interisland.serve.Standing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -17,6 +19,7 @@ import org.eclipse.jetty.http.MetaData;
 import org.eclipse.jetty.http2.server.AbstractHTTP2ServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
+import org.eclipse.jetty.http2.server.internal.HTTP2ServerConnection;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -55,13 +58,24 @@ public final class ApiServer implements AutoCloseable {
   private final Access access;
   private final Router router;
   private final Traffic traffic = new Traffic();
-  private final Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
+  private final Budget budget;
 
   /** Starts to serve. */
   public ApiServer(
       InetSocketAddress address, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
       throws IOException {
+    this(address, tls, access, groups, Runtime.getRuntime().maxMemory());
+  }
+
+  ApiServer(
+      InetSocketAddress address,
+      Optional<SSLContext> tls,
+      Access access,
+      List<RouteGroup> groups,
+      long heapBytes)
+      throws IOException {
     this.access = access;
+    budget = new Budget(heapBytes / 4);
     router = new Router(groups);
     QueuedThreadPool threads = new QueuedThreadPool(8, 2);
     threads.setName("http");
@@ -70,18 +84,25 @@ public final class ApiServer implements AutoCloseable {
     server =
         new Server(
             threads, null, new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
-    connector = new BoundedConnector(server, protocols(tls));
+    connector =
+        new BoundedConnector(
+            server,
+            new ConnectionBudget(heapBytes / 8 / Standing.values().length),
+            access,
+            protocols(tls));
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setAcceptQueueSize(BACKLOG);
     connector.setIdleTimeout(Call.SILENCE.toMillis());
     server.addConnector(connector);
     server.setErrorHandler(ApiServer::malformed);
+    // So Jetty queues no call: it hands each over on the thread that has parsed it.
+    server.setDynamic(false);
     server.setHandler(
-        new Handler.Abstract() {
+        new Handler.Abstract.NonBlocking() {
           @Override
           public boolean handle(Request request, Response response, Callback done) {
-            serve(request, response, done);
+            admit(request, response, done);
             return true;
           }
         });
@@ -102,6 +123,15 @@ public final class ApiServer implements AutoCloseable {
         tls.isEmpty() ? new PlainHttp2(config) : new HTTP2ServerConnectionFactory(config);
     http2.setInitialSessionRecvWindow(WINDOW_BYTES);
     http2.setInitialStreamRecvWindow(WINDOW_BYTES);
+    http2.setFlowControlStrategyFactory(() -> new UnreadFrames(config.getInputBufferSize()));
+    http2.addEventListener(
+        new Connection.Listener() {
+          @Override
+          public void onOpened(Connection connection) {
+            // An idle connection would keep the objects of as many calls as it once had.
+            ((HTTP2ServerConnection) connection).setRecycleHttpChannels(false);
+          }
+        });
     if (tls.isEmpty()) {
       return new ConnectionFactory[] {http1, http2};
     }
@@ -133,27 +163,50 @@ public final class ApiServer implements AutoCloseable {
     return new InetSocketAddress(connector.getHost(), connector.getLocalPort());
   }
 
-  private void serve(Request request, Response response, Callback done) {
+  /** Gives a call a thread only once it is charged. Any other counts as part of its connection. */
+  private void admit(Request request, Response response, Callback done) {
     // A client may be silent while it waits for us.
     request.addIdleTimeoutListener(_ -> false);
-    EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
-    connector.count(connection, 1);
-    try (Call call = new Call(request, response, access, budget, traffic)) {
+    MeteredEndPoint connection = MeteredEndPoint.of(request);
+    Call call = new Call(request, response, access, budget, traffic);
+    if (call.hasToken()) {
+      connection.account.keyShown();
+    }
+    int admitted = 0;
+    try {
+      call.admit();
+      admitted = 1;
+    } catch (Refusal full) {
+      if (!call.isOwnHealthCheck()) {
+        call.turnAway(full, Callback.from(done, connection::charge));
+        return;
+      }
+    }
+    int calls = admitted;
+    connector.count(connection, calls);
+    Thread.ofVirtual()
+        .name("http")
+        .start(
+            () -> {
+              serve(call, Callback.from(() -> connector.count(connection, -calls), done));
+              connection.charge();
+            });
+  }
+
+  private void serve(Call call, Callback done) {
+    try (call) {
       dispatch(call);
       call.finish();
     } catch (IOException | RuntimeException e) {
       // Whatever has been sent must not pass for a whole reply.
       done.failed(new Request.Handler.AbortException(e));
       return;
-    } finally {
-      connector.count(connection, -1);
     }
     done.succeeded();
   }
 
   private void dispatch(Call call) throws IOException {
     try {
-      call.admit();
       router.dispatch(call);
     } catch (Refusal refusal) {
       if (call.replied()) {

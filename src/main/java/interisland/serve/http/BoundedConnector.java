@@ -1,56 +1,75 @@
 package interisland.serve.http;
 
-import java.util.HashMap;
+import interisland.dns.access.Access;
+import interisland.serve.ConnectionBudget;
+import interisland.serve.Standing;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 
 /**
- * Bounds the connections that have no call under way, which the {@link Budget} does not see. Past
- * the limit the one that has waited longest is closed, so a new client always gets in.
+ * Bounds what the {@link Budget} does not see: the memory of connections, and the number that have
+ * no call under way. Past that number the one that has waited longest is closed, so a new client
+ * always gets in.
  */
 final class BoundedConnector extends ServerConnector {
+  /** For each standing. */
   static final int MAX_IDLE = 2048;
 
-  /** Guards itself and {@link #calls}. */
-  private final SequencedSet<EndPoint> idle = new LinkedHashSet<>();
+  private final ConnectionBudget budget;
+  private final Access access;
 
-  private final Map<EndPoint, Integer> calls = new HashMap<>();
+  /** Guards itself. */
+  private final Map<Standing, SequencedSet<EndPoint>> idle = new EnumMap<>(Standing.class);
 
-  BoundedConnector(Server server, ConnectionFactory... protocols) {
+  BoundedConnector(
+      Server server, ConnectionBudget budget, Access access, ConnectionFactory... protocols) {
     super(server, 0, 1, protocols);
+    this.budget = budget;
+    this.access = access;
+  }
+
+  @Override
+  protected SocketChannelEndPoint newEndPoint(
+      SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+    var socket = new MeteredEndPoint(channel, selector, key, getScheduler(), budget, access);
+    socket.setIdleTimeout(getIdleTimeout());
+    return socket;
   }
 
   @Override
   protected void onEndPointOpened(EndPoint socket) {
     super.onEndPointOpened(socket);
-    count(socket, 0);
+    count((MeteredEndPoint) socket, 0);
   }
 
   @Override
   protected void onEndPointClosed(EndPoint socket) {
     synchronized (idle) {
-      idle.remove(socket);
+      idle.values().forEach(sockets -> sockets.remove(socket));
     }
+    ((MeteredEndPoint) socket).account.close();
     super.onEndPointClosed(socket);
   }
 
-  /** Notes that calls have begun on a connection, or with a negative number ended. */
-  void count(EndPoint connection, int change) {
-    EndPoint socket = connection instanceof EndPoint.Wrapper tls ? tls.unwrap() : connection;
+  /** Notes that calls have been admitted on a connection, or with a negative number ended. */
+  void count(MeteredEndPoint socket, int change) {
     EndPoint oldest = null;
     synchronized (idle) {
-      idle.remove(socket);
-      int left = calls.merge(socket, change, Integer::sum);
-      if (left == 0) {
-        calls.remove(socket);
-        if (socket.isOpen() && idle.add(socket) && idle.size() > MAX_IDLE) {
-          oldest = idle.removeFirst();
-        }
+      idle.values().forEach(sockets -> sockets.remove(socket));
+      if (socket.count(change) == 0 && socket.isOpen()) {
+        var alike = idle.computeIfAbsent(socket.account.standing(), _ -> new LinkedHashSet<>());
+        alike.add(socket);
+        oldest = alike.size() > MAX_IDLE ? alike.removeFirst() : null;
       }
     }
     if (oldest != null) {

@@ -1,6 +1,7 @@
 package interisland.serve.http;
 
 import interisland.base.health.Refusal;
+import interisland.serve.Standing;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,16 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that calls under way may hold. Half is for calls with a token and half for the rest, so
- * that neither kind can shut the other out. Any thread may use it.
+ * that neither kind can shut the other out. Outsiders get only a part of the second half. Any
+ * thread may use it.
  */
 final class Budget {
-  /** An address without a token may hold this part of its half, and one call more. */
-  private static final int ADDRESS_PARTS = 4;
+  /**
+   * An address without a token may hold this part of its half, and one call more. So may all
+   * outsiders together, and each of them this part of that.
+   */
+  private static final int PARTS = 4;
 
   private final long half;
   private final Map<InetAddress, Long> byAddress = new HashMap<>();
   private long withToken;
   private long withoutToken;
+  private long byOutsiders;
 
   /** The one call with a token that is not counted, so that the largest request always fits. */
   private @Nullable Share overdrawn;
@@ -26,25 +32,25 @@ final class Budget {
     half = bytes / 2;
   }
 
-  Share share(InetAddress client, boolean token) {
-    return new Share(client, token);
+  Share share(InetAddress client, Standing standing) {
+    return new Share(client, standing);
   }
 
   /** What one call holds. */
   final class Share implements AutoCloseable {
     private final InetAddress client;
-    private final boolean token;
+    private final Standing standing;
     private long held;
 
-    private Share(InetAddress client, boolean token) {
+    private Share(InetAddress client, Standing standing) {
       this.client = client;
-      this.token = token;
+      this.standing = standing;
     }
 
     /** Takes more, or with a negative number gives some back. */
     void add(long bytes) {
       synchronized (Budget.this) {
-        if (token) {
+        if (standing == Standing.KEYED) {
           addWithToken(bytes);
         } else {
           addWithoutToken(bytes);
@@ -69,13 +75,18 @@ final class Budget {
 
     private void addWithoutToken(long bytes) {
       long address = byAddress.getOrDefault(client, 0L);
-      if (bytes > 0 && address - held > half / ADDRESS_PARTS) {
+      boolean outsider = standing == Standing.OUTSIDER;
+      if (bytes > 0 && address - held > half / (outsider ? PARTS * PARTS : PARTS)) {
         throw full("the calls of " + client.getHostAddress());
+      }
+      if (bytes > 0 && outsider && byOutsiders - held > half / PARTS) {
+        throw full("calls from outside the lookup networks");
       }
       if (bytes > 0 && withoutToken + bytes > half) {
         throw full("calls without a token");
       }
       withoutToken += bytes;
+      byOutsiders += outsider ? bytes : 0;
       byAddress.compute(client, (_, _) -> address + bytes == 0 ? null : address + bytes);
     }
 

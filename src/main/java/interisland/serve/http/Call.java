@@ -7,6 +7,7 @@ import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
 import interisland.dns.access.Grant;
+import interisland.serve.Standing;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
@@ -35,6 +36,7 @@ import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -51,6 +53,10 @@ public final class Call implements AutoCloseable {
   /** What any call is taken to hold: its thread, its headers, its buffers and a small reply. */
   private static final int CALL_BYTES = 32 << 10;
 
+  /** Each header and parameter past the usual number counts as this much more. */
+  private static final int ITEM_BYTES = 128;
+
+  private static final int USUAL_ITEMS = 32;
   private static final int SMALL_REPLY_BYTES = 4 << 10;
 
   /** A body is held as bytes and as objects. */
@@ -78,14 +84,23 @@ public final class Call implements AutoCloseable {
     this.response = response;
     this.access = access;
     grant = mayShowToken() ? token().flatMap(access::token) : Optional.empty();
-    share = budget.share(client(), grant.isPresent());
+    share = budget.share(client(), hasToken() ? Standing.KEYED : Standing.of(client(), access));
+  }
+
+  boolean hasToken() {
+    return grant.isPresent();
   }
 
   /** No load may fail the machine's own health check, which decides where its address goes. */
+  boolean isOwnHealthCheck() {
+    return isLocal() && path().equals("/healthz");
+  }
+
+  /** Charges what the call holds from its start, or refuses it. */
   void admit() {
-    if (!(isLocal() && path().equals("/healthz"))) {
-      hold(CALL_BYTES);
-    }
+    String pairs = Objects.requireNonNullElse(request.getHttpURI().getQuery(), "");
+    long items = request.getHeaders().size() + pairs.chars().filter(c -> c == '&').count();
+    hold(CALL_BYTES + ITEM_BYTES * Math.max(0, items - USUAL_ITEMS));
   }
 
   /** Charges this much heap to the call until it ends. Refuses it if the budget has no room. */
@@ -354,6 +369,17 @@ public final class Call implements AutoCloseable {
         body);
   }
 
+  /**
+   * Refuses a call that was not admitted. No thread waits while the client takes that, or sends.
+   */
+  void turnAway(Refusal refusal, Callback done) {
+    begin(429, "application/json");
+    String body = Json.MAPPER.writeValueAsString(Map.of("error", refusal.getMessage())) + "\n";
+    Runnable discardBody = () -> Content.Source.consumeAll(request, done);
+    Content.Sink.write(
+        response, true, body, announcesBody() ? Callback.from(discardBody, done::failed) : done);
+  }
+
   /** A large reply may be refused for want of memory, unless it reports an order carried out. */
   public void reply(int status, String contentType, byte[] body) throws IOException {
     if (body.length > SMALL_REPLY_BYTES
@@ -396,9 +422,13 @@ public final class Call implements AutoCloseable {
     if (stream != null) {
       stream.close();
     }
-    if (request.getLength() > 0 || header("Transfer-Encoding") != null) {
+    if (announcesBody()) {
       while (chunk().length > 0) {}
     }
+  }
+
+  private boolean announcesBody() {
+    return request.getLength() > 0 || header("Transfer-Encoding") != null;
   }
 
   @Override

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.fence.FencePort;
 import interisland.cluster.state.View;
@@ -37,7 +38,9 @@ import org.xbill.DNS.Message;
 import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.TSIG;
 import org.xbill.DNS.Type;
+import org.xbill.DNS.Update;
 
 @Timeout(60)
 class DnsServerTest {
@@ -321,6 +324,77 @@ class DnsServerTest {
       assertThat(idle.getInputStream().read()).isEqualTo(-1);
       send(busy, SOA);
       assertThat(serial(receive(busy))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void outsidersConnectionsDoNotPushOutOneThatHasShownAKey() throws Exception {
+    var limits = new TcpListener.Limits(2, 2, Duration.ofMinutes(1));
+    try (SocketIsland island = new SocketIsland(1, "127.0.0.1", List.of(), limits);
+        Socket secondary = DnsClient.tcp(island.nodes.getFirst().address())) {
+      Message update = new Update(SocketIsland.EARTH.toDnsjava());
+      new TSIG(TSIG.HMAC_SHA256, "ops.", "A".repeat(40)).apply(update, null);
+      send(secondary, update.toWire());
+      assertThat(receive(secondary).getRcode()).isEqualTo(Rcode.NOERROR);
+      InetSocketAddress address = island.nodes.getFirst().address();
+      try (Socket first = DnsClient.tcp(address);
+          Socket _ = DnsClient.tcp(address);
+          Socket _ = DnsClient.tcp(address)) {
+        assertThat(first.getInputStream().read()).isEqualTo(-1);
+      }
+      send(secondary, update.toWire());
+      assertThat(receive(secondary).getRcode()).isEqualTo(Rcode.NOERROR);
+    }
+  }
+
+  /** Connections that each send the same bytes, and take no reply. */
+  private static List<Socket> flood(SocketIsland.Node node, int connections, byte[] bytes)
+      throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    while (sockets.size() < connections) {
+      Socket socket = new Socket();
+      sockets.add(socket);
+      socket.setReceiveBufferSize(2048);
+      socket.connect(node.address());
+      socket.getOutputStream().write(bytes);
+    }
+    return sockets;
+  }
+
+  @Test
+  void noAnswerIsWorkedOutWhileItsConnectionHasABacklog() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      ByteWriter queries = new ByteWriter();
+      for (int i = 0; i < 256; i++) {
+        queries.raw(TcpFraming.frame(query("big.earth.", Type.TXT)));
+      }
+      List<Socket> deaf = flood(node, 8, queries.toBytes());
+      askUntilNobodyElseIsAnswered(node);
+      // Together their answers have 100 MB, so a gateway that made them all would close some.
+      assertThat(node.answerer.counters().get(Counters.Event.TCP_DROPPED)).isZero();
+      for (Socket socket : deaf) {
+        try (socket) {
+          socket.setSoTimeout(DnsClient.TIMEOUT_MS);
+          assertThat(receive(socket).getSection(Section.ANSWER)).hasSize(200);
+        }
+      }
+    }
+  }
+
+  @Test
+  void halfSentRequestsAreChargedToo() throws Exception {
+    var limits = new TcpListener.Limits(1000, 1000, Duration.ofHours(1));
+    try (SocketIsland island = new SocketIsland(1, "127.0.0.1", Access.PRIVATE_NETWORKS, limits)) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      byte[] begun = Arrays.copyOf(TcpFraming.frame(new byte[0xffff]), 40_000);
+      List<Socket> stalled = flood(node, 600, begun);
+      stalled.getFirst().setSoTimeout(DnsClient.TIMEOUT_MS);
+      assertThat(stalled.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertThat(serial(overTcp(node.address(), SOA))).isEqualTo(1);
+      for (Socket socket : stalled) {
+        socket.close();
+      }
     }
   }
 

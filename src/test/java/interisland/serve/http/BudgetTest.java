@@ -1,5 +1,8 @@
 package interisland.serve.http;
 
+import static interisland.serve.Standing.INSIDER;
+import static interisland.serve.Standing.KEYED;
+import static interisland.serve.Standing.OUTSIDER;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
@@ -13,25 +16,35 @@ class BudgetTest {
 
   @Test
   void oneHostShutsOutNeitherAnotherNorTheOperator() {
-    Budget.Share large = budget.share(ONE, false);
+    Budget.Share large = budget.share(ONE, INSIDER);
     large.add(150);
-    assertThatThrownBy(() -> budget.share(ONE, false).add(1)).hasMessageContaining("10.0.0.1");
-    assertThatThrownBy(() -> budget.share(OTHER, false).add(251))
+    assertThatThrownBy(() -> budget.share(ONE, INSIDER).add(1)).hasMessageContaining("10.0.0.1");
+    assertThatThrownBy(() -> budget.share(OTHER, INSIDER).add(251))
         .hasMessageContaining("without a token");
-    budget.share(OTHER, false).add(250);
-    budget.share(ONE, true).add(400);
+    budget.share(OTHER, INSIDER).add(250);
+    budget.share(ONE, KEYED).add(400);
     large.close();
-    budget.share(ONE, false).add(150);
+    budget.share(ONE, INSIDER).add(150);
+  }
+
+  @Test
+  void outsidersLeaveMostOfTheirHalfToTheIslandsHosts() {
+    budget.share(ONE, OUTSIDER).add(30);
+    assertThatThrownBy(() -> budget.share(ONE, OUTSIDER).add(1)).hasMessageContaining("10.0.0.1");
+    budget.share(OTHER, OUTSIDER).add(80);
+    InetAddress third = InetAddress.ofLiteral("10.0.0.3");
+    assertThatThrownBy(() -> budget.share(third, OUTSIDER).add(1)).hasMessageContaining("outside");
+    budget.share(third, INSIDER).add(290);
   }
 
   @Test
   void oneCallWithATokenMayBeOfAnySize() {
-    Budget.Share large = budget.share(ONE, true);
+    Budget.Share large = budget.share(ONE, KEYED);
     large.add(300);
     large.add(5000);
-    budget.share(ONE, true).add(400);
-    assertThatThrownBy(() -> budget.share(ONE, true).add(1)).hasMessageContaining("with a token");
+    budget.share(ONE, KEYED).add(400);
+    assertThatThrownBy(() -> budget.share(ONE, KEYED).add(1)).hasMessageContaining("with a token");
     large.close();
-    budget.share(ONE, true).add(5000);
+    budget.share(ONE, KEYED).add(5000);
   }
 }

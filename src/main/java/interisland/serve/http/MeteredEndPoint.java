@@ -1,0 +1,125 @@
+package interisland.serve.http;
+
+import interisland.dns.access.Access;
+import interisland.serve.ConnectionBudget;
+import interisland.serve.Standing;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import org.eclipse.jetty.http2.HTTP2Connection;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.io.ssl.SslConnection;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.thread.Scheduler;
+
+/**
+ * A connection that, before each read, is charged for what Jetty holds on its behalf: all that the
+ * {@link Budget} has not admitted as a call. Any thread may use it.
+ */
+final class MeteredEndPoint extends SocketChannelEndPoint {
+  private static final int IDLE_BYTES = 8 << 10;
+
+  /** An HTTP/2 stream with the largest headers, such as one whose refusal has not left. */
+  private static final int STREAM_BYTES = 64 << 10;
+
+  /** The smallest headers and frames take this many times their size once they are parsed. */
+  private static final int HELD_A_BYTE = 24;
+
+  final ConnectionBudget.Account account;
+
+  private volatile boolean hadItsTurn;
+
+  // The lock guards these.
+  private final Object lock = new Object();
+  private int calls;
+  private int lastRead;
+
+  /** What may be the headers of the next call. */
+  private int beforeCall;
+
+  /** What has come since the client stopped reading. Jetty queues an answer to each ping. */
+  private long whileStalled;
+
+  MeteredEndPoint(
+      SocketChannel channel,
+      ManagedSelector selector,
+      SelectionKey key,
+      Scheduler scheduler,
+      ConnectionBudget budget,
+      Access access) {
+    super(channel, selector, key, scheduler);
+    InetAddress client = channel.socket().getInetAddress();
+    account = budget.open(client, Standing.of(client, access), this::close);
+  }
+
+  static MeteredEndPoint of(Request request) {
+    EndPoint socket = request.getConnectionMetaData().getConnection().getEndPoint();
+    return (MeteredEndPoint) (socket instanceof EndPoint.Wrapper tls ? tls.unwrap() : socket);
+  }
+
+  /**
+   * Notes that calls have been admitted, or with a negative number ended. Gives how many are left.
+   */
+  int count(int change) {
+    synchronized (lock) {
+      calls += change;
+      beforeCall = lastRead;
+      return calls;
+    }
+  }
+
+  @Override
+  public int fill(ByteBuffer buffer) throws IOException {
+    charge();
+    // Jetty reads until nothing comes, on the one thread that all connections share.
+    if (hadItsTurn && !Thread.currentThread().isVirtual()) {
+      hadItsTurn = false;
+      return 0;
+    }
+    int read = super.fill(buffer);
+    hadItsTurn = read > 0;
+    if (read > 0) {
+      synchronized (lock) {
+        lastRead = read;
+        beforeCall = Math.min(beforeCall + read, ApiServer.MAX_HEADER_BYTES);
+        whileStalled += getWriteFlusher().isPending() ? read : 0;
+      }
+    }
+    return read;
+  }
+
+  @Override
+  public boolean flush(ByteBuffer... buffers) throws IOException {
+    boolean done = super.flush(buffers);
+    if (done) {
+      synchronized (lock) {
+        whileStalled = 0;
+      }
+    }
+    return done;
+  }
+
+  /** Brings the account up to date, which may close this or another connection. */
+  void charge() {
+    Connection connection =
+        getConnection() instanceof SslConnection tls
+            ? tls.getSslEndPoint().getConnection()
+            : getConnection();
+    int streams = 0;
+    long bytes = 0;
+    if (connection instanceof HTTP2Connection http2) {
+      streams = http2.getSession().getStreamCount();
+      bytes = ((UnreadFrames) http2.getSession().getFlowControlStrategy()).bytes();
+    }
+    synchronized (lock) {
+      bytes += (long) STREAM_BYTES * Math.max(0, streams - calls) + HELD_A_BYTE * whileStalled;
+      bytes += calls == 0 ? IDLE_BYTES + (long) HELD_A_BYTE * beforeCall : 0;
+    }
+    account.set(bytes);
+  }
+}
