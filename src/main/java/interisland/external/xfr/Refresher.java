@@ -30,6 +30,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ public final class Refresher implements Notifications {
   private final SequencedMap<Name, Object> unreported = new LinkedHashMap<>();
 
   private final SequencedSet<Name> notified = new LinkedHashSet<>();
+
+  /** The zones whose NOTIFY waits for the state loop, so that a flood of them waits as one. */
+  private final Set<Name> arriving = ConcurrentHashMap.newKeySet();
 
   /**
    * The sources that this node has found reason to compare whole. The log may not have that reason
@@ -104,10 +108,14 @@ public final class Refresher implements Notifications {
     if (!source.primary().socket().getAddress().equals(sender)) {
       throw new Refusal(Refusal.Reason.FORBIDDEN, "only the primary of " + apex + " may notify");
     }
+    if (!arriving.add(apex)) {
+      return;
+    }
     replica
         .loop()
         .execute(
             () -> {
+              arriving.remove(apex);
               if (leadingSince < 0) {
                 notified.add(apex);
               } else {

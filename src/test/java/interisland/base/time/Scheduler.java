@@ -61,6 +61,10 @@ public final class Scheduler {
     return new Host();
   }
 
+  public int waitingTasks() {
+    return tasks.size();
+  }
+
   public long millis() {
     return nanos / 1_000_000;
   }

@@ -243,6 +243,16 @@ class FollowingTest {
   }
 
   @Test
+  void aFloodOfNotifiesWaitsAsOne() {
+    begin(1);
+    int before = rig.scheduler.waitingTasks();
+    for (int i = 0; i < 1000; i++) {
+      rig.refresher.take(EARTH, Rig.PRIMARY.socket().getAddress());
+    }
+    assertThat(rig.scheduler.waitingTasks()).isEqualTo(before + 1);
+  }
+
+  @Test
   void anUnsignedReplyIsRefusedWhereThereIsAKey() {
     rig.serve("earth.", 1);
     Server keyed =

@@ -1,0 +1,19 @@
+# Unread HTTP/2 refusals exhausted the heap
+
+Script: `unread_http2_refusals_exhaust_heap`. Found by the check of clients and access.
+
+**How it showed.** One outsider opened 900 connections with a window of zero, and made 100 GETs with a header of 15 KB on each.
+The gateway ended with `OutOfMemoryError`.
+
+**Cause.** Each refused call blocked a thread for 30 s to write its refusal, kept its headers meanwhile, and was charged nothing.
+
+**Fix.** That of [the refused calls](refused_http2_calls_exhaust_heap.md): a stream that is not an admitted call counts as 64 KiB of its connection, and past the budget
+the address that holds most loses its largest connection. The machine's own `/healthz`, which is never refused for memory, and Jetty's own refusals had the same hole.
+
+**Tests.** In `FloodTest`: `refusalsThatAreNeverReadAreBounded`, `soAreTheMachinesOwnHealthChecks` and `soAreJettysOwnRefusals`. Without the fix, 20 of 20
+connections stayed open in each. In the script the gateway now answers.
+
+**Cost.** A client that takes none of its refusals may lose its connection, with the admitted calls on it.
+
+**Considered and dropped.** A second budget for refusals, past which a call is reset. It would not have seen Jetty's own refusals, and a burst from an honest client
+would have got resets in place of 429.
