@@ -5,8 +5,10 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -36,6 +38,20 @@ final class ZoneFrames {
     crc.update(new ByteWriter().u32(frame).toBytes());
     crc.update(bytes.duplicate());
     return (int) crc.getValue();
+  }
+
+  /** Throws {@link MalformedException} unless every frame of the file is sound. */
+  static void check(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      Reader frames = new Reader(in, file);
+      while (frames.stream.available() > 0) {
+        var _ = frames.fill();
+      }
+    } catch (EOFException e) {
+      throw new MalformedException(file + " ends early", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static final class Writer implements AutoCloseable {

@@ -247,6 +247,11 @@ public final class ZoneTables implements ZoneEditor {
     return () -> SavedZones.write(saved, file, previous, mayAddDeltas);
   }
 
+  /** Throws if a file that {@link #save} wrote is damaged. */
+  public static void check(Path file) {
+    ZoneFrames.check(file);
+  }
+
   @Override
   public LongSupplier digest(long turn) {
     TableZones now = freeze();

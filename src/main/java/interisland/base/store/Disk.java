@@ -23,6 +23,14 @@ public interface Disk {
    */
   Store openCopy(@Nullable Path saved, Path working);
 
+  /**
+   * Opens a store that may be damaged, only to be read. Recent writes that are damaged are left out
+   * in silence, and a read of a damaged table throws {@link DamagedException}.
+   */
+  default Store openRemains(Path folder) {
+    return open(folder);
+  }
+
   long freeBytes();
 
   /**

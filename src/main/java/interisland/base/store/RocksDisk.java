@@ -68,7 +68,13 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public Store open(Path folder) {
     RocksSettings.loadLibrary(root.resolve("native"));
-    return RocksStore.durable(Folders.create(folder), RocksSettings.durable());
+    return RocksStore.durable(Folders.create(folder));
+  }
+
+  @Override
+  public Store openRemains(Path folder) {
+    RocksSettings.loadLibrary(root.resolve("native"));
+    return RocksStore.readOnly(folder, RocksSettings.remains());
   }
 
   @Override
@@ -92,12 +98,15 @@ public final class RocksDisk implements Disk, AutoCloseable {
         throw new UncheckedIOException(e);
       }
     }
-    return new RocksStore(working, RocksSettings.scratch());
+    return RocksStore.writable(working, RocksSettings.scratch());
   }
 
   @Override
   public void checkTable(Path file) {
-    if (file.toString().endsWith(".sst")) {
+    if (file.toString().endsWith(".blob")) {
+      BlobFile.check(file);
+    } else if (RocksStore.isTable(file.toString())) {
+      RocksSettings.loadLibrary(root.resolve("native"));
       try (Options options = new Options();
           SstFileReader table = new SstFileReader(options)) {
         table.open(file.toString());

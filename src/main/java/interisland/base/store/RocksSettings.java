@@ -25,6 +25,8 @@ import org.rocksdb.WALRecoveryMode;
  * and one cache for the process, through which indexes and filters are paged like the data.
  */
 final class RocksSettings {
+  static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
+
   private static final long MIB = 1 << 20;
   private static final int LARGE_VALUE_BYTES = 4 << 10;
 
@@ -64,14 +66,22 @@ final class RocksSettings {
     }
   }
 
-  /** For logs and queues: written once, in order, and soon deleted. */
-  static Options durable() {
+  /**
+   * For logs and queues: written once, in order, and soon deleted.
+   *
+   * @param marked whether a {@link SyncMark} tells a torn end from damage
+   */
+  static Options durable(boolean marked) {
     // Each write-ahead file says where the one before it ended, so that a gap between them shows.
     Properties linked = new Properties();
     linked.setProperty("track_and_verify_wals", "true");
     try (DBOptions database = DBOptions.getDBOptionsFromProps(linked);
         ColumnFamilyOptions family = new ColumnFamilyOptions()) {
       return common(new Options(database, family), tables())
+          .setWalRecoveryMode(
+              marked
+                  ? WALRecoveryMode.PointInTimeRecovery
+                  : WALRecoveryMode.TolerateCorruptedTailRecords)
           .setWriteBufferSize(4 * MIB)
           .setCompressionType(CompressionType.NO_COMPRESSION);
     }
@@ -80,6 +90,8 @@ final class RocksSettings {
   /** For replicated state: random keys, many of them looked up and not found. */
   static Options scratch() {
     return common(new Options(), tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
+        // It is opened only as a saved copy, which has no torn end to forgive.
+        .setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency)
         .setWriteBufferSize(8 * MIB)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.03)
@@ -87,11 +99,16 @@ final class RocksSettings {
         // Blocks of history are written once, beside the tables, and compaction passes them by.
         .setEnableBlobFiles(true)
         .setMinBlobSize(LARGE_VALUE_BYTES)
-        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobCompressionType(BLOB_COMPRESSION)
         .setBlobFileSize(32 * MIB)
         // Each compaction rewrites this share of them, so that a few live values pin no old files.
         .setEnableBlobGarbageCollection(true)
         .setBlobGarbageCollectionAgeCutoff(0.03);
+  }
+
+  /** For reading what is left of either kind. */
+  static Options remains() {
+    return scratch().setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords);
   }
 
   private static BlockBasedTableConfig tables() {
@@ -114,8 +131,6 @@ final class RocksSettings {
         .setMemtableMaxRangeDeletions(1000)
         // Writes gather in a buffer, so that a put costs no system call.
         .setManualWalFlush(true)
-        // The default would silently drop all that follows a damaged record.
-        .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
         .setAllowFAllocate(false)
         .setAvoidFlushDuringShutdown(true)
         .setAvoidUnnecessaryBlockingIO(true)

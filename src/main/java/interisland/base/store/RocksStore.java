@@ -2,14 +2,10 @@ package interisland.base.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -17,7 +13,6 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.LogFile;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -25,7 +20,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +28,10 @@ import org.slf4j.LoggerFactory;
 final class RocksStore implements Store {
   private interface Action {
     void run() throws RocksDBException, IOException;
+  }
+
+  private interface Opener {
+    RocksDB open(Options options, String folder) throws RocksDBException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
@@ -51,11 +49,11 @@ final class RocksStore implements Store {
   private @Nullable SyncMark mark;
   private boolean closed;
 
-  RocksStore(Path folder, Options options) {
+  private RocksStore(Path folder, Options options, Opener opener) {
     this.folder = folder;
     this.options = options;
     try {
-      database = RocksDB.open(options, folder.toString());
+      database = opener.open(options, folder.toString());
       pending = new PendingWrites(database, writes);
     } catch (RocksDBException e) {
       options.close();
@@ -64,25 +62,35 @@ final class RocksStore implements Store {
     }
   }
 
+  static RocksStore writable(Path folder, Options options) {
+    return new RocksStore(folder, options, RocksDB::open);
+  }
+
+  /** It changes no file. */
+  static RocksStore readOnly(Path folder, Options options) {
+    return new RocksStore(folder, options, RocksDB::openReadOnly);
+  }
+
   /**
    * Opens a store that keeps what was synced. It reads the write-ahead files up to the first fault
    * or gap in them, and is damaged if that comes before its mark.
    */
-  static RocksStore durable(Path folder, Options options) {
+  static RocksStore durable(Path folder) {
     RocksStore store = null;
     try {
       long synced = SyncMark.read(folder);
-      store =
-          new RocksStore(
-              folder,
-              synced < 0
-                  ? options
-                  : options.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery));
-      long found = store.database.getLatestSequenceNumber();
-      if (found < synced) {
-        throw new IOException("only %d of %d synced writes can be read".formatted(found, synced));
+      if (synced >= 0) {
+        // Opening it to write deletes all that follows a fault, which a salvage may need.
+        try (RocksStore trial = readOnly(folder, RocksSettings.durable(true))) {
+          long found = trial.database.getLatestSequenceNumber();
+          if (found < synced) {
+            throw new IOException(
+                "only %d of %d synced writes can be read".formatted(found, synced));
+          }
+        }
       }
-      store.mark = new SyncMark(folder, found);
+      store = writable(folder, RocksSettings.durable(synced >= 0));
+      store.mark = new SyncMark(folder, store.database.getLatestSequenceNumber());
       return store;
     } catch (IOException e) {
       if (store != null) {
@@ -253,46 +261,26 @@ final class RocksStore implements Store {
 
   @Override
   public void saveTo(Path target) {
-    beginSave(target).run();
+    Save save = beginSave(target);
+    save.write();
+    save.readBack();
   }
 
-  /**
-   * RocksDB's own checkpoint call would flush the write buffer on this thread. Instead we note how
-   * long its append-only files are now, and the task copies that much of them.
-   */
   @Override
-  public Runnable beginSave(Path target) {
-    Map<String, Long> lengths = new TreeMap<>();
-    runFlushed(
-        () -> {
-          database.flushWal(false);
-          database.disableFileDeletions();
-          try {
-            // Tables first: a write-ahead file that is flushed in between is still listed after
-            // them.
-            RocksDB.LiveFiles live = database.getLiveFiles(false);
-            for (String file : live.files) {
-              if (isTable(file) || file.startsWith("/MANIFEST")) {
-                lengths.put(file.substring(1), live.manifestFileSize);
-              }
-            }
-            for (LogFile file : database.getSortedWalFiles()) {
-              lengths.put(file.pathName().substring(1), file.sizeFileBytes());
-            }
-          } catch (RocksDBException e) {
-            database.enableFileDeletions();
-            throw e;
-          }
-        });
-    return () ->
-        run(
-            () -> {
-              try {
-                copyFiles(lengths, Folders.create(target));
-              } finally {
-                database.enableFileDeletions();
-              }
-            });
+  public Save beginSave(Path target) {
+    RocksCopy copy = new RocksCopy(folder, target);
+    runFlushed(() -> copy.begin(database));
+    return new Save() {
+      @Override
+      public void write() {
+        run(() -> copy.write(database));
+      }
+
+      @Override
+      public void readBack() {
+        copy.readBack();
+      }
+    };
   }
 
   @Override
@@ -315,30 +303,6 @@ final class RocksStore implements Store {
       options.close();
       writes.close();
       lifetime.writeLock().unlock();
-    }
-  }
-
-  private void copyFiles(Map<String, Long> lengths, Path target) throws IOException {
-    for (Map.Entry<String, Long> file : lengths.entrySet()) {
-      String name = file.getKey();
-      if (isTable(name)) {
-        Files.createLink(target.resolve(name), folder.resolve(name));
-        continue;
-      }
-      Files.copy(folder.resolve(name), target.resolve(name));
-      try (FileChannel copy = FileChannel.open(target.resolve(name), StandardOpenOption.WRITE)) {
-        copy.truncate(file.getValue()).force(true);
-      }
-      if (name.startsWith("MANIFEST")) {
-        Files.writeString(
-            target.resolve("CURRENT"),
-            name + "\n",
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.SYNC);
-      }
-    }
-    try (FileChannel directory = FileChannel.open(target)) {
-      directory.force(true);
     }
   }
 

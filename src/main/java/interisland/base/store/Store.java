@@ -22,6 +22,18 @@ public interface Store extends AutoCloseable {
     void close();
   }
 
+  /** A copy whose contents are fixed. Any thread may finish it, while writes go on. */
+  interface Save {
+    /** Must be called. */
+    default void write() {}
+
+    /**
+     * Opens what was written, and throws {@link DamagedException} unless it ends where the store
+     * did. Its tables are left to {@link Disk#checkTable}, since most were checked long ago.
+     */
+    default void readBack() {}
+  }
+
   byte @Nullable [] get(byte[] key);
 
   /**
@@ -84,13 +96,10 @@ public interface Store extends AutoCloseable {
   /** Writes a durable copy into a new folder, which {@link Disk#openCopy} opens. */
   void saveTo(Path folder);
 
-  /**
-   * Like {@link #saveTo}, but only fixes what the copy holds. The task, which must be run, finishes
-   * it on any thread while writes go on.
-   */
-  default Runnable beginSave(Path folder) {
+  /** Like {@link #saveTo}, but only fixes what the copy holds. */
+  default Save beginSave(Path folder) {
     saveTo(folder);
-    return () -> {};
+    return new Save() {};
   }
 
   @Override

@@ -237,15 +237,11 @@ final class Applier {
 
   /** Until the node has first returned, it goes on from a checkpoint by effects. */
   private void take(LogStore source, Checkpoint checkpoint) {
-    try {
-      restore(checkpoint);
-      LOG.info("opened the checkpoint at {}", applied);
-      if (!returned && source.orderedSkip() <= applied) {
-        stretches.redoOwn(mark -> holds(source, mark));
-        applied = state.mark().position();
-      }
-    } catch (MalformedException e) {
-      throw new UncheckedIOException(e.getMessage(), new IOException(e));
+    restore(checkpoint);
+    LOG.info("opened the checkpoint at {}", applied);
+    if (!returned && source.orderedSkip() <= applied) {
+      stretches.redoOwn(mark -> holds(source, mark));
+      applied = state.mark().position();
     }
     if (!returned) {
       returning =
@@ -362,7 +358,7 @@ final class Applier {
         } catch (RuntimeException | StackOverflowError e) {
           // At once, so that no other task meets a state that is half changed.
           failures.failed(entry.position(), e);
-          restore(requireNonNull(newestCheckpoint));
+          restore(requireNonNull(newestCheckpoint).glanced());
           return;
         }
         passed(entry, outcome, start);
@@ -391,6 +387,8 @@ final class Applier {
       change.run();
     } catch (UncheckedIOException e) {
       giveUpState(source, e);
+    } catch (MalformedException e) {
+      giveUpState(source, new UncheckedIOException(e.getMessage(), new IOException(e)));
     } catch (RuntimeException | Error e) {
       sound = false;
       throw e;

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,15 @@ record Checkpoint(Path folder, Manifest manifest) {
 
   /**
    * Lists the folder's files in a manifest, reading only those not shared with the previous one.
+   * Each is checked after its checksum was taken, so that the manifest vouches for no damage.
    */
   static Checkpoint seal(
-      Disk disk, Path folder, long cluster, Mark mark, @Nullable Checkpoint previous) {
+      Disk disk,
+      Path folder,
+      long cluster,
+      Mark mark,
+      @Nullable Checkpoint previous,
+      Consumer<Path> check) {
     Map<String, Manifest.File> before = new HashMap<>();
     if (previous != null) {
       previous.manifest.files().forEach(file -> before.put(file.path(), file));
@@ -53,8 +60,7 @@ record Checkpoint(Path folder, Manifest manifest) {
         } else if (!path.equals(MANIFEST)) {
           disk.sync(file);
           files.add(describe(folder, path));
-          // The manifest must not vouch for a table that was damaged before it was listed.
-          disk.checkTable(file);
+          check.accept(file);
         }
       }
     } catch (IOException e) {

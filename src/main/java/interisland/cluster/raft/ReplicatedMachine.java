@@ -41,6 +41,12 @@ public interface ReplicatedMachine {
   }
 
   /**
+   * Reads back a file that a checkpoint's task wrote, and throws {@link
+   * interisland.base.codec.MalformedException} if it is damaged. Any thread may call.
+   */
+  default void check(Path file) {}
+
+  /**
    * Takes on a checkpoint, at start or to catch up. The store already holds it. A large file is not
    * checked beforehand, so throw {@link interisland.base.codec.MalformedException} if one is
    * damaged.

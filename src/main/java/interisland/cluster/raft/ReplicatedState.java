@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
@@ -9,6 +10,7 @@ import interisland.base.store.Store;
 import interisland.cluster.raft.Operation.Batch;
 import interisland.cluster.raft.Operation.Item;
 import interisland.cluster.raft.Operation.Open;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -205,17 +207,32 @@ final class ReplicatedState {
       Path folder, @Nullable Checkpoint previous, boolean sharesFiles) {
     Runnable machineFiles =
         machine.checkpoint(folder, previous != null && sharesFiles ? previous.folder() : null);
-    Runnable storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
+    Store.Save storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
     Mark at = mark;
     long of = cluster;
     return () -> {
       try {
-        storeFiles.run();
+        storeFiles.write();
       } finally {
         machineFiles.run();
       }
-      return Checkpoint.seal(data.disk(), folder, of, at, previous);
+      Checkpoint sealed =
+          Checkpoint.seal(data.disk(), folder, of, at, previous, file -> check(folder, file));
+      storeFiles.readBack();
+      return sealed;
     };
+  }
+
+  private void check(Path checkpoint, Path file) {
+    if (file.startsWith(checkpoint.resolve(Checkpoint.STORE))) {
+      data.disk().checkTable(file);
+    } else {
+      try {
+        machine.check(file);
+      } catch (MalformedException e) {
+        throw new UncheckedIOException(e.getMessage(), new IOException(e));
+      }
+    }
   }
 
   int digestTurns() {

@@ -141,7 +141,7 @@ final class SwappableStore implements Store {
   }
 
   @Override
-  public Runnable beginSave(Path folder) {
+  public Save beginSave(Path folder) {
     return store().beginSave(folder);
   }
 

@@ -16,6 +16,7 @@ import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.raft.ReplicatedMachine;
 import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -250,6 +251,11 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flush();
     return zones.save(folder.resolve(ZONES_FILE), previous, format > 1);
+  }
+
+  @Override
+  public void check(Path file) {
+    ZoneTables.check(file);
   }
 
   private void flush() {

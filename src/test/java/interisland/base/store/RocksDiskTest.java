@@ -129,9 +129,11 @@ class RocksDiskTest {
         assertThat(contents(store)).isEqualTo(contents(model));
         change(round, 3000, 8000, store, model);
         saved = folder.resolve("saved-" + round);
-        Runnable save = store.beginSave(saved);
+        Store.Save save = store.beginSave(saved);
         change(-round, 3000, 8000, store, new MemoryStore());
-        save.run();
+        save.write();
+        save.readBack();
+        Folders.list(saved).forEach(disk::checkTable);
       }
     }
     assertThat(Folders.list(saved))

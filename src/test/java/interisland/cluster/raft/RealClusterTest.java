@@ -255,7 +255,9 @@ class RealClusterTest {
       Path saved = folder.resolve("other/saved");
       store.saveTo(saved);
       damage(tables(saved).getFirst());
-      assertThatThrownBy(() -> Checkpoint.seal(disk, saved, 1, new Mark(1, 1, members), null))
+      assertThatThrownBy(
+              () ->
+                  Checkpoint.seal(disk, saved, 1, new Mark(1, 1, members), null, disk::checkTable))
           .isInstanceOf(DamagedException.class);
     }
   }
