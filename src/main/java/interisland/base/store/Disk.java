@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * system.
  */
 public interface Disk {
+  /**
+   * Tables and files of large values never change, so copies of a store share them by hard links.
+   */
+  static boolean isTable(String file) {
+    return file.endsWith(".sst") || file.endsWith(".blob");
+  }
+
   Path root();
 
   /** Opens or creates a store whose synced writes survive a crash. */

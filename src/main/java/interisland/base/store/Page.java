@@ -24,6 +24,17 @@ public record Page(List<Row> rows, byte @Nullable [] next) {
     return new Page(rows, rows.size() > limit ? rows.removeLast().key() : null);
   }
 
+  /** Copies the rows from the first key up to and not including the second. */
+  public static void copy(Store source, byte[] from, byte[] to, Store target) {
+    source.scan(
+        from,
+        to,
+        (key, value) -> {
+          target.put(key, value);
+          return true;
+        });
+  }
+
   /** Visits every row under a prefix, in bounded memory. The visitor may write. */
   public static void walk(Store store, byte[] prefix, Consumer<Row> visitor) {
     byte[] from = prefix;

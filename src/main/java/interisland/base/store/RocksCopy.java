@@ -106,7 +106,7 @@ final class RocksCopy {
 
   private static Set<String> tables(RocksDB.LiveFiles live) {
     return live.files.stream()
-        .filter(RocksStore::isTable)
+        .filter(Disk::isTable)
         .map(file -> file.substring(1))
         .collect(Collectors.toSet());
   }

@@ -88,7 +88,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
             Files.getAttribute(saved, "unix:dev").equals(Files.getAttribute(working, "unix:dev"));
         for (Path file : Folders.list(saved)) {
           Path copy = working.resolve(file.getFileName());
-          if (sameDisk && RocksStore.isTable(file.toString())) {
+          if (sameDisk && Disk.isTable(file.toString())) {
             Files.createLink(copy, file);
           } else {
             Files.copy(file, copy);
@@ -105,7 +105,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public void checkTable(Path file) {
     if (file.toString().endsWith(".blob")) {
       BlobFile.check(file);
-    } else if (RocksStore.isTable(file.toString())) {
+    } else if (Disk.isTable(file.toString())) {
       RocksSettings.loadLibrary(root.resolve("native"));
       try (Options options = new Options();
           SstFileReader table = new SstFileReader(options)) {

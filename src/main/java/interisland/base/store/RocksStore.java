@@ -100,13 +100,6 @@ final class RocksStore implements Store {
     }
   }
 
-  /**
-   * Tables and files of large values never change, so copies of a store share them by hard links.
-   */
-  static boolean isTable(String file) {
-    return file.endsWith(".sst") || file.endsWith(".blob");
-  }
-
   @Override
   public byte @Nullable [] get(byte[] key) {
     enter();

@@ -85,7 +85,25 @@ record Checkpoint(Path folder, Manifest manifest) {
     return this;
   }
 
-  /** The same, but of a large file with checksums of its own it checks only the size. */
+  /** Whether all its files are as they were, and its store's tables pass their own checks. */
+  boolean isSound(Disk disk) {
+    try {
+      verified().manifest.files().forEach(file -> disk.checkTable(folder.resolve(file.path())));
+      return true;
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** As {@link #verified}, but for the store's tables, whose damage shows row by row. */
+  Checkpoint verifiedApartFromTables() {
+    manifest.files().stream()
+        .filter(file -> !Disk.isTable(file.path()))
+        .forEach(file -> check(file, true));
+    return this;
+  }
+
+  /** As {@link #verified}, but of a large file with checksums of its own it checks the size. */
   Checkpoint glanced() {
     for (Manifest.File file : manifest.files()) {
       // The store would take a damaged end of its write-ahead file for a torn one.

@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The durable checkpoints: the newest, and older ones while they are pinned. It also says how much
- * of the log they allow to be dropped. The raft loop owns it.
+ * The durable checkpoints: the newest, and older ones while they are pinned. A member that its
+ * peers could not refill keeps the one before the newest as a spare. It also says how much of the
+ * log they allow to be dropped. The raft loop owns it.
  */
 final class CheckpointStore {
   /** The entries from one checkpoint up to a position. */
@@ -33,6 +34,7 @@ final class CheckpointStore {
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<Stretch> stretches = new ArrayDeque<>();
   private @Nullable Checkpoint newest;
+  private boolean spareAllowed = true;
 
   CheckpointStore(DataFolder data, Environment around) {
     this.data = data;
@@ -55,6 +57,14 @@ final class CheckpointStore {
 
   long bytes() {
     return newest == null ? 0 : newest.manifest().bytes();
+  }
+
+  /** The spare goes while the disk is short of room. */
+  void allowSpare(boolean allowed) {
+    if (spareAllowed != allowed) {
+      spareAllowed = allowed;
+      sweep();
+    }
   }
 
   /** Starts over from what a start found on disk. */
@@ -122,11 +132,16 @@ final class CheckpointStore {
   }
 
   private void sweep() {
+    Checkpoint kept = newest;
+    if (kept == null) {
+      return;
+    }
+    int spares = spareAllowed && kept.manifest().mark().voters().size() < 3 ? 1 : 0;
     try {
-      for (Path folder : data.checkpoints()) {
-        if (newest != null
-            && folder.compareTo(newest.folder()) < 0
-            && pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
+      List<Path> older =
+          data.checkpoints().stream().filter(each -> each.compareTo(kept.folder()) < 0).toList();
+      for (Path folder : older.subList(0, Math.max(0, older.size() - spares))) {
+        if (pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
           Path bin = data.newScratch("old");
           Folders.move(folder, bin.resolve("checkpoint"));
           data.discard(bin, around.background());

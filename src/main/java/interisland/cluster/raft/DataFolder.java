@@ -194,7 +194,52 @@ final class DataFolder {
     }
   }
 
-  private Contents open(Checkpoint checkpoint) {
+  /** The log as far as it can be read, however damaged. */
+  LogStore remainsOfLog() {
+    LogStore remains = new LogStore(disk.openRemains(log));
+    try {
+      remains.loadOrders();
+      return remains;
+    } catch (RuntimeException e) {
+      remains.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Deletes the newest checkpoint if it is damaged, and if the one before it and the log can make
+   * it again. Returns whether it did.
+   */
+  boolean dropDamagedCheckpoint() {
+    List<Path> all = checkpoints();
+    if (all.size() < 2 || isSound(all.getLast()) || !isSound(all.get(all.size() - 2))) {
+      return false;
+    }
+    try (LogStore entries = open(Checkpoint.read(all.get(all.size() - 2))).log()) {
+      if (entries.lastAtOpening() < Long.parseLong(String.valueOf(all.getLast().getFileName()))) {
+        return false;
+      }
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+    LOG.warn("{} is damaged; going back to the checkpoint before it", all.getLast());
+    Path bin = newScratch("damaged");
+    Folders.move(all.getLast(), bin.resolve("checkpoint"));
+    disk.sync(checkpoints);
+    Folders.delete(bin);
+    return true;
+  }
+
+  private boolean isSound(Path checkpoint) {
+    try {
+      return Checkpoint.read(checkpoint).isSound(disk);
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** Opens the log that follows a checkpoint. */
+  Contents open(Checkpoint checkpoint) {
     takeNextLog();
     LogStore opened = new LogStore(disk.open(log));
     try {

@@ -13,10 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,41 +59,6 @@ public final class Founding {
     Folders.copy(checkpoint, copy.folder());
     copy.adopt(disk);
     return data.begin(copy, 0).folder();
-  }
-
-  /**
-   * Replays a stopped node's whole log, committed or not, into a checkpoint for {@link #refound}.
-   * The result lies inside the node's folder, until the node next starts.
-   *
-   * @param amend changes the machine once it has the whole log
-   * @param skipped hears of each entry that fails, or that an operator has ordered skipped
-   */
-  public static Path salvage(
-      Disk disk, Function<Store, ReplicatedMachine> machine, Runnable amend, LongConsumer skipped) {
-    DataFolder data = new DataFolder(disk);
-    DataFolder.Contents contents = open(data);
-    try (LogStore log = contents.log();
-        SwappableStore store = new SwappableStore()) {
-      data.clearScratch();
-      ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
-      Set<Long> failed = new TreeSet<>(Set.of(log.orderedSkip()));
-      state.restore(contents.checkpoint());
-      for (LogRecord entry; (entry = log.entry(state.mark().position() + 1)) != null; ) {
-        try {
-          var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
-        } catch (RuntimeException | StackOverflowError e) {
-          if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
-            throw e;
-          }
-          state.restore(contents.checkpoint());
-        }
-      }
-      failed.stream()
-          .filter(each -> each > contents.checkpoint().position())
-          .forEach(skipped::accept);
-      amend.run();
-      return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
-    }
   }
 
   /** Tells a stopped node not to try an entry, and to ask its island to give it up. */

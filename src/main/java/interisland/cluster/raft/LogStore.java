@@ -3,10 +3,10 @@ package interisland.cluster.raft;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +77,11 @@ final class LogStore implements AutoCloseable {
     if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
       throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
     }
+    loadOrders();
+  }
+
+  /** All that a damaged log needs before its entries are read. */
+  void loadOrders() {
     byte[] skip = store.get(SKIP);
     orderedSkip = skip == null ? 0 : new ByteReader(skip).u64();
   }
@@ -187,13 +192,8 @@ final class LogStore implements AutoCloseable {
 
   /** Durably copies all but the entries that a checkpoint covers, and reads none of those. */
   void copyAfter(Mark checkpoint, Store other) {
-    BiPredicate<byte[], byte[]> copier =
-        (key, value) -> {
-          other.put(key, value);
-          return true;
-        };
-    store.scan(new byte[0], new byte[] {ENTRY}, copier);
-    store.scan(entryKey(checkpoint.position() + 1), new byte[] {-1}, copier);
+    Page.copy(store, new byte[0], new byte[] {ENTRY}, other);
+    Page.copy(store, entryKey(checkpoint.position() + 1), new byte[] {-1}, other);
     new LogStore(other).setBase(checkpoint.position(), checkpoint.term());
     other.sync();
   }

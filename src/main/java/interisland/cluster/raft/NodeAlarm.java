@@ -9,7 +9,7 @@ enum NodeAlarm {
   DISK_NEARLY_FULL("disk-nearly-full", "it has %s MiB free, and refuses updates and new tickets"),
   UNTRUSTED_FOLDER(
       "untrusted-folder",
-      "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If the folder was only moved, and no such majority is left, stop it and run: interisland vouch CONFIG"),
+      "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, stop it and run `interisland vouch CONFIG` if the folder was only moved, or `interisland salvage CONFIG` if it is damaged"),
   DAMAGED_JOURNAL(
       "untrusted-folder",
       "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),

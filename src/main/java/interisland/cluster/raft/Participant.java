@@ -352,7 +352,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   public void checkpointFailed(RuntimeException cause) {
     NodeAlarm.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
     shelf.failWaiters(
-        new Refusal(Refusal.Reason.DISK_FULL, "no checkpoint: " + cause.getMessage()));
+        cause instanceof DamagedException
+            ? new Refusal(
+                Refusal.Reason.UNAVAILABLE,
+                cause.getMessage() + "; the gateway now tries to mend it. Try again in a minute")
+            : new Refusal(Refusal.Reason.DISK_FULL, "no checkpoint: " + cause.getMessage()));
   }
 
   private void guarded(Runnable work) {
@@ -368,6 +372,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void tick() {
     ticks++;
     standing.measureDisk();
+    shelf.allowSpare(!standing.wantsRoom());
     if (condition == Condition.STOPPED && ticks >= retryTick && standing.hasRoomToStart()) {
       open();
     }
@@ -436,7 +441,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       }
       scrubber.opened();
     } catch (MalformedException | UncheckedIOException e) {
-      awaitCheckpoint("is damaged (" + e.getMessage() + ")");
+      if (data.dropDamagedCheckpoint()) {
+        open();
+      } else {
+        awaitCheckpoint("is damaged (" + e.getMessage() + ")");
+      }
       return;
     }
     LogStore opened = contents.log();

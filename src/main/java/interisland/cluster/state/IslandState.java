@@ -36,7 +36,9 @@ public final class IslandState implements ReplicatedMachine, Replica {
   /** What the state borrows from its node. */
   public record Surroundings(Loop loop, Executor background, MissionClock clock, Alarms alarms) {}
 
-  private static final String ZONES_FILE = "zones";
+  /** In a checkpoint's folder. */
+  public static final String ZONES_FILE = "zones";
+
   private static final byte[] MARKS = Keyspace.GATEWAY.key(0).toBytes();
   private static final long LEAD_PAUSE_MS = 100;
 

@@ -8,6 +8,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.cluster.raft.Founding;
 import interisland.cluster.raft.Member;
+import interisland.cluster.raft.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -68,6 +69,8 @@ public record Restoration(
    * @param time the mission time of the last command that its log holds, or else its epoch
    * @param serials of the island's own zones
    * @param skipped the log entries that could not be applied
+   * @param logDamaged whether the log may have ended early
+   * @param lostHistory the zones whose history could not be read
    */
   public record Salvaged(
       Path checkpoint,
@@ -75,7 +78,9 @@ public record Restoration(
       long position,
       long time,
       Map<Name, Integer> serials,
-      List<Long> skipped) {}
+      List<Long> skipped,
+      boolean logDamaged,
+      List<Name> lostHistory) {}
 
   /**
    * A leap past any serial that an island is likely to have issued in this long since its backup.
@@ -88,21 +93,9 @@ public record Restoration(
 
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
-    List<Island> made = new ArrayList<>();
-    List<Long> skipped = new ArrayList<>();
-    Path checkpoint =
-        Founding.salvage(
-            disk,
-            store -> {
-              made.add(Offline.island(island, store, curves, 0));
-              return made.getFirst().state();
-            },
-            () -> {
-              made.getFirst().tickets().salvage(disk);
-              made.getFirst().state().finishEntry();
-            },
-            skipped::add);
-    IslandState state = made.getFirst().state();
+    Salvager salvager = new Salvager(island, disk, curves);
+    Path checkpoint = Salvage.of(disk, salvager::machine, salvager);
+    IslandState state = salvager.state();
     Map<Name, Integer> serials = new TreeMap<>();
     ownZones(state).forEach(zone -> serials.put(zone.apex(), serial(zone)));
     return new Salvaged(
@@ -111,7 +104,9 @@ public record Restoration(
         state.position(),
         state.time() > 0 ? state.time() : state.epoch(),
         serials,
-        skipped);
+        salvager.skipped,
+        salvager.logDamaged,
+        salvager.lostHistory);
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */

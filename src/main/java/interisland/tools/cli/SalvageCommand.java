@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.dns.Name;
 import interisland.node.config.NodeConfig;
 import interisland.node.gateway.Restoration;
 import interisland.node.recovery.StoppedNode;
@@ -49,6 +50,18 @@ final class SalvageCommand implements Callable<Integer> {
       result.put("skipped", salvaged.skipped());
       if (!salvaged.skipped().isEmpty()) {
         output.note("These log entries cannot be applied, and are left out: " + salvaged.skipped());
+      }
+      result.put("log_damaged", salvaged.logDamaged());
+      if (salvaged.logDamaged()) {
+        output.note(
+            "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged."
+                .formatted(salvaged.position()));
+      }
+      result.put("lost_history", salvaged.lostHistory().stream().map(Name::toString).toList());
+      if (!salvaged.lostHistory().isEmpty()) {
+        output.note(
+            "These zones keep their records, but their history is damaged and is left out: "
+                + salvaged.lostHistory());
       }
       String risk = risk(config, salvaged, held);
       if (!accepted) {

@@ -39,13 +39,13 @@ final class History {
 
   private static final int BLOCKS_READ_AHEAD = 256;
 
-  private static final int EXTENTS = 0;
-  private static final int HEADERS = 1;
-  private static final int BLOCKS = 2;
-  private static final int PIECES = 3;
+  static final int EXTENTS = 0;
+  static final int HEADERS = 1;
+  static final int BLOCKS = 2;
+  static final int PIECES = 3;
 
   /** These only guide a sender, so it does no harm that an earlier version wrote none. */
-  private static final int SURCHARGES = 4;
+  static final int SURCHARGES = 4;
 
   private static final int RETENTION = 5;
 
@@ -430,11 +430,11 @@ final class History {
     }
   }
 
-  private static byte[] pieceKey(Name apex, long sequence, int index) {
+  static byte[] pieceKey(Name apex, long sequence, int index) {
     return key(PIECES, apex).u64(sequence).u32(index).toBytes();
   }
 
-  private static ByteWriter key(int table, Name apex) {
+  static ByteWriter key(int table, Name apex) {
     return Keyspace.LEDGER.key(table).raw(apex.wire());
   }
 

@@ -76,7 +76,7 @@ class RocksDiskTest {
 
   private static long tableBytes(Path store) {
     return Folders.list(store).stream()
-        .filter(file -> RocksStore.isTable(file.toString()))
+        .filter(file -> Disk.isTable(file.toString()))
         .mapToLong(file -> file.toFile().length())
         .sum();
   }

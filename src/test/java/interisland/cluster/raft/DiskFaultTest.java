@@ -140,11 +140,10 @@ class DiskFaultTest {
     island.write(b, 7);
     island.nodes.forEach(Node::kill);
     Path salvaged =
-        Founding.salvage(
+        Salvage.of(
             b.disk,
             store -> new ChainMachine(store, new ChainMachine.Witness() {}),
-            () -> {},
-            _ -> {});
+            new Salvage.Owner() {});
     MemoryDisk fresh = new MemoryDisk();
     Founding.refound(
         fresh,

@@ -161,15 +161,19 @@ class FailedEntriesTest {
     List<Long> skipped = new ArrayList<>();
     List<ChainMachine> made = new ArrayList<>();
     Path salvaged =
-        Founding.salvage(
+        Salvage.of(
             only.disk,
             store -> {
               made.add(new ChainMachine(store, new ChainMachine.Witness() {}));
               made.getFirst().failsOn = each -> each == number;
               return made.getFirst();
             },
-            () -> {},
-            skipped::add);
+            new Salvage.Owner() {
+              @Override
+              public void skipped(long entry) {
+                skipped.add(entry);
+              }
+            });
     assertThat(skipped).containsExactly(position);
     assertThat(Founding.verify(salvaged)).isEqualTo(position);
     assertThat(made.getFirst().count).isEqualTo(number - 1);

@@ -1,0 +1,142 @@
+package interisland.cluster.raft;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a stopped node's whole log, committed or not, into a checkpoint for {@link
+ * Founding#refound}. Of a damaged folder it takes all that can be read, if that makes a state.
+ */
+public final class Salvage {
+  /** The part of the one who knows what the state means. */
+  public interface Owner {
+    /**
+     * Copies the rows of a store that has a damaged table. It may do without some, and otherwise
+     * lets the {@link DamagedException} through.
+     *
+     * @param checkpoint has the machine's files, which are sound
+     */
+    default void rescue(Path checkpoint, Store damaged, Store fresh) {
+      Page.copy(damaged, new byte[0], new byte[] {-1}, fresh);
+    }
+
+    /** Changes the machine once it has the whole log. */
+    default void amend() {}
+
+    /** Hears of each entry that fails, or that an operator has ordered skipped. */
+    default void skipped(long position) {}
+
+    /** The log is damaged, and so may end early. */
+    default void logDamaged() {}
+  }
+
+  private final DataFolder data;
+  private final Disk disk;
+  private final Owner owner;
+
+  private Salvage(Disk disk, Owner owner) {
+    this.disk = disk;
+    this.owner = owner;
+    data = new DataFolder(disk);
+  }
+
+  /** The result lies inside the node's folder, until the node next starts. */
+  public static Path of(Disk disk, Function<Store, ReplicatedMachine> machine, Owner owner) {
+    return new Salvage(disk, owner).run(machine);
+  }
+
+  private Path run(Function<Store, ReplicatedMachine> machine) {
+    // Otherwise a wrong owner would pass for damage.
+    data.checkWritable();
+    data.clearScratch();
+    try (SwappableStore store = new SwappableStore()) {
+      ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
+      Checkpoint checkpoint = checkpoint();
+      state.restore(checkpoint);
+      try (LogStore log = log(checkpoint)) {
+        if (log != null) {
+          replay(log, checkpoint, state);
+        }
+      }
+      owner.amend();
+      return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
+    }
+  }
+
+  private Checkpoint checkpoint() {
+    try {
+      data.dropDamagedCheckpoint();
+      Checkpoint newest = data.newestCheckpoint();
+      return newest.isSound(disk) ? newest : rescued(newest.verifiedApartFromTables());
+    } catch (MalformedException | UncheckedIOException e) {
+      throw Refusal.invalid(disk.root() + " cannot be used: " + e.getMessage());
+    }
+  }
+
+  private Checkpoint rescued(Checkpoint from) {
+    Path folder = data.newScratch("rescued");
+    Path working = data.newScratch("state");
+    try (Store damaged = disk.openRemains(from.store());
+        Store fresh = disk.openCopy(null, working)) {
+      owner.rescue(from.folder(), damaged, fresh);
+      fresh.saveTo(folder.resolve(Checkpoint.STORE));
+    }
+    Folders.delete(working);
+    Folders.list(from.folder()).stream()
+        .filter(file -> !file.equals(from.store()))
+        .forEach(file -> Folders.copy(file, folder.resolve(file.getFileName())));
+    Manifest old = from.manifest();
+    return Checkpoint.seal(disk, folder, old.cluster(), old.mark(), null, disk::checkTable);
+  }
+
+  /** Null if none of it can be read. */
+  private @Nullable LogStore log(Checkpoint checkpoint) {
+    try {
+      return data.open(checkpoint).log();
+    } catch (MalformedException | UncheckedIOException _) {
+      owner.logDamaged();
+    }
+    try {
+      return data.remainsOfLog();
+    } catch (UncheckedIOException _) {
+      return null;
+    }
+  }
+
+  private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
+    Set<Long> failed = new TreeSet<>(Set.of(log.orderedSkip()));
+    for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
+      try {
+        var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
+      } catch (RuntimeException | StackOverflowError e) {
+        if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
+          throw e;
+        }
+        state.restore(checkpoint);
+      }
+    }
+    failed.stream().filter(each -> each > checkpoint.position()).forEach(owner::skipped);
+  }
+
+  /** A damaged log may have lost the write that dropped an earlier leader's entries. */
+  private @Nullable LogRecord following(LogStore log, Mark mark) {
+    try {
+      LogRecord entry = log.entry(mark.position() + 1);
+      return entry == null || entry.term() < mark.term() ? null : entry;
+    } catch (DamagedException _) {
+      owner.logDamaged();
+      return null;
+    }
+  }
+}

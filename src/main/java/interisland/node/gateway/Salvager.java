@@ -1,0 +1,64 @@
+package interisland.node.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.store.Disk;
+import interisland.base.store.Store;
+import interisland.cluster.raft.Salvage;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.federation.trust.Curves;
+import interisland.zone.journal.HistoryRescue;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An island's part in a {@link Salvage}, and a note of what that had to leave out. */
+final class Salvager implements Salvage.Owner {
+  final List<Long> skipped = new ArrayList<>();
+  List<Name> lostHistory = List.of();
+  boolean logDamaged;
+
+  private final String name;
+  private final Disk disk;
+  private final Curves curves;
+  private @Nullable Island island;
+
+  Salvager(String name, Disk disk, Curves curves) {
+    this.name = name;
+    this.disk = disk;
+    this.curves = curves;
+  }
+
+  IslandState machine(Store store) {
+    island = Offline.island(name, store, curves, 0);
+    return state();
+  }
+
+  IslandState state() {
+    return requireNonNull(island).state();
+  }
+
+  @Override
+  public void rescue(Path checkpoint, Store damaged, Store fresh) {
+    state().zones().load(checkpoint.resolve(IslandState.ZONES_FILE));
+    lostHistory = HistoryRescue.copy(damaged, state().zones().snapshot(), fresh);
+  }
+
+  @Override
+  public void amend() {
+    requireNonNull(island).tickets().salvage(disk);
+    state().finishEntry();
+  }
+
+  @Override
+  public void skipped(long position) {
+    skipped.add(position);
+  }
+
+  @Override
+  public void logDamaged() {
+    logDamaged = true;
+  }
+}
