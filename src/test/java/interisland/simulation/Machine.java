@@ -38,6 +38,10 @@ public final class Machine {
   final Site site;
   final Member member;
   MemoryDisk disk = new MemoryDisk();
+
+  /** If set, its processes use this in place of {@link #disk}. */
+  @Nullable Disk realFiles;
+
   long clockErrorMs;
   private final int number;
   private @Nullable Running running;
@@ -67,7 +71,7 @@ public final class Machine {
     Lanes lanes = new Lanes(network(life));
     Executor background = task -> slow.schedule(world.random.nextInt(BACKGROUND_DELAY_MS), task);
     Alarms alarms = new Alarms();
-    Disk mortal = new MortalDisk(disk, life, this::beforeWrite);
+    Disk mortal = new MortalDisk(realFiles == null ? disk : realFiles, life, this::beforeWrite);
     var around =
         new Environment(
             raft,

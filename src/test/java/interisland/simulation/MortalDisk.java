@@ -28,6 +28,11 @@ record MortalDisk(Disk disk, Life life, Runnable beforeWrite) implements Disk {
   }
 
   @Override
+  public void checkTable(Path file) {
+    disk.checkTable(file);
+  }
+
+  @Override
   public long freeBytes() {
     return disk.freeBytes();
   }

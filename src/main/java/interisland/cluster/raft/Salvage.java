@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +57,24 @@ public final class Salvage {
     return new Salvage(disk, owner).run(machine);
   }
 
+  /**
+   * A checkpoint, such as a backup's, or else what can be read of it. An earlier version may have
+   * listed a damaged table under a good checksum.
+   */
+  public static Path readable(Disk disk, Path checkpoint, Owner owner) {
+    Salvage salvage = new Salvage(disk, owner);
+    salvage.data.clearScratchBut(checkpoint);
+    return usable(checkpoint, () -> salvage.readable(Checkpoint.read(checkpoint))).folder();
+  }
+
   private Path run(Function<Store, ReplicatedMachine> machine) {
     // Otherwise a wrong owner would pass for damage.
     data.checkWritable();
     data.clearScratch();
     try (SwappableStore store = new SwappableStore()) {
       ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
-      Checkpoint checkpoint = checkpoint();
+      data.dropDamagedCheckpoint();
+      Checkpoint checkpoint = usable(disk.root(), () -> readable(data.newestCheckpoint()));
       state.restore(checkpoint);
       try (LogStore log = log(checkpoint)) {
         if (log != null) {
@@ -74,14 +86,16 @@ public final class Salvage {
     }
   }
 
-  private Checkpoint checkpoint() {
+  private static Checkpoint usable(Path place, Supplier<Checkpoint> reader) {
     try {
-      data.dropDamagedCheckpoint();
-      Checkpoint newest = data.newestCheckpoint();
-      return newest.isSound(disk) ? newest : rescued(newest.verifiedApartFromTables());
+      return reader.get();
     } catch (MalformedException | UncheckedIOException e) {
-      throw Refusal.invalid(disk.root() + " cannot be used: " + e.getMessage());
+      throw Refusal.invalid(place + " cannot be used: " + e.getMessage());
     }
+  }
+
+  private Checkpoint readable(Checkpoint found) {
+    return found.isSound(disk) ? found : rescued(found.verifiedApartFromTables());
   }
 
   private Checkpoint rescued(Checkpoint from) {

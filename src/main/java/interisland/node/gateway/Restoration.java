@@ -110,7 +110,8 @@ public record Restoration(
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */
-  public Outcome found(Disk disk, Path checkpoint, Curves curves) {
+  public Outcome found(Disk disk, Path from, Curves curves) {
+    Path checkpoint = Salvage.readable(disk, from, new Salvager(island, disk, curves));
     List<Renewed> renewed = new ArrayList<>();
     List<Zone> withheld = new ArrayList<>();
     Path first =

@@ -8,6 +8,7 @@ import interisland.cluster.raft.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
+import interisland.zone.ZoneTables;
 import interisland.zone.journal.HistoryRescue;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,8 +43,9 @@ final class Salvager implements Salvage.Owner {
 
   @Override
   public void rescue(Path checkpoint, Store damaged, Store fresh) {
-    state().zones().load(checkpoint.resolve(IslandState.ZONES_FILE));
-    lostHistory = HistoryRescue.copy(damaged, state().zones().snapshot(), fresh);
+    ZoneTables zones = new ZoneTables();
+    zones.load(checkpoint.resolve(IslandState.ZONES_FILE));
+    lostHistory = HistoryRescue.copy(damaged, zones.snapshot(), fresh);
   }
 
   @Override

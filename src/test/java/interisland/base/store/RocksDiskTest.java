@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.ByteWriter;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,6 +142,52 @@ class RocksDiskTest {
         .map(Path::toString)
         .anyMatch(file -> file.endsWith(".sst"))
         .anyMatch(file -> file.endsWith(".blob"));
+  }
+
+  @Test
+  void everyByteOfAFileOfLargeValuesIsChecked() throws IOException {
+    Path saved = folder.resolve("saved");
+    try (Store store = disk.openCopy(null, folder.resolve("working"))) {
+      store.put(new byte[] {1}, new byte[5000]);
+      store.put(new byte[] {1, 2}, new byte[6000]);
+      assertThat(store.reclaim()).isTrue();
+      store.saveTo(saved);
+    }
+    Path blob = fileOf(saved, ".blob");
+    disk.checkTable(blob);
+    byte[] sound = Files.readAllBytes(blob);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] changed = sound.clone();
+      changed[at] ^= (byte) 0x80;
+      for (byte[] bytes : List.of(changed, Arrays.copyOf(sound, at))) {
+        Files.write(blob, bytes);
+        assertThatThrownBy(() -> disk.checkTable(blob)).isInstanceOf(DamagedException.class);
+      }
+    }
+  }
+
+  /** RocksDB passes over zeros in silence, and here the next block begins with a whole record. */
+  @Test
+  void aCopyWithAHoleInItsWritesIsNotReadBack() throws IOException {
+    Path working = folder.resolve("working");
+    try (Store store = disk.openCopy(null, working)) {
+      for (int row = 0; row < 100; row++) {
+        // With its headers, each write takes a 32nd of a block.
+        store.put(new byte[] {1, (byte) row}, new byte[999]);
+        store.sync();
+      }
+      assertThat(fileOf(working, ".log")).hasSize(100 << 10);
+      disk.overwrite(fileOf(working, ".log"), 40 << 10, new byte[512]);
+      assertThatThrownBy(() -> store.saveTo(folder.resolve("saved")))
+          .isInstanceOf(DamagedException.class);
+    }
+  }
+
+  private static Path fileOf(Path store, String ending) {
+    return Folders.list(store).stream()
+        .filter(file -> file.toString().endsWith(ending))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
