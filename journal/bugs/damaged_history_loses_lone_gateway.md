@@ -1,0 +1,21 @@
+# Damaged history cost a lone gateway everything since its backup
+
+Script: `damaged_history_loses_lone_gateway` (K5). Found when the list of known bugs was tried.
+
+**How it showed.** One bit went bad in a checkpoint, in a record that only the zone's history still had. The gateway did not answer again, `salvage` refused the folder, and a restore lost five acknowledged updates.
+
+**Cause.** A start and a salvage both wanted every file whole, and there was one checkpoint.
+
+**Fix.** It has three parts.
+
+- With under three members, the checkpoint before the newest stays as a spare. If the newest is damaged and the log reaches from the spare to it, the node goes back unaided. That covers every file that the two do not share.
+- `salvage` copies a store with a damaged table row by row. A zone whose history cannot be read starts its history at its head, and the command lists it.
+- `salvage` reads round damage in the log, up to the first entry that it needs and lacks, and says so. On the way we found that the failed start itself destroyed what followed the damage: RocksDB deletes it when it opens a store to write. The log is now tried read-only first.
+
+**Tests.** `DamagedFolderTest.aLoneGatewayIsSalvagedWithoutItsDamagedHistory` ends in a refusal without the fix, and `aLoneGatewayIsSalvagedPastDamageToALogEntryThatItsCheckpointCovers` fails without the read-only try. The test of each file in turn lets a lone gateway refuse only for its log, its ticket journal or a table.
+
+**Cost.** A small island's folder holds one more checkpoint, until its disk is short of room. A start reads the log's write-ahead files twice.
+
+**Still open.** A lone gateway must be restored if the damage is in a file that both checkpoints share, and hits a large zone's records or rows other than history. Tickets, keys and feed positions refer to each other, so a state without some of those rows could answer wrongly. A log whose own manifest is damaged is salvaged only up to the checkpoint.
+
+**Ways not taken.** A file's CRC-32C is enough to find and undo one flipped bit. That would have passed the script, and mended no bad sector.
