@@ -195,8 +195,10 @@ class DamagedFolderTest {
   }
 
   private static Blueprint.Island island(String apex, int nodes) {
-    String text = "%s 300 IN SOA ns.test. root.test. 1 60 60 60 60\n%1$s 300 IN NS ns.test.\n";
-    var own = List.of(new OwnZone(ZoneFiles.parse(text.formatted(apex), apex), World.DAY));
+    String text =
+        "%s 300 IN SOA ns.test. root.test. 1 60 60 60 60\n%1$s 300 IN NS ns.test.\n"
+            .formatted(apex);
+    var own = List.of(new OwnZone(ZoneFiles.parse(text, apex), World.DAY));
     return new Blueprint.Island(
         apex.replace(".", ""), nodes, List.of(Name.of(apex)), own, List.of(), true);
   }
