@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * system.
  */
 public interface Disk {
+  /**
+   * Tables and files of large values never change, so copies of a store share them by hard links.
+   */
+  static boolean isTable(String file) {
+    return file.endsWith(".sst") || file.endsWith(".blob");
+  }
+
   Path root();
 
   /** Opens or creates a store whose synced writes survive a crash. */
@@ -22,6 +29,14 @@ public interface Disk {
    * Opens a scratch store in {@code working}, replacing any there: empty, or a copy of a saved one.
    */
   Store openCopy(@Nullable Path saved, Path working);
+
+  /**
+   * Opens a store that may be damaged, only to be read. Recent writes that are damaged are left out
+   * in silence, and a read of a damaged table throws {@link DamagedException}.
+   */
+  default Store openRemains(Path folder) {
+    return open(folder);
+  }
 
   long freeBytes();
 

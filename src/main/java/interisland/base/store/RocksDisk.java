@@ -68,7 +68,13 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public Store open(Path folder) {
     RocksSettings.loadLibrary(root.resolve("native"));
-    return RocksStore.durable(Folders.create(folder), RocksSettings.durable());
+    return RocksStore.durable(Folders.create(folder));
+  }
+
+  @Override
+  public Store openRemains(Path folder) {
+    RocksSettings.loadLibrary(root.resolve("native"));
+    return RocksStore.readOnly(folder, RocksSettings.remains());
   }
 
   @Override
@@ -82,7 +88,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
             Files.getAttribute(saved, "unix:dev").equals(Files.getAttribute(working, "unix:dev"));
         for (Path file : Folders.list(saved)) {
           Path copy = working.resolve(file.getFileName());
-          if (sameDisk && RocksStore.isTable(file.toString())) {
+          if (sameDisk && Disk.isTable(file.toString())) {
             Files.createLink(copy, file);
           } else {
             Files.copy(file, copy);
@@ -92,12 +98,15 @@ public final class RocksDisk implements Disk, AutoCloseable {
         throw new UncheckedIOException(e);
       }
     }
-    return new RocksStore(working, RocksSettings.scratch());
+    return RocksStore.writable(working, RocksSettings.scratch());
   }
 
   @Override
   public void checkTable(Path file) {
-    if (file.toString().endsWith(".sst")) {
+    if (file.toString().endsWith(".blob")) {
+      BlobFile.check(file);
+    } else if (Disk.isTable(file.toString())) {
+      RocksSettings.loadLibrary(root.resolve("native"));
       try (Options options = new Options();
           SstFileReader table = new SstFileReader(options)) {
         table.open(file.toString());

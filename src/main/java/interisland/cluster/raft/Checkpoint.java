@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,15 @@ record Checkpoint(Path folder, Manifest manifest) {
 
   /**
    * Lists the folder's files in a manifest, reading only those not shared with the previous one.
+   * Each is checked after its checksum was taken, so that the manifest vouches for no damage.
    */
   static Checkpoint seal(
-      Disk disk, Path folder, long cluster, Mark mark, @Nullable Checkpoint previous) {
+      Disk disk,
+      Path folder,
+      long cluster,
+      Mark mark,
+      @Nullable Checkpoint previous,
+      Consumer<Path> check) {
     Map<String, Manifest.File> before = new HashMap<>();
     if (previous != null) {
       previous.manifest.files().forEach(file -> before.put(file.path(), file));
@@ -53,8 +60,7 @@ record Checkpoint(Path folder, Manifest manifest) {
         } else if (!path.equals(MANIFEST)) {
           disk.sync(file);
           files.add(describe(folder, path));
-          // The manifest must not vouch for a table that was damaged before it was listed.
-          disk.checkTable(file);
+          check.accept(file);
         }
       }
     } catch (IOException e) {
@@ -79,7 +85,25 @@ record Checkpoint(Path folder, Manifest manifest) {
     return this;
   }
 
-  /** The same, but of a large file with checksums of its own it checks only the size. */
+  /** Whether all its files are as they were, and its store's tables pass their own checks. */
+  boolean isSound(Disk disk) {
+    try {
+      verified().manifest.files().forEach(file -> disk.checkTable(folder.resolve(file.path())));
+      return true;
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** As {@link #verified}, but for the store's tables, whose damage shows row by row. */
+  Checkpoint verifiedApartFromTables() {
+    manifest.files().stream()
+        .filter(file -> !Disk.isTable(file.path()))
+        .forEach(file -> check(file, true));
+    return this;
+  }
+
+  /** As {@link #verified}, but of a large file with checksums of its own it checks the size. */
   Checkpoint glanced() {
     for (Manifest.File file : manifest.files()) {
       // The store would take a damaged end of its write-ahead file for a torn one.
