@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -217,6 +218,22 @@ class OutsideTest {
     fetch(mars, "bare.earth.");
     assertThat(status("bare.earth.", Type.MX)).isEqualTo(Status.NODATA);
     assertThat(status("bare.earth.", Type.TXT)).isEqualTo(Status.UNKNOWN_TYPE);
+  }
+
+  @Test
+  @KnownBug("K19")
+  void aTypeThatWasNotFetchedIsNotDeniedThoughAllTheOthersWere() {
+    publish("bare.earth. 5 IN TXT unfetched");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (reply.getSection(Section.ANSWER).isEmpty()) {
+            reply.getHeader().setRcode(Rcode.NXDOMAIN);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "bare.earth.");
+    assertThat(status("bare.earth.", Type.TXT)).as("K19").isNotEqualTo(Status.NXDOMAIN);
   }
 
   /** Overrides a delegated name, and has the resolver learn that from the gateway. */

@@ -1,0 +1,45 @@
+package interisland;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import java.lang.reflect.Method;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+
+/**
+ * Marks a {@code @Test} that asserts what is right, and fails because of one of the README's known
+ * issues. It is reported as skipped while that assertion fails. It fails if it passes, or if
+ * anything else goes wrong.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(KnownBug.Expectation.class)
+public @interface KnownBug {
+  /** The bug's id in the journal's table. Give it to {@code as} in the assertion that shows it. */
+  String value();
+
+  /** Turns the expected failure into a skip. */
+  final class Expectation implements InvocationInterceptor {
+    @Override
+    public void interceptTestMethod(
+        Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
+        throws Throwable {
+      String id = call.getExecutable().getAnnotation(KnownBug.class).value();
+      try {
+        test.proceed();
+      } catch (AssertionError failure) {
+        if (!String.valueOf(failure.getMessage()).contains("[" + id + "]")) {
+          throw failure;
+        }
+        Assumptions.abort("the known bug " + id + " is still there: " + failure.getMessage());
+      }
+      throw new AssertionError(
+          id + " no longer shows: remove @KnownBug, and its line in the README");
+    }
+  }
+}
