@@ -46,6 +46,43 @@ class AccessTest {
     }
   }
 
+  private static boolean admits(String network, String client) {
+    return new Access(List.of(), List.of(), List.of(Network.of(network)))
+        .mayLookUp(InetAddress.ofLiteral(client));
+  }
+
+  @Test
+  void aShortNetworkLacksItsLastBytes() {
+    assertThat(admits("10/8", "10.4.0.7")).isTrue();
+    assertThat(admits("10/8", "0.0.0.10")).isFalse();
+    assertThat(admits("172.16/12", "172.31.0.7")).isTrue();
+    assertThat(admits("172.16/12", "172.5.0.7")).isFalse();
+    assertThat(admits("192.168/16", "192.168.1.7")).isTrue();
+    assertThat(admits("192.168/16", "192.0.2.77")).isFalse();
+    assertThat(admits("192.168.7/24", "192.168.7.1")).isTrue();
+    assertThat(admits("192.168.7/24", "192.168.0.7")).isFalse();
+  }
+
+  @Test
+  void aNetworkThatCouldMeanTwoThingsIsRefused() {
+    for (String text : List.of("192.168", "10", "167772160/8", "10.256/16", "/8", "fe80::%1/64")) {
+      assertThatThrownBy(() -> Network.of(text), text).hasMessageContaining("not a network");
+    }
+    for (String text : List.of("10.1.2.3/8", "192.168/8", "fd00::1/64", "::ffff:10.0.0.0/8")) {
+      assertThatThrownBy(() -> Network.of(text), text).hasMessageContaining("past its prefix");
+    }
+  }
+
+  @Test
+  void aNetworkHoldsOnlyAddressesOfItsOwnFamily() {
+    assertThat(admits("::/0", "2001:db8::1")).isTrue();
+    assertThat(admits("::/0", "198.51.100.7")).isFalse();
+    assertThat(admits("::/64", "198.51.100.7")).isFalse();
+    assertThat(admits("0.0.0.0/0", "198.51.100.7")).isTrue();
+    assertThat(admits("0.0.0.0/0", "2001:db8::1")).isFalse();
+    assertThat(admits("::ffff:10.0.0.0/104", "10.4.0.7")).isTrue();
+  }
+
   @Test
   void badSettingsNameTheirCauseAndNeverTheSecret() {
     assertThatThrownBy(() -> Network.of("10.0.0.0/33")).hasMessageContaining("not a network");

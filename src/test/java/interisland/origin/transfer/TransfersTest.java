@@ -14,6 +14,13 @@ import interisland.dns.Rr;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.zone.Zone;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Optional;
+import java.time.Clock;
+import interisland.dns.Messages;
+import interisland.dns.access.Grant;
+import interisland.dns.access.TsigKey;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -177,6 +184,36 @@ class TransfersTest {
     rig.replica.entry(
         () -> rig.replica.state.zones().setInfo(EARTH, earth.info().withWithheld(true)));
     assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.REFUSED);
+  }
+
+  @Test
+  void aTransferEndsWhenItsKeyIsRevoked() throws IOException {
+    rig.create(1, IntStream.range(0, 5000).mapToObj(i -> record("h" + i + ".earth.", Type.A, "10.0.0.1")).toList());
+    Name name = Name.of("ops.");
+    Map<Name, TsigKey> keys = new HashMap<>();
+    Name algorithm = Name.of("hmac-sha256");
+    keys.put(name, new TsigKey(name, algorithm, ExchangeRig.SECRET, Grant.everything("ops.")));
+    var client =
+        new ExchangeRig.Client() {
+          @Override
+          public CompletableFuture<?> send(byte[] message) {
+            keys.put(name, new TsigKey(name, algorithm, new byte[16], Grant.everything("ops.")));
+            return super.send(message);
+          }
+        };
+    Message axfr = query("earth.", Type.AXFR);
+    KEY.apply(axfr, null);
+    Messages.Envelope envelope = Messages.envelope(axfr.toWire());
+    Signer signer =
+        new Signer(envelope, axfr.toWire(), key -> Optional.ofNullable(keys.get(key)), Clock.systemUTC());
+    var state = rig.replica.state;
+
+    rig.replica.await(
+        new Transfers(rig.replica, rig.ledger, state.loop(), state.background())
+            .serve(new KeyedRequest(envelope.message(), signer, client, () -> {})));
+
+    assertThat(client.received).hasSize(2);
+    assertThat(new Message(client.received.getLast()).getRcode()).isEqualTo(Rcode.REFUSED);
   }
 
   @Test

@@ -2,13 +2,18 @@ package interisland.serve.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import interisland.base.codec.Json;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.ticket.Island;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -223,6 +228,24 @@ class ApiServerTest {
     assertThat(get("/metrics").text).contains("interisland_answering 0").doesNotContain("serial");
     assertThat(get("/healthz").code).isEqualTo(503);
     assertThat(get("/v1/lookup?name=www.mars").code).isEqualTo(503);
+  }
+
+  @Test
+  void theIpv4WildcardTakesNoIpv6() throws IOException {
+    InetAddress ipv6 = InetAddress.ofLiteral("::1");
+    assumeTrue(NetworkInterface.getByInetAddress(ipv6) != null, "this machine has no IPv6");
+    try (var four = onWildcard("0.0.0.0");
+        var both = onWildcard("::")) {
+      new Socket("127.0.0.1", four.address().getPort()).close();
+      assertThatThrownBy(() -> new Socket(ipv6, four.address().getPort()))
+          .isInstanceOf(ConnectException.class);
+      new Socket("127.0.0.1", both.address().getPort()).close();
+      new Socket(ipv6, both.address().getPort()).close();
+    }
+  }
+
+  private ApiServer onWildcard(String host) throws IOException {
+    return new ApiServer(new InetSocketAddress(host, 0), Optional.empty(), island.access, List.of());
   }
 
   @Test

@@ -52,6 +52,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   static final String TOKEN = "a-token-for-every-zone";
   static final String NARROW_TOKEN = "a-token-for-one-zone";
 
+  final Access access;
   final ApiServer server;
   final TicketIssuer desk;
   final Tickets tickets;
@@ -84,11 +85,12 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
     Grant narrow = new Grant("narrow", Set.of(Right.UPDATE), List.of(ZonePattern.of("other.")));
     List<Token> tokens =
         List.of(new Token(TOKEN, Grant.everything("all")), new Token(NARROW_TOKEN, narrow));
+    access = new Access(tokens, List.of(), networks);
     server =
         new ApiServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             tls,
-            new Access(tokens, List.of(), networks),
+            access,
             List.of(
                 new LookupRoutes(
                     state, this, desk, new TicketReader(tickets, this), partials.usage()),

@@ -1,0 +1,19 @@
+package interisland.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AddressesTest {
+  @Test
+  void anAddressThatLacksAByteIsRefusedAndNotGuessed() {
+    for (String text : List.of("192.168.1", "192.168.1:53", "5353")) {
+      assertThatThrownBy(() -> Addresses.parseServer(text), text)
+          .hasMessageContaining("not an IP address");
+    }
+    assertThat(Addresses.format(Addresses.parseServer("192.168.1.7"))).isEqualTo("192.168.1.7:53");
+    assertThat(Addresses.parseServer("::1")).isEqualTo(Addresses.parse("[::1]:53"));
+  }
+}
