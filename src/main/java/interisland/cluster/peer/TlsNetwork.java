@@ -1,6 +1,7 @@
 package interisland.cluster.peer;
 
 import interisland.base.health.Alarms;
+import interisland.base.udp.Families;
 import interisland.base.udp.ThreadPriority;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -59,7 +60,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     this.tls = credentials.context();
     this.credentials = credentials;
     this.alarms = alarms;
-    listener = ServerSocketChannel.open().socket();
+    listener = ServerSocketChannel.open(Families.of(listen)).socket();
     try {
       listener.setReuseAddress(true);
       listener.bind(listen);

@@ -21,6 +21,12 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
     return rights.contains(right) && ZonePattern.anyMatches(zones, apex);
   }
 
+  /** Whether it has each right and each pattern of another, or all zones. */
+  public boolean includes(Grant other) {
+    return rights.containsAll(other.rights)
+        && (zones.contains(ZonePattern.ALL) || zones.containsAll(other.zones));
+  }
+
   /** Throws a refusal unless the right covers this zone. */
   public void require(Right right, Name apex) {
     if (!allows(right, apex)) {

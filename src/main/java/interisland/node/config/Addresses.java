@@ -22,7 +22,7 @@ public final class Addresses {
       String host = text.substring(0, Math.max(colon, 0));
       int port = Integer.parseInt(text.substring(colon + 1));
       if (port > 0 && host.contains(":") == host.startsWith("[")) {
-        return new InetSocketAddress(InetAddress.ofLiteral(host), port);
+        return new InetSocketAddress(host(host), port);
       }
     } catch (IllegalArgumentException e) {
       throw notAnAddress(text);
@@ -33,10 +33,22 @@ public final class Addresses {
   /** The address of an ordinary DNS server, whose port is 53 unless it is given. */
   public static InetSocketAddress parseServer(String text) {
     try {
-      return new InetSocketAddress(InetAddress.ofLiteral(text), DNS_PORT);
+      return new InetSocketAddress(host(text), DNS_PORT);
     } catch (IllegalArgumentException _) {
       return parse(text);
     }
+  }
+
+  /**
+   * Parses an IP address. Java alone would read {@code 192.168.1} as 192.168.0.1.
+   *
+   * @throws IllegalArgumentException if it is none
+   */
+  public static InetAddress host(String text) {
+    if (!text.contains(":") && text.split("\\.", -1).length != Integer.BYTES) {
+      throw new IllegalArgumentException("an IPv4 address has four numbers");
+    }
+    return InetAddress.ofLiteral(text);
   }
 
   public static String format(InetSocketAddress address) {

@@ -26,12 +26,16 @@ public final class ConfigWatch {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigWatch.class);
   private static final String ALARM = "bad-config";
 
+  /** A fault may lie in a file that the last good config does not name, so it is tried again. */
+  private static final int RETRY_POLLS = 3;
+
   private final Alarms alarms;
   private final Consumer<NodeConfig> taker;
   private final Map<String, Object> started;
   private final Conditions restarts;
   private NodeConfig config;
   private List<Object> seen = List.of();
+  private int pollsToRetry;
 
   /**
    * The taker may throw a refusal. The first poll reads the files, as they may have changed
@@ -48,9 +52,11 @@ public final class ConfigWatch {
   public void poll() {
     List<Object> stamps =
         Stream.concat(config.sources().stream(), tlsFiles(config)).map(ConfigWatch::stamp).toList();
-    if (stamps.equals(seen)) {
+    boolean retry = pollsToRetry > 0 && --pollsToRetry == 0;
+    if (stamps.equals(seen) && !retry) {
       return;
     }
+    pollsToRetry = 0;
     boolean first = seen.isEmpty();
     seen = stamps;
     try {
@@ -76,6 +82,7 @@ public final class ConfigWatch {
         LOG.info("took on the changed files of {}", config.file());
       }
     } catch (Refusal | UncheckedIOException e) {
+      pollsToRetry = RETRY_POLLS;
       alarms.raise(ALARM, config.node(), "the last good config stays in force: " + e.getMessage());
     }
   }

@@ -35,6 +35,7 @@ final class Signer {
   private static final int ADDITIONAL_COUNT = 10;
 
   private final Message request;
+  private final Function<Name, Optional<TsigKey>> keys;
   private final Clock clock;
   private final @Nullable TsigKey key;
   private final @Nullable TSIG tsig;
@@ -50,6 +51,7 @@ final class Signer {
       Function<Name, Optional<TsigKey>> keys,
       Clock clock) {
     this.request = envelope.message();
+    this.keys = keys;
     this.clock = clock;
     last = request.getTSIG();
     Name algorithm = Name.of(last.getAlgorithm());
@@ -113,9 +115,15 @@ final class Signer {
     return new SecretKeySpec(of.secret(), TSIG.nameToAlgorithm(last.getAlgorithm()));
   }
 
-  /** What the key allows, if the request proved that its sender holds it. */
+  /** What the key allows now, if the request proved that its sender holds it. */
   Optional<Grant> grant() {
-    return key != null && error == Rcode.NOERROR ? Optional.of(key.grant()) : Optional.empty();
+    TsigKey shown = key;
+    if (shown == null || error != Rcode.NOERROR) {
+      return Optional.empty();
+    }
+    return keys.apply(shown.name())
+        .filter(now -> Arrays.equals(now.secret(), shown.secret()))
+        .map(TsigKey::grant);
   }
 
   /** The most that signing adds to a reply. */

@@ -1,6 +1,7 @@
 package interisland.origin.transfer;
 
 import interisland.dns.Rr;
+import interisland.dns.access.Right;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,8 @@ final class Transfer {
   }
 
   private void proceed() {
+    // The key may have been revoked since the last message.
+    request.require(Right.TRANSFER);
     while (carried != null || piece.hasNext()) {
       carried = carried == null ? piece.next() : carried;
       if (!packer.add(carried)) {

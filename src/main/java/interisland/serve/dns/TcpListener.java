@@ -1,13 +1,10 @@
 package interisland.serve.dns;
 
-import static java.net.StandardProtocolFamily.INET;
-import static java.net.StandardProtocolFamily.INET6;
-
+import interisland.base.udp.Families;
 import interisland.cluster.fence.FencePort;
 import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
 import java.io.IOException;
-import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
@@ -73,10 +70,7 @@ final class TcpListener implements AutoCloseable {
       throws IOException {
     this.answerer = answerer;
     this.limits = limits;
-    // Left to choose, Java would take 0.0.0.0 to mean IPv6 as well.
-    this.socket =
-        ServerSocketChannel.open(address.getAddress() instanceof Inet4Address ? INET : INET6)
-            .socket();
+    this.socket = ServerSocketChannel.open(Families.of(address)).socket();
     try {
       socket.setReuseAddress(true);
       socket.setSoTimeout((int) limits.idle().toMillis() / SWEEPS_PER_IDLE_LIMIT);

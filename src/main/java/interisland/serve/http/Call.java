@@ -11,6 +11,7 @@ import interisland.serve.Standing;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -77,6 +79,9 @@ public final class Call implements AutoCloseable {
   private @Nullable Map<String, String> query;
   private boolean challenged;
   private boolean replied;
+
+  /** When the call was found to have lost its grant. */
+  private OptionalLong revokedAt = OptionalLong.empty();
 
   Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
     this.traffic = traffic;
@@ -230,6 +235,7 @@ public final class Call implements AutoCloseable {
           Refusal.Reason.FORBIDDEN,
           "a token is taken only over TLS or from this machine; set http_tls in the node's config");
     }
+    requireUnrevoked();
     challenged = grant.isEmpty();
     return grant.orElseThrow(
         () ->
@@ -240,19 +246,51 @@ public final class Call implements AutoCloseable {
                     : "this call needs the header 'Authorization: Bearer TOKEN'"));
   }
 
+  /** A handler checks rights once, so a call ends as soon as its token has lost any of them. */
+  private void requireUnrevoked() {
+    if (revokedAt.isEmpty()
+        && grant.isPresent()
+        && token().flatMap(access::token).filter(now -> now.includes(grant.get())).isEmpty()) {
+      revokedAt = OptionalLong.of(System.nanoTime());
+    }
+    if (revokedAt.isPresent()) {
+      challenged = true;
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN, "the token was revoked, or lost a right, during this call");
+    }
+  }
+
   /**
-   * The body, of any length, for a caller with a {@link #grant}. Silence ends it. Its reader must
-   * {@link #hold} what it keeps.
+   * The body, of any length, for a caller with a {@link #grant}. Silence ends it, and so does the
+   * grant's loss. Its reader must {@link #hold} what it keeps.
    */
   public InputStream body() {
+    return new FilterInputStream(rawBody()) {
+      @Override
+      public int read() throws IOException {
+        return ifUnrevoked(in.read());
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return ifUnrevoked(in.read(bytes, offset, length));
+      }
+
+      private int ifUnrevoked(int read) {
+        requireUnrevoked();
+        return read;
+      }
+
+      @Override
+      public void close() {
+        // The rest is read after the reply.
+      }
+    };
+  }
+
+  private InputStream rawBody() {
     if (body == null) {
-      body =
-          new FilterInputStream(Content.Source.asInputStream(request)) {
-            @Override
-            public void close() {
-              // The rest is read after the reply.
-            }
-          };
+      body = Content.Source.asInputStream(request);
     }
     return body;
   }
@@ -261,7 +299,7 @@ public final class Call implements AutoCloseable {
   public byte[] bytes(int limit) throws IOException {
     List<byte[]> chunks = new ArrayList<>();
     int length = 0;
-    for (byte[] chunk = chunk(); chunk.length > 0; chunk = chunk()) {
+    for (byte[] chunk = chunk(body()); chunk.length > 0; chunk = chunk(body())) {
       length += chunk.length;
       if (length > limit) {
         throw new Refusal(
@@ -276,15 +314,17 @@ public final class Call implements AutoCloseable {
   }
 
   /** Empty at the end of the body, which without a token must come soon. */
-  private byte[] chunk() throws IOException {
+  private byte[] chunk(InputStream in) throws IOException {
     byte[] chunk = new byte[CHUNK_BYTES];
     int length = 0;
     while (length < chunk.length) {
-      int read = body().read(chunk, length, chunk.length - length);
+      int read = in.read(chunk, length, chunk.length - length);
       if (read < 0) {
         return Arrays.copyOf(chunk, length);
       }
-      if (grant.isEmpty() && System.nanoTime() - request.getHeadersNanoTime() > SILENCE.toNanos()) {
+      if ((grant.isEmpty() || revokedAt.isPresent())
+          && System.nanoTime() - revokedAt.orElse(request.getHeadersNanoTime())
+              > SILENCE.toNanos()) {
         throw new IOException("the body came too slowly");
       }
       length += read;
@@ -398,10 +438,28 @@ public final class Call implements AutoCloseable {
     } while (at < body.length);
   }
 
-  /** Begins a reply of 200 and any length. A client that stops reading is cut off. */
+  /**
+   * Begins a reply of 200 and any length. A client that stops reading, or loses its grant, is cut
+   * off.
+   */
   public OutputStream stream(String contentType) {
     begin(200, contentType);
-    stream = new BufferedOutputStream(Content.Sink.asOutputStream(response), 4 * CHUNK_BYTES);
+    OutputStream guarded =
+        new FilterOutputStream(Content.Sink.asOutputStream(response)) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            requireUnrevoked();
+            out.write(bytes, offset, length);
+          }
+
+          @Override
+          public void close() throws IOException {
+            // Closing would tell the client that it has the whole reply.
+            requireUnrevoked();
+            out.close();
+          }
+        };
+    stream = new BufferedOutputStream(guarded, 4 * CHUNK_BYTES);
     return stream;
   }
 
@@ -423,7 +481,7 @@ public final class Call implements AutoCloseable {
       stream.close();
     }
     if (announcesBody()) {
-      while (chunk().length > 0) {}
+      while (chunk(rawBody()).length > 0) {}
     }
   }
 

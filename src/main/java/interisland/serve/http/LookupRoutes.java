@@ -93,6 +93,8 @@ public final class LookupRoutes implements RouteGroup {
         Call.await(
             counter.inbox(requester(call), call.count("after"), wait.toMillis()),
             wait.plus(Call.PATIENCE));
+    // The lookup networks may have changed during the wait.
+    call.requireNetwork();
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode answers = body.putArray("answers");
     long bytes = 0;

@@ -134,6 +134,9 @@ public final class UpdateRoutes implements RouteGroup {
     private void handOver() {
       awaitSaved();
       if (!batch.isEmpty()) {
+        // Lines may have waited here since before their token was revoked.
+        faultLine = batchLines.getFirst();
+        var _ = call.grant();
         saving = updater.apply(batch);
         savingLines = batchLines;
         savingHeld = batchHeld;

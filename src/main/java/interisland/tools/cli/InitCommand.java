@@ -183,7 +183,7 @@ final class InitCommand implements Callable<Integer> {
 
   private static InetAddress host(String text) {
     try {
-      InetAddress address = InetAddress.ofLiteral(text);
+      InetAddress address = Addresses.host(text);
       require(!address.isAnyLocalAddress(), "--host must be an address that other nodes can reach");
       return address;
     } catch (IllegalArgumentException e) {

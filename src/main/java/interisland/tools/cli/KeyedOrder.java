@@ -1,5 +1,8 @@
 package interisland.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.base.health.Refusal;
 import interisland.tools.client.ApiClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,8 +24,15 @@ abstract class KeyedOrder extends Order {
       description = "Holds a new key, as tsig-keygen writes it or as algorithm:name:base64.")
   private @Nullable Path keyFile;
 
+  /** The gateway takes an empty key for none, and would drop the one that the server has. */
   ApiClient.Body keyText() throws IOException {
+    if (key != null && key.isBlank()) {
+      throw Refusal.invalid("--key needs the name of a key");
+    }
     byte[] text = keyFile == null ? new byte[0] : Files.readAllBytes(keyFile);
+    if (keyFile != null && new String(text, UTF_8).replace("\ufeff", "").isBlank()) {
+      throw Refusal.invalid(keyFile + ": holds no key");
+    }
     return out -> out.write(text);
   }
 }

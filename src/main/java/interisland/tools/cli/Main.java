@@ -3,6 +3,7 @@ package interisland.tools.cli;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -28,7 +29,18 @@ public final class Main {
     // Text reaches clients and the replicated state, so neither our digits and letter case nor a
     // library's may follow the machine's locale.
     Locale.setDefault(Locale.ROOT);
-    System.exit(run(arguments));
+    StandardOutput out = new StandardOutput();
+    System.setOut(new PrintStream(out, true, System.out.charset()));
+    int status = run(arguments);
+    System.exit(out.failure().map(Main::outputLost).orElse(status));
+  }
+
+  private static int outputLost(IOException cause) {
+    System.err.println(
+        "interisland: cannot write the output: "
+            + cause.getMessage()
+            + "; whatever the command has changed stays changed");
+    return FAILED;
   }
 
   /** A node would hold the parser's classes for life, so its plain command line goes without. */

@@ -2,10 +2,13 @@ package interisland.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.tools.lab.FreePorts;
+import java.net.ConnectException;
+import java.net.NetworkInterface;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -151,6 +154,16 @@ class TlsNetworkTest {
     assertThatThrownBy(
             () -> new PeerCredentials(OURS.certificate(), "nonsense", OURS.trusted()).context())
         .isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void theIpv4WildcardTakesNoIpv6() throws IOException {
+    InetAddress ipv6 = InetAddress.ofLiteral("::1");
+    assumeTrue(NetworkInterface.getByInetAddress(ipv6) != null, "this machine has no IPv6");
+    TlsNetwork network =
+        new TlsNetwork(new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), 0), OURS, alarms);
+    opened.add(network);
+    assertThatThrownBy(() -> new Socket(ipv6, network.port())).isInstanceOf(ConnectException.class);
   }
 
   private TlsNetwork open(PeerCredentials credentials) throws IOException {

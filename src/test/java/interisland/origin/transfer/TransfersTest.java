@@ -9,21 +9,21 @@ import static interisland.origin.transfer.ExchangeRig.soa;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Refusal;
+import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.access.Grant;
+import interisland.dns.access.TsigKey;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.zone.Zone;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Optional;
-import java.time.Clock;
-import interisland.dns.Messages;
-import interisland.dns.access.Grant;
-import interisland.dns.access.TsigKey;
 import java.io.IOException;
+import java.time.Clock;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -188,7 +188,11 @@ class TransfersTest {
 
   @Test
   void aTransferEndsWhenItsKeyIsRevoked() throws IOException {
-    rig.create(1, IntStream.range(0, 5000).mapToObj(i -> record("h" + i + ".earth.", Type.A, "10.0.0.1")).toList());
+    rig.create(
+        1,
+        IntStream.range(0, 5000)
+            .mapToObj(i -> record("h" + i + ".earth.", Type.A, "10.0.0.1"))
+            .toList());
     Name name = Name.of("ops.");
     Map<Name, TsigKey> keys = new HashMap<>();
     Name algorithm = Name.of("hmac-sha256");
@@ -205,7 +209,8 @@ class TransfersTest {
     KEY.apply(axfr, null);
     Messages.Envelope envelope = Messages.envelope(axfr.toWire());
     Signer signer =
-        new Signer(envelope, axfr.toWire(), key -> Optional.ofNullable(keys.get(key)), Clock.systemUTC());
+        new Signer(
+            envelope, axfr.toWire(), key -> Optional.ofNullable(keys.get(key)), Clock.systemUTC());
     var state = rig.replica.state;
 
     rig.replica.await(

@@ -231,21 +231,31 @@ class ApiServerTest {
   }
 
   @Test
+  void aWaitingInboxGivesNothingToAHostThatHasLostItsNetwork() {
+    var inbox = send(request("/v1/inbox?wait_s=60"));
+    assertThat(get("/v1/lookup?name=www.earth").code).isEqualTo(202);
+    island.access.use(new Access(List.of(), List.of(), List.of()));
+    island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));
+    assertThat(inbox.join().code).isEqualTo(403);
+  }
+
+  @Test
   void theIpv4WildcardTakesNoIpv6() throws IOException {
     InetAddress ipv6 = InetAddress.ofLiteral("::1");
     assumeTrue(NetworkInterface.getByInetAddress(ipv6) != null, "this machine has no IPv6");
     try (var four = onWildcard("0.0.0.0");
         var both = onWildcard("::")) {
-      new Socket("127.0.0.1", four.address().getPort()).close();
+      new Socket(InetAddress.getLoopbackAddress(), four.address().getPort()).close();
       assertThatThrownBy(() -> new Socket(ipv6, four.address().getPort()))
           .isInstanceOf(ConnectException.class);
-      new Socket("127.0.0.1", both.address().getPort()).close();
+      new Socket(InetAddress.getLoopbackAddress(), both.address().getPort()).close();
       new Socket(ipv6, both.address().getPort()).close();
     }
   }
 
   private ApiServer onWildcard(String host) throws IOException {
-    return new ApiServer(new InetSocketAddress(host, 0), Optional.empty(), island.access, List.of());
+    return new ApiServer(
+        new InetSocketAddress(host, 0), Optional.empty(), island.access, List.of());
   }
 
   @Test

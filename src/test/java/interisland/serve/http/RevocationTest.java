@@ -42,18 +42,28 @@ class RevocationTest {
     return "{\"zone\":\"mars\",\"add\":[\"" + host + ".mars. 60 IN A 192.0.2.2\"]}\n";
   }
 
-  /** The reply to two updates whose call began before this access came into force. */
+  /** The reply to two updates whose call was all but over when this access came into force. */
   private String updateAcross(Access next) throws IOException {
     try (LiveIsland island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort())) {
+        Socket socket =
+            new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort())) {
       byte[] body = (add("a") + add("b")).getBytes(UTF_8);
       String head =
-          "POST /v1/updates HTTP/1.1\r\nHost: h\r\nConnection: close\r\nExpect: 100-continue\r\n"
-              + "Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
-      socket.getOutputStream().write(head.formatted(LiveIsland.TOKEN, body.length).getBytes(UTF_8));
+          """
+          POST /v1/updates HTTP/1.1\r
+          Host: h\r
+          Connection: close\r
+          Expect: 100-continue\r
+          Authorization: Bearer %s\r
+          Content-Length: %d\r
+          \r
+          """
+              .formatted(LiveIsland.TOKEN, body.length);
+      socket.getOutputStream().write(head.getBytes(UTF_8));
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
+      socket.getOutputStream().write(body, 0, body.length - 2);
       island.access.use(next);
-      socket.getOutputStream().write(body);
+      socket.getOutputStream().write(body, body.length - 2, 2);
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
@@ -99,7 +109,9 @@ class RevocationTest {
         InputStream in =
             client
                 .send(
-                    HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.address().getPort() + "/backup"))
+                    HttpRequest.newBuilder(
+                            URI.create(
+                                "http://127.0.0.1:" + server.address().getPort() + "/backup"))
                         .header("Authorization", "Bearer " + LiveIsland.TOKEN)
                         .build(),
                     HttpResponse.BodyHandlers.ofInputStream())

@@ -22,7 +22,15 @@ class MendedConfigTest {
     assertThat(
             Commands.commandLine("init")
                 .setOut(new PrintWriter(Writer.nullWriter()))
-                .execute("init", "earth", "--dir", folder.toString(), "--number", "1", "--host", "127.0.0.1"))
+                .execute(
+                    "init",
+                    "earth",
+                    "--dir",
+                    folder.toString(),
+                    "--number",
+                    "1",
+                    "--host",
+                    "127.0.0.1"))
         .isZero();
     Path config = folder.resolve("earth-1.toml");
     Alarms alarms = new Alarms();
