@@ -12,6 +12,7 @@ import interisland.node.config.NodeConfig;
 import interisland.node.config.SettingsFile;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
+import interisland.node.recovery.FoundingNote;
 import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,9 +38,21 @@ public final class Founder {
   public static long form(NodeConfig config, OptionalLong epoch, int leap) {
     Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now), leap);
     try (RocksDisk disk = disk(config)) {
+      Optional<String> noted = FoundingNote.read(config);
+      // The settings are written last, so a founding without them was interrupted.
+      if (!Founding.holdsState(disk) || SettingsFile.read(config.data()) == null) {
+        epoch.ifPresent(given -> FoundingNote.requireFirstTime(config, disk, given));
+        Founding.retract(disk);
+      } else if (noted.isPresent()) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s already holds a node's state, begun with --epoch %s; start the node, or move it away first"
+                .formatted(config.data(), noted.get()));
+      }
       genesis.found(disk, Curves.REAL, List.of());
+      FoundingNote.write(config, genesis.epoch());
+      SettingsFile.formed(config);
     }
-    SettingsFile.formed(config);
     return genesis.epoch();
   }
 

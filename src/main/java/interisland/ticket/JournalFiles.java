@@ -8,15 +8,12 @@ import interisland.cluster.raft.SideJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's journal on disk: two files that are overwritten in turn, so that a sync changes no
@@ -26,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * record in the names of an earlier lap.
  *
  * <p>The {@link SideJournal#mark}, which lies outside the folder, has the number of the newest
- * record, so an older copy of the folder shows. It is written after the record and is not synced:
- * it may trail the files after a power cut, but is never ahead of them.
+ * record, so an older copy of the folder shows. It is made durable after the record, and before any
+ * of the record's tickets is shown.
+ *
+ * <p>A lap ends only once a durable record says that the other file is needed no more. So whatever
+ * the newest record needs is there, unless it was damaged.
  */
 final class JournalFiles {
   static final int LAP_BYTES = 256 << 10;
@@ -40,15 +40,16 @@ final class JournalFiles {
   private final Path folder;
   private final Path markPath;
 
-  /** Null until the files are prepared. */
-  private @Nullable FileChannel mark;
-
+  private boolean prepared;
   private int file;
   private int end;
   private long next;
 
   /** The first record of the file in use. All in the other are older. */
   private long lapStart;
+
+  /** The oldest record that the newest says is needed. */
+  private long saidNeeded;
 
   /**
    * Hands over the batches that may still be needed, in order, each with its record's number. Files
@@ -58,7 +59,7 @@ final class JournalFiles {
    */
   JournalFiles(Disk disk, long random, ObjLongConsumer<JournalBatch> needed) {
     this.disk = disk;
-    folder = disk.root().resolve("tickets");
+    folder = SideJournal.folder(disk);
     markPath = SideJournal.mark(disk);
     JournalScan scan = JournalScan.of(disk);
     if (scan.loss().isPresent()) {
@@ -70,6 +71,7 @@ final class JournalFiles {
       file = entry.file();
       end = entry.end();
       next = entry.number() + 1;
+      saidNeeded = entry.oldestNeeded();
     }
     if (scan.isSound()) {
       scan.needed()
@@ -92,8 +94,8 @@ final class JournalFiles {
    *     than all
    */
   long append(List<JournalBatch> batches, long oldestNeeded) {
-    FileChannel marked = prepare();
-    if (end >= LAP_BYTES && oldestNeeded >= lapStart) {
+    prepare();
+    if (end >= LAP_BYTES && Math.min(saidNeeded, oldestNeeded) >= lapStart) {
       file ^= 1;
       end = 0;
       lapStart = next;
@@ -102,7 +104,8 @@ final class JournalFiles {
     }
     byte[] bytes = encode(batches, oldestNeeded);
     disk.overwrite(path(file), end, bytes);
-    Folders.write(marked, 0, marking(next));
+    disk.overwrite(markPath, 0, marking(next));
+    saidNeeded = Math.min(next, oldestNeeded);
     end += bytes.length;
     return next++;
   }
@@ -111,26 +114,18 @@ final class JournalFiles {
     return new ByteWriter().u64(record).toBytes();
   }
 
-  /**
-   * Says that the island counts on the files, and returns the mark. A folder that has begun anew
-   * must be told again.
-   */
-  FileChannel prepare() {
-    FileChannel before = mark;
-    if (before != null && before.isOpen() && Files.exists(markPath)) {
-      return before;
+  /** Says that the island counts on the files. A folder that has begun anew must be told again. */
+  void prepare() {
+    if (prepared && Files.exists(markPath)) {
+      return;
     }
-    mark = null;
-    try (before) {
-      disk.sync(folder);
-      disk.sync(disk.root());
-      create(markPath, marking(next - 1));
-      disk.sync(disk.root());
-      mark = FileChannel.open(markPath, StandardOpenOption.WRITE);
-      return mark;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    prepared = false;
+    disk.forget(markPath);
+    disk.sync(folder);
+    disk.sync(disk.root());
+    disk.overwrite(markPath, 0, marking(next - 1));
+    disk.sync(disk.root());
+    prepared = true;
   }
 
   /** Makes both files, with one record. A crash leaves the batches in the old ones or the new. */
@@ -149,6 +144,7 @@ final class JournalFiles {
     file = 0;
     end = first.length;
     lapStart = next++;
+    saidNeeded = lapStart;
   }
 
   /** {@link Disk#overwrite} may keep a file open, which suits none that is renamed or deleted. */

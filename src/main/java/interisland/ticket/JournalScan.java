@@ -84,8 +84,7 @@ final class JournalScan {
     } else {
       Entry last = entries.getLast();
       long found = needed().stream().mapToLong(Entry::number).distinct().count();
-      // After a full lap, a torn write may have begun on the other file, which was needed no more.
-      if (last.end < JournalFiles.LAP_BYTES && found <= last.number - last.oldestNeeded) {
+      if (found <= last.number - last.oldestNeeded) {
         damage = "tickets/ lacks a record that is still needed";
       }
       for (int file = 0; file < files.size(); file++) {

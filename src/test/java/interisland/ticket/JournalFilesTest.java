@@ -181,6 +181,28 @@ class JournalFilesTest {
   }
 
   @Test
+  void theOlderFileIsMissedEvenWhenTheLapIsFull() {
+    JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    long first = files.append(batch(1, JournalFiles.LAP_BYTES), Long.MAX_VALUE);
+    files.append(batch(2, JournalFiles.LAP_BYTES), first);
+    assertThat(recovered()).containsExactly(1L, 2L);
+    disk.overwrite(file(0), 5000, new byte[] {1});
+    assertThat(Journal.damage(disk)).hasValue("tickets/ lacks a record that is still needed");
+  }
+
+  @Test
+  void anOlderCopyShowsEvenAfterAPowerCut() {
+    JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    long first = files.append(batch(1, 100), Long.MAX_VALUE);
+    MemoryDisk older = disk.copy();
+    files.append(batch(2, 100), first);
+    disk.crash(new Random(1));
+    assertThat(Journal.damage(disk)).isEmpty();
+    takeFolderOf(older);
+    assertThat(Journal.damage(disk)).isPresent();
+  }
+
+  @Test
   void aMarkThatWasDeletedIsBackWithTheNextRecord() throws IOException {
     JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
     long first = files.append(batch(1, 100), Long.MAX_VALUE);

@@ -62,6 +62,9 @@ public interface Disk {
     }
   }
 
+  /** Call it between deleting a file and the next {@link #overwrite} of its path. */
+  default void forget(Path file) {}
+
   /** What the file system knows a file by, and no copy of the file can have. */
   default String identity(Path file) {
     try {

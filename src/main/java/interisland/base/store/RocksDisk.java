@@ -124,6 +124,15 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void forget(Path file) {
+    try (var _ = overwritten.get(file)) {
+      overwritten.remove(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
   public long freeBytes() {
     return root.toFile().getUsableSpace();
   }

@@ -33,6 +33,7 @@ final class DataFolder {
   private final Path scratch;
   private final Path unchecked;
   private final Path copied;
+  private final Replacement replacement;
   private final AtomicLong scratchNames = new AtomicLong();
 
   DataFolder(Disk disk) {
@@ -43,6 +44,23 @@ final class DataFolder {
     scratch = disk.root().resolve("scratch");
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
+    replacement =
+        new Replacement(
+            disk,
+            List.of(log, checkpoints, Stamp.folder(disk)),
+            List.of(effects(), SideJournal.mark(disk), unchecked));
+  }
+
+  /** The folder of a node that is not running. */
+  static DataFolder ofStopped(Disk disk) {
+    DataFolder data = new DataFolder(disk);
+    data.finishReplacing();
+    return data;
+  }
+
+  /** Call it before the contents are read, in case {@link #begin} was interrupted. */
+  void finishReplacing() {
+    replacement.finish();
   }
 
   Path effects() {
@@ -253,39 +271,68 @@ final class DataFolder {
 
   /** Moves a sealed checkpoint from scratch into its place. */
   Checkpoint publish(Checkpoint sealed) {
+    return new Checkpoint(moveInto(checkpoints, sealed), sealed.manifest());
+  }
+
+  private Path moveInto(Path shelf, Checkpoint sealed) {
     Path target =
-        Folders.create(checkpoints).resolve(String.format(Locale.ROOT, "%019d", sealed.position()));
+        Folders.create(shelf).resolve(String.format(Locale.ROOT, "%019d", sealed.position()));
     Folders.move(sealed.folder(), target);
-    disk.sync(checkpoints);
-    return new Checkpoint(target, sealed.manifest());
+    disk.sync(shelf);
+    return target;
   }
 
-  /** Sets aside what the folder holds, and starts it anew from a sealed checkpoint. */
-  Checkpoint begin(Checkpoint sealed, long nonce) {
-    distrust();
+  /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
+  Checkpoint begin(Checkpoint sealed) {
+    return replace(sealed, 0, false);
+  }
+
+  /** The same, from a checkpoint of its peers' that holds all that it ever acknowledged. */
+  void refill(Checkpoint sealed, long nonce) {
+    var _ = replace(sealed, nonce, true);
+  }
+
+  private Checkpoint replace(Checkpoint sealed, long nonce, boolean refill) {
     takeNextLog();
-    Folders.delete(effects());
-    Folders.delete(SideJournal.mark(disk));
-    checked();
+    Path draft = newScratch("next");
+    Path first = moveInto(Replacement.within(draft, checkpoints), sealed);
+    try (LogStore fresh = new LogStore(disk.open(Replacement.within(draft, log)))) {
+      fresh.begin(sealed.manifest().mark(), nonce);
+      fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
+      fresh.sync();
+    }
     if (!isEmpty()) {
-      Path aside = disk.root().resolve("set-aside");
-      Folders.delete(aside);
-      Folders.move(Folders.create(log), Folders.create(aside).resolve("log"));
-      Folders.move(Folders.create(checkpoints), aside.resolve("checkpoints"));
+      replacement.keepOld(draft, refill);
     }
-    Checkpoint first = publish(sealed);
-    try (LogStore fresh = new LogStore(disk.open(log))) {
-      fresh.begin(first.manifest().mark(), nonce);
-      Stamp stamp = Stamp.create(disk, nonce);
-      disk.sync(disk.root());
-      stamp.apply(disk, fresh);
-    }
-    return first;
+    replacement.commit(draft);
+    return new Checkpoint(Replacement.within(checkpoints, first), sealed.manifest());
   }
 
-  /** Makes the next start, too, refuse to count on the contents. */
+  /** Sets aside what the folder holds, and leaves it empty. */
+  void clear() {
+    Path draft = newScratch("next");
+    List.of(log, checkpoints).forEach(part -> Folders.create(Replacement.within(draft, part)));
+    replacement.keepOld(draft, false);
+    replacement.commit(draft);
+  }
+
+  /** Makes the next start, too, refuse to count on the contents, whoever vouches for them. */
   void distrust() {
-    Folders.delete(Stamp.folder(disk));
+    Path refuted = Folders.create(refuted());
+    disk.sync(Stamp.folder(disk));
+    Folders.list(Stamp.folder(disk)).stream()
+        .filter(stamp -> !stamp.equals(refuted))
+        .forEach(Folders::delete);
+    disk.sync(Stamp.folder(disk));
     disk.sync(disk.root());
+  }
+
+  /** Whether the other members have shown the contents to be old or wrong. */
+  boolean isRefuted() {
+    return Files.exists(refuted());
+  }
+
+  private Path refuted() {
+    return Stamp.folder(disk).resolve("refuted");
   }
 }

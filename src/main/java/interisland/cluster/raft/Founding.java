@@ -32,6 +32,8 @@ public final class Founding {
     byte[] write(Store store, Path folder);
   }
 
+  private static final long FIRST_POSITION = 1;
+
   private Founding() {}
 
   /** Founds a node of a new cluster, and returns its checkpoint's folder. */
@@ -45,7 +47,7 @@ public final class Founding {
    * set aside, but only once the new state is complete.
    */
   public static Path refound(Disk disk, Path checkpoint, List<Member> voters, Contents contents) {
-    DataFolder data = new DataFolder(disk);
+    DataFolder data = DataFolder.ofStopped(disk);
     data.clearScratchBut(checkpoint);
     return write(data, sound(checkpoint), voters, contents);
   }
@@ -58,12 +60,12 @@ public final class Founding {
             data.newScratch("founding").resolve("copy"), Checkpoint.read(checkpoint).manifest());
     Folders.copy(checkpoint, copy.folder());
     copy.adopt(disk);
-    return data.begin(copy, 0).folder();
+    return data.begin(copy).folder();
   }
 
   /** Tells a stopped node not to try an entry, and to ask its island to give it up. */
   public static void skip(Disk disk, long position) {
-    DataFolder.Contents contents = open(new DataFolder(disk));
+    DataFolder.Contents contents = open(DataFolder.ofStopped(disk));
     try (LogStore log = contents.log()) {
       LogRecord entry = position > contents.checkpoint().position() ? log.entry(position) : null;
       if (entry == null || !(Operation.decode(entry.operation()) instanceof Operation.Batch)) {
@@ -85,10 +87,22 @@ public final class Founding {
 
   /**
    * Takes the operator's word that a stopped node's folder, though copied, is its latest, and that
-   * what is left of its {@link SideJournal} will do.
+   * what is left of its {@link SideJournal} will do. That counts for nothing against evidence.
    */
-  public static void trust(Disk disk) {
-    try (LogStore log = open(new DataFolder(disk)).log()) {
+  public static void trust(Disk disk, String member) {
+    DataFolder data = DataFolder.ofStopped(disk);
+    try (LogStore log = open(data).log()) {
+      if (data.isRefuted() || !log.mayBelongTo(member)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s %s. Start the node as it is, and a majority of the others will refill it. If none can come back, run: interisland salvage"
+                .formatted(
+                    disk.root(),
+                    data.isRefuted()
+                        ? "is known to be old or wrong"
+                        : "is the folder of another member than " + member));
+      }
+      log.setVouched(true);
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       Folders.delete(SideJournal.mark(disk));
       disk.sync(disk.root());
@@ -97,7 +111,27 @@ public final class Founding {
 
   /** Whether the folder holds a node's state, sound or not. */
   public static boolean holdsState(Disk disk) {
-    return !new DataFolder(disk).isEmpty();
+    return !DataFolder.ofStopped(disk).isEmpty();
+  }
+
+  /** Whether the folder holds a founding that no node has ever started on. */
+  public static boolean isUnused(Disk disk) {
+    if (!holdsState(disk)) {
+      return false;
+    }
+    try (LogStore log = DataFolder.ofStopped(disk).open().log()) {
+      return log.isUnused();
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** Takes back a first founding that {@link #isUnused}, since its input can make it again. */
+  public static void retract(Disk disk) {
+    DataFolder data = DataFolder.ofStopped(disk);
+    if (isUnused(disk) && data.newestCheckpoint().position() == FIRST_POSITION) {
+      data.clear();
+    }
   }
 
   /** Checks every file of a checkpoint, such as a backup, and returns its position in the log. */
@@ -126,13 +160,13 @@ public final class Founding {
     Folders.delete(working);
     Mark mark =
         new Mark(
-            from == null ? 1 : from.position(),
+            from == null ? FIRST_POSITION : from.position(),
             1,
             voters.stream().sorted(Comparator.comparing(Member::name)).toList());
     byte[] ancestry =
         mark.write(new ByteWriter().u64(from == null ? 0 : from.manifest().cluster())).toBytes();
     long cluster = new ByteReader(Sha256.of(ancestry, digest)).u64() | 1;
-    return data.begin(Checkpoint.seal(disk, folder, cluster, mark, null, disk::checkTable), 0)
+    return data.begin(Checkpoint.seal(disk, folder, cluster, mark, null, disk::checkTable))
         .folder();
   }
 
@@ -142,7 +176,7 @@ public final class Founding {
           Refusal.Reason.CONFLICT,
           disk.root() + " already holds a node's state; move it away first");
     }
-    DataFolder data = new DataFolder(disk);
+    DataFolder data = DataFolder.ofStopped(disk);
     data.clearScratch();
     return data;
   }

@@ -6,6 +6,8 @@ import interisland.base.codec.MalformedException;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class LogStore implements AutoCloseable {
   private static final byte[] HORIZON = {'h'};
   private static final byte[] SELF = {'i'};
   private static final byte[] SKIP = {'k'};
+  private static final byte[] OWNER = {'o'};
+  private static final byte[] VOUCHED = {'w'};
   private static final byte[] STAMP = {'s'};
   private static final byte[] VOTE = {'v'};
 
@@ -220,6 +224,46 @@ final class LogStore implements AutoCloseable {
 
   void remember(Member peer, Incarnation incarnation) {
     promise(peerKey(peer), incarnation.write(new ByteWriter()));
+  }
+
+  /** What it remembers of each peer. */
+  Map<Member, Incarnation> peers() {
+    Map<Member, Incarnation> all = new HashMap<>();
+    Page.walk(
+        store,
+        new byte[] {PEER},
+        row -> {
+          ByteReader key = new ByteReader(row.key());
+          var _ = key.u8();
+          all.put(Members.read(key), Incarnation.read(new ByteReader(row.value())));
+        });
+    return all;
+  }
+
+  /** An earlier version noted no owner, but no node has ever counted itself among its peers. */
+  boolean mayBelongTo(String member) {
+    byte[] owner = store.get(OWNER);
+    return (owner == null || new ByteReader(owner).text().equals(member))
+        && peers().keySet().stream().noneMatch(peer -> peer.name().equals(member));
+  }
+
+  void setOwner(String member) {
+    promise(OWNER, new ByteWriter().text(member));
+  }
+
+  /** Whether no node has run on it. */
+  boolean isUnused() {
+    return store.get(OWNER) == null && vote().term() == 0 && peers().isEmpty();
+  }
+
+  /** Whether it counts on an operator's word, which the peers have yet to hear of. */
+  boolean isVouched() {
+    byte[] value = store.get(VOUCHED);
+    return value != null && new ByteReader(value).u8() != 0;
+  }
+
+  void setVouched(boolean vouched) {
+    promise(VOUCHED, new ByteWriter().u8(vouched ? 1 : 0));
   }
 
   Stamp stamp() {

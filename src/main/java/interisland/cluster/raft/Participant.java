@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * STOPPED    -> RUNNING     the folder is sound, and is the one that it last ran on
- * STOPPED    -> RECOVERING  it is empty, damaged or a copy
+ * STOPPED    -> RECOVERING  it is empty, damaged, a copy or another member's
  * RUNNING    -> RECOVERING  a peer remembers more of this node than the folder does
  * RUNNING    -> RECOVERING  its state is not the majority's, or is damaged for a second time
  * RUNNING    -> STOPPED     the disk failed; tried again once it has room
@@ -42,6 +42,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private static final int TICK_MS = 500;
 
   private static final int RETRY_TICKS = 4;
+
+  /** How long a folder that was vouched for waits for a peer that knows it to be old. */
+  private static final int OBJECTION_TICKS = 10;
 
   private static final long MAX_EFFECT_BYTES = 1L << 30;
 
@@ -85,6 +88,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private long ticks;
   private long retryTick;
+  private long objectionsEndTick;
   private boolean closed;
 
   /** Whether damage has been met since the folder began. */
@@ -376,6 +380,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (condition == Condition.STOPPED && ticks >= retryTick && standing.hasRoomToStart()) {
       open();
     }
+    startUnlessAwaitingObjections();
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
       applier.onReturn(Return::tick);
@@ -428,6 +433,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void open() {
     // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
     data.checkWritable();
+    data.finishReplacing();
     DataFolder.Contents contents;
     try {
       if (data.isEmpty()) {
@@ -450,7 +456,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
     LogStore opened = contents.log();
     log = opened;
-    if (!opened.stamp().isIntact(around.disk())) {
+    peers.recall(opened);
+    if (!opened.mayBelongTo(self.name())) {
+      awaitCheckpoint("is another member's");
+      return;
+    }
+    if (data.isRefuted() || !opened.stamp().isIntact(around.disk())) {
       awaitCheckpoint("is not the one that it last ran on");
       return;
     }
@@ -459,6 +470,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       awaitCheckpoint(NodeAlarm.DAMAGED_JOURNAL, damage.get());
       return;
     }
+    opened.setOwner(self.name());
     restamper = new Restamper(opened, around, peers, random, this::failed);
     shelf.reset(contents.checkpoint());
     if (retryTick > 0) {
@@ -470,6 +482,21 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     condition = Condition.RUNNING;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
+    objectionsEndTick = ticks + OBJECTION_TICKS;
+    startUnlessAwaitingObjections();
+  }
+
+  /** With a peer that knows no better, a vouched folder could outvote the one that does. */
+  private void startUnlessAwaitingObjections() {
+    if (log == null || raft != null) {
+      return;
+    }
+    if (log.isVouched()) {
+      if (ticks < objectionsEndTick && !peers.allAccept(log.horizon().voters())) {
+        return;
+      }
+      log.setVouched(false);
+    }
     startRaft();
   }
 
@@ -529,7 +556,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void install(Checkpoint copy, boolean fresh) {
     if (fresh && condition == Condition.RECOVERING) {
       provenance.copying();
-      data.begin(copy, random.nextLong());
+      data.refill(copy, random.nextLong());
       damagedBefore = false;
     } else if (!fresh
         && raft != null

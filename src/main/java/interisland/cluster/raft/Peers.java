@@ -1,5 +1,7 @@
 package interisland.cluster.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.cluster.raft.ClusterStatus.Condition;
 import interisland.cluster.raft.PeerMessage.Hello;
 import java.util.Comparator;
@@ -32,6 +34,7 @@ final class Peers {
   private final List<Member> seeds;
   private final Environment around;
   private final Map<Member, Peer> known = new LinkedHashMap<>();
+  private Map<Member, Incarnation> recalled = Map.of();
   private volatile long cluster;
   private volatile Incarnation incarnation = Incarnation.NONE;
   private boolean heard;
@@ -49,6 +52,19 @@ final class Peers {
 
   void setCluster(long cluster) {
     this.cluster = cluster;
+  }
+
+  /** What a log remembers of the peers is true, even if the log is not trusted. */
+  void recall(LogStore source) {
+    recalled = source.peers();
+  }
+
+  /** Whether each of the other voters has heard of this start, and found no fault with it. */
+  boolean allAccept(List<Member> voters) {
+    return voters.stream()
+        .filter(voter -> !voter.equals(self))
+        .map(this::current)
+        .allMatch(hello -> hello != null && hello.yours().equals(incarnation));
   }
 
   /** Speaks for a trusted log from now on, and keeps in it what peers have shown of themselves. */
@@ -141,7 +157,13 @@ final class Peers {
       if (peer != null && silentMs(peer) > REACHABLE_MS) {
         around.network().doubt(member.address());
       }
-      send(member, hello.apply(peer == null ? Incarnation.NONE : peer.incarnation));
+      boolean heardOf = peer != null && !peer.incarnation.equals(Incarnation.NONE);
+      send(
+          member,
+          hello.apply(
+              heardOf
+                  ? requireNonNull(peer).incarnation
+                  : recalled.getOrDefault(member, Incarnation.NONE)));
     }
   }
 

@@ -49,7 +49,7 @@ public final class Salvage {
   private Salvage(Disk disk, Owner owner) {
     this.disk = disk;
     this.owner = owner;
-    data = new DataFolder(disk);
+    data = DataFolder.ofStopped(disk);
   }
 
   /** The result lies inside the node's folder, until the node next starts. */

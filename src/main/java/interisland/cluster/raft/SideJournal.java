@@ -18,6 +18,10 @@ public record SideJournal(
   static final SideJournal NONE =
       new SideJournal(() -> CompletableFuture.completedFuture(true), Optional::empty);
 
+  public static Path folder(Disk disk) {
+    return disk.root().resolve("tickets");
+  }
+
   /**
    * While this file exists, the island counts on the journal. The journal creates it, and notes in
    * it how far it has got. It is deleted when the folder begins anew.

@@ -16,13 +16,18 @@ import java.util.HexFormat;
 record Stamp(long name, String identity) {
   /** Creates a durable stamp file. */
   static Stamp create(Disk disk, long name) {
-    Path file = Folders.create(folder(disk)).resolve(HexFormat.of().toHexDigits(name));
+    return create(disk, folder(disk), name);
+  }
+
+  /** The file keeps its identity when this folder is renamed. */
+  static Stamp create(Disk disk, Path folder, long name) {
+    Path file = Folders.create(folder).resolve(HexFormat.of().toHexDigits(name));
     try {
       disk.sync(Files.write(file, new byte[0]));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    disk.sync(folder(disk));
+    disk.sync(folder);
     return new Stamp(name, disk.identity(file));
   }
 

@@ -66,7 +66,7 @@ public final class StoppedNode implements AutoCloseable {
           "the ticket journal is damaged (%s), so tickets shown in the node's last seconds may be lost, and their hosts must ask again. Put tickets/ back as it was, or add --accept-loss"
               .formatted(damage.get()));
     }
-    Founding.trust(disk);
+    Founding.trust(disk, config.node());
   }
 
   /** Has the node give up one entry of its log. */
@@ -76,11 +76,17 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Founds this node of a new cluster of its config's members. What it held is set aside. */
   public Renewal restore(Path backup, Choices choices) throws IOException {
+    if (choices.epoch() != null) {
+      FoundingNote.requireFirstTime(config, disk, choices.epoch());
+    }
     Path unpacked = disk.root().resolve("restoring");
     Folders.delete(unpacked);
     try {
       BackupFile.Label label = BackupFile.unpack(backup, unpacked);
       Renewal renewal = renew(unpacked, label.takenAt(), members, choices);
+      if (choices.epoch() != null) {
+        FoundingNote.write(config, choices.epoch());
+      }
       SettingsFile.restored(config);
       return renewal;
     } finally {

@@ -27,20 +27,27 @@ public final class MemoryDisk implements Disk {
   /** Names the store that a folder stands for, so that moving or deleting the folder works. */
   private static final String MARKER = "CURRENT";
 
+  private static final String MARK = "journaled";
+
   private final Path root =
       Folders.create(
           Jimfs.newFileSystem(Configuration.unix().toBuilder().setBlockSize(256).build())
               .getPath("/data"));
   private final Map<String, MemoryStore> stores = new TreeMap<>();
   private final Set<Object> syncedFiles = new HashSet<>();
+  private byte[] durableMark = {};
   private int copies;
   private long freeBytes = 1L << 40;
 
   /**
-   * Loses some unsynced writes of each store, and the contents of a checkpoint's unsynced files.
+   * Loses some unsynced writes of each store, the contents of a checkpoint's unsynced files, and
+   * what was written to the ticket journal's mark since it was last made durable.
    */
   public void crash(RandomGenerator random) {
     stores.values().forEach(store -> store.crash(random));
+    if (Files.exists(root.resolve(MARK))) {
+      write(root.resolve(MARK), durableMark);
+    }
     for (Path file : files("checkpoints")) {
       if (!syncedFiles.contains(key(file))) {
         write(file, new byte[0]);
@@ -136,12 +143,20 @@ public final class MemoryDisk implements Disk {
   public void sync(Path path) {
     needRoom();
     syncedFiles.add(key(path));
+    madeDurable(path);
   }
 
   @Override
   public void overwrite(Path file, long position, byte[] bytes) {
     needRoom();
     Disk.super.overwrite(file, position, bytes);
+    madeDurable(file);
+  }
+
+  private void madeDurable(Path file) {
+    if (file.equals(root.resolve(MARK))) {
+      durableMark = read(file);
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
+import interisland.base.store.MemoryStore;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import interisland.cluster.raft.SimulatedIsland.Node;
 import java.nio.file.Files;
@@ -75,6 +76,73 @@ class DiskFaultTest {
   }
 
   @Test
+  void anImageOfAnotherMembersDiskCannotOutvoteAWrite() {
+    // Each start raises C's count, which then passes all that C remembers of B.
+    for (int start = 0; start < 10; start++) {
+      c.restartOn(c.disk);
+      island.run(1500);
+    }
+    c.kill();
+    island.write(a, 1);
+    a.kill();
+    b.restartOn(c.disk.snapshot());
+    c.start();
+    island.run(10_000);
+    assertThat(b.alarms.active().toString()).contains("is another member's");
+    assertThat(List.of(b, c)).noneMatch(Node::serves);
+    b.kill();
+    assertThatThrownBy(() -> vouch(b)).hasMessageContaining("another member");
+    b.start();
+    a.start();
+    island.assertConverges();
+  }
+
+  @Test
+  void aLogThatNamesNoOwnerIsNotThatOfAPeerWhichItRemembers() {
+    LogStore log = new LogStore(new MemoryStore());
+    log.remember(b.member, new Incarnation(1, 1, 1));
+    assertThat(log.mayBelongTo(a.member.name())).isTrue();
+    assertThat(log.mayBelongTo(b.member.name())).isFalse();
+    log.setOwner(a.member.name());
+    assertThat(log.mayBelongTo(c.member.name())).isFalse();
+  }
+
+  /** A is the only one to know, and is slow to say so, or is itself waiting for the operator. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldFolderIsRefilledThoughItWasVouchedFor(boolean knowerWasMoved) {
+    c.kill();
+    MemoryDisk old = b.disk.copy();
+    for (int second = 0; second < 10; second++) {
+      island.write(a, 1);
+      island.run(1000);
+    }
+    a.kill();
+    b.kill();
+    b.disk = old;
+    vouch(b);
+    b.start();
+    c.start();
+    island.run(3000);
+    a.restartOn(knowerWasMoved ? a.disk.copy() : a.disk);
+    island.run(3000);
+    if (knowerWasMoved) {
+      b.kill();
+      assertThatThrownBy(() -> vouch(b)).hasMessageContaining("known to be old");
+      b.start();
+      a.kill();
+      vouch(a);
+      a.start();
+    }
+    island.assertConverges();
+    assertThat(b.disk.root().resolve("set-aside")).exists();
+  }
+
+  private static void vouch(Node node) {
+    Founding.trust(node.disk, node.member.name());
+  }
+
+  @Test
   void theLeaderNoticesASnapshotThatLacksWhatItAcknowledged() {
     MemoryDisk before = b.disk.snapshot();
     island.write(b, 3);
@@ -129,7 +197,7 @@ class DiskFaultTest {
     assertThat(island.nodes).noneMatch(Node::serves);
     for (Node node : List.of(a, b)) {
       node.kill();
-      Founding.trust(node.disk);
+      vouch(node);
       node.start();
     }
     island.assertConverges();

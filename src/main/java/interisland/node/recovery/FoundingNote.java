@@ -1,0 +1,72 @@
+package interisland.node.recovery;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import interisland.cluster.raft.Founding;
+import interisland.node.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a member from being founded twice in one epoch. Its second folder would be trusted like the
+ * first, and could outvote what the first had saved. The epoch is noted beside the config, where it
+ * outlives the data folder. For a machine that was lost whole, only the epoch's age is left.
+ */
+public final class FoundingNote {
+  private static final Duration LONGEST_FOUNDING = Duration.ofHours(6);
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingNote.class);
+
+  private FoundingNote() {}
+
+  /** Refuses an epoch in which this member may have run before. */
+  public static void requireFirstTime(NodeConfig config, Disk disk, long epoch) {
+    if (config.gateway().orElseThrow().members().size() == 1) {
+      return;
+    }
+    boolean noted = read(config).filter(Long.toString(epoch)::equals).isPresent();
+    boolean old = config.clock().now() - epoch > config.clock().during(LONGEST_FOUNDING.toMillis());
+    if (old || (noted && !Founding.isUnused(disk))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "%s, and may have saved updates since. Start it with an empty data folder, and the others will refill it. If no gateway of this epoch has been started yet, empty all their folders and begin again without --epoch"
+              .formatted(
+                  noted
+                      ? config.node() + " has been given the epoch " + epoch + " before"
+                      : "the epoch is over %d hours old by this clock, so %s may have been given it before"
+                          .formatted(LONGEST_FOUNDING.toHours(), config.node())));
+    }
+  }
+
+  /** The epoch that this member was last founded in. */
+  public static Optional<String> read(NodeConfig config) {
+    try {
+      return Files.exists(file(config))
+          ? Optional.of(Files.readString(file(config), StandardCharsets.ISO_8859_1).strip())
+          : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A config may lie where nothing can be written, and the founding stands all the same. */
+  public static void write(NodeConfig config, long epoch) {
+    try {
+      Folders.sync(Files.writeString(file(config), epoch + "\n"));
+      Folders.sync(file(config).resolveSibling("."));
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("the epoch could not be noted in {}: {}", file(config), e.toString());
+    }
+  }
+
+  private static Path file(NodeConfig config) {
+    return config.file().toAbsolutePath().resolveSibling(config.node() + ".epoch");
+  }
+}

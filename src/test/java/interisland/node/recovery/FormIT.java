@@ -1,0 +1,55 @@
+package interisland.node.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.store.Folders;
+import interisland.node.config.NodeConfig;
+import interisland.tools.lab.Shell;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code form} is given once more. No node runs. */
+class FormIT {
+  @TempDir private Path site;
+  private long epoch;
+
+  @BeforeEach
+  void formTheFirst() throws Exception {
+    String hosts = "--host=127.0.0.1,127.0.0.2,127.0.0.3";
+    Shell.interisland("init", "earth", "--dir", site, "--number=1", hosts).ok();
+    epoch = Shell.interisland("form", config(1), "--json").json().path("epoch").asLong();
+  }
+
+  @Test
+  void aMemberThatLostItsFolderIsNotFormedAgain() throws Exception {
+    Shell.interisland("form", config(2), "--epoch", epoch).ok();
+    for (int node = 1; node <= 2; node++) {
+      Folders.delete(data(node));
+      assertThat(Shell.interisland("form", config(node), "--epoch", epoch).err())
+          .contains("has been given the epoch", "empty data folder");
+      assertThat(data(node).resolve("checkpoints")).doesNotExist();
+    }
+    long old = epoch - Duration.ofDays(1).toMillis();
+    assertThat(Shell.interisland("form", config(3), "--epoch", old).err()).contains("hours old");
+  }
+
+  @Test
+  void onlyAFormingThatDidNotFinishIsRepeated() throws Exception {
+    Shell.interisland("form", config(2), "--epoch", epoch).ok();
+    Folders.delete(data(2).resolve("settings.json"));
+    Shell.interisland("form", config(2), "--epoch", epoch).ok();
+    assertThat(Shell.interisland("form", config(1)).err())
+        .contains("already holds", "--epoch " + epoch);
+  }
+
+  private Path config(int node) {
+    return site.resolve("earth-" + node + ".toml");
+  }
+
+  private Path data(int node) {
+    return NodeConfig.read(config(node)).data();
+  }
+}
