@@ -68,7 +68,7 @@ public final class Folders {
   }
 
   /** Writes all of the bytes at this place in the file. */
-  static void write(FileChannel file, long position, byte[] bytes) {
+  public static void write(FileChannel file, long position, byte[] bytes) {
     try {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
         file.write(rest, position + rest.position());
