@@ -35,6 +35,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
     default void zoneChanged(Name apex) {}
 
+    /** Suffixes have changed hands, and the replicas have followed. */
+    default void suffixesMoved() {}
+
     /** One of our own zones was hidden or published. */
     default void hidingChanged(Name apex) {}
 
@@ -91,8 +94,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
-    reporter = new Reporter(context, serving, inbox, () -> registry().topology());
-    sessions = new Sessions(context, this::registry, serving, replicas, inbox, new Broadcast());
+    Handover handover = new Handover(context, () -> registry().topology());
+    reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
+    sessions =
+        new Sessions(context, this::registry, serving, replicas, inbox, handover, new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -138,7 +143,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Read on first use, as a node has no store until its first checkpoint is loaded. */
   private Registry registry() {
     if (loaded == null) {
-      loaded = new Registry(context, serving);
+      loaded = new Registry(context, serving, new Broadcast());
     }
     return loaded;
   }
@@ -147,6 +152,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     @Override
     public void zoneChanged(Name apex) {
       listeners.forEach(listener -> listener.zoneChanged(apex));
+    }
+
+    @Override
+    public void suffixesMoved() {
+      listeners.forEach(Listener::suffixesMoved);
     }
 
     @Override
@@ -406,7 +416,8 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   @Override
   public void reload() {
-    loaded = new Registry(context, serving);
+    loaded = new Registry(context, serving, new Broadcast());
+    loaded.notePlan();
     publisher.reload();
     leader.reload();
   }
