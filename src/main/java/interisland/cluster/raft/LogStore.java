@@ -3,10 +3,12 @@ package interisland.cluster.raft;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class LogStore implements AutoCloseable {
   private static final byte[] HORIZON = {'h'};
   private static final byte[] SELF = {'i'};
   private static final byte[] SKIP = {'k'};
+  private static final byte[] OWNER = {'o'};
+  private static final byte[] VOUCHED = {'w'};
   private static final byte[] STAMP = {'s'};
   private static final byte[] VOTE = {'v'};
 
@@ -77,6 +81,11 @@ final class LogStore implements AutoCloseable {
     if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
       throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
     }
+    loadOrders();
+  }
+
+  /** All that a damaged log needs before its entries are read. */
+  void loadOrders() {
     byte[] skip = store.get(SKIP);
     orderedSkip = skip == null ? 0 : new ByteReader(skip).u64();
   }
@@ -187,13 +196,8 @@ final class LogStore implements AutoCloseable {
 
   /** Durably copies all but the entries that a checkpoint covers, and reads none of those. */
   void copyAfter(Mark checkpoint, Store other) {
-    BiPredicate<byte[], byte[]> copier =
-        (key, value) -> {
-          other.put(key, value);
-          return true;
-        };
-    store.scan(new byte[0], new byte[] {ENTRY}, copier);
-    store.scan(entryKey(checkpoint.position() + 1), new byte[] {-1}, copier);
+    Page.copy(store, new byte[0], new byte[] {ENTRY}, other);
+    Page.copy(store, entryKey(checkpoint.position() + 1), new byte[] {-1}, other);
     new LogStore(other).setBase(checkpoint.position(), checkpoint.term());
     other.sync();
   }
@@ -220,6 +224,46 @@ final class LogStore implements AutoCloseable {
 
   void remember(Member peer, Incarnation incarnation) {
     promise(peerKey(peer), incarnation.write(new ByteWriter()));
+  }
+
+  /** What it remembers of each peer. */
+  Map<Member, Incarnation> peers() {
+    Map<Member, Incarnation> all = new HashMap<>();
+    Page.walk(
+        store,
+        new byte[] {PEER},
+        row -> {
+          ByteReader key = new ByteReader(row.key());
+          var _ = key.u8();
+          all.put(Members.read(key), Incarnation.read(new ByteReader(row.value())));
+        });
+    return all;
+  }
+
+  /** An earlier version noted no owner, but no node has ever counted itself among its peers. */
+  boolean mayBelongTo(String member) {
+    byte[] owner = store.get(OWNER);
+    return (owner == null || new ByteReader(owner).text().equals(member))
+        && peers().keySet().stream().noneMatch(peer -> peer.name().equals(member));
+  }
+
+  void setOwner(String member) {
+    promise(OWNER, new ByteWriter().text(member));
+  }
+
+  /** Whether no node has run on it. */
+  boolean isUnused() {
+    return store.get(OWNER) == null && vote().term() == 0 && peers().isEmpty();
+  }
+
+  /** Whether it counts on an operator's word, which the peers have yet to hear of. */
+  boolean isVouched() {
+    byte[] value = store.get(VOUCHED);
+    return value != null && new ByteReader(value).u8() != 0;
+  }
+
+  void setVouched(boolean vouched) {
+    promise(VOUCHED, new ByteWriter().u8(vouched ? 1 : 0));
   }
 
   Stamp stamp() {

@@ -16,6 +16,7 @@ import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.raft.ReplicatedMachine;
 import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +36,9 @@ public final class IslandState implements ReplicatedMachine, Replica {
   /** What the state borrows from its node. */
   public record Surroundings(Loop loop, Executor background, MissionClock clock, Alarms alarms) {}
 
-  private static final String ZONES_FILE = "zones";
+  /** In a checkpoint's folder. */
+  public static final String ZONES_FILE = "zones";
+
   private static final byte[] MARKS = Keyspace.GATEWAY.key(0).toBytes();
   private static final long LEAD_PAUSE_MS = 100;
 
@@ -257,6 +260,11 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flush();
     return zones.save(folder.resolve(ZONES_FILE), previous, format > 1);
+  }
+
+  @Override
+  public void check(Path file) {
+    ZoneTables.check(file);
   }
 
   private void flush() {

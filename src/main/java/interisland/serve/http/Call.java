@@ -7,9 +7,11 @@ import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
 import interisland.dns.access.Grant;
+import interisland.serve.Standing;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +38,7 @@ import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -51,6 +55,10 @@ public final class Call implements AutoCloseable {
   /** What any call is taken to hold: its thread, its headers, its buffers and a small reply. */
   private static final int CALL_BYTES = 32 << 10;
 
+  /** Each header and parameter past the usual number counts as this much more. */
+  private static final int ITEM_BYTES = 128;
+
+  private static final int USUAL_ITEMS = 32;
   private static final int SMALL_REPLY_BYTES = 4 << 10;
 
   /** A body is held as bytes and as objects. */
@@ -72,20 +80,32 @@ public final class Call implements AutoCloseable {
   private boolean challenged;
   private boolean replied;
 
+  /** When the call was found to have lost its grant. */
+  private OptionalLong revokedAt = OptionalLong.empty();
+
   Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
     this.traffic = traffic;
     this.request = request;
     this.response = response;
     this.access = access;
     grant = mayShowToken() ? token().flatMap(access::token) : Optional.empty();
-    share = budget.share(client(), grant.isPresent());
+    share = budget.share(client(), hasToken() ? Standing.KEYED : Standing.of(client(), access));
+  }
+
+  boolean hasToken() {
+    return grant.isPresent();
   }
 
   /** No load may fail the machine's own health check, which decides where its address goes. */
+  boolean isOwnHealthCheck() {
+    return isLocal() && path().equals("/healthz");
+  }
+
+  /** Charges what the call holds from its start, or refuses it. */
   void admit() {
-    if (!(isLocal() && path().equals("/healthz"))) {
-      hold(CALL_BYTES);
-    }
+    String pairs = Objects.requireNonNullElse(request.getHttpURI().getQuery(), "");
+    long items = request.getHeaders().size() + pairs.chars().filter(c -> c == '&').count();
+    hold(CALL_BYTES + ITEM_BYTES * Math.max(0, items - USUAL_ITEMS));
   }
 
   /** Charges this much heap to the call until it ends. Refuses it if the budget has no room. */
@@ -215,6 +235,7 @@ public final class Call implements AutoCloseable {
           Refusal.Reason.FORBIDDEN,
           "a token is taken only over TLS or from this machine; set http_tls in the node's config");
     }
+    requireUnrevoked();
     challenged = grant.isEmpty();
     return grant.orElseThrow(
         () ->
@@ -225,19 +246,51 @@ public final class Call implements AutoCloseable {
                     : "this call needs the header 'Authorization: Bearer TOKEN'"));
   }
 
+  /** A handler checks rights once, so a call ends as soon as its token has lost any of them. */
+  private void requireUnrevoked() {
+    if (revokedAt.isEmpty()
+        && grant.isPresent()
+        && token().flatMap(access::token).filter(now -> now.includes(grant.get())).isEmpty()) {
+      revokedAt = OptionalLong.of(System.nanoTime());
+    }
+    if (revokedAt.isPresent()) {
+      challenged = true;
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN, "the token was revoked, or lost a right, during this call");
+    }
+  }
+
   /**
-   * The body, of any length, for a caller with a {@link #grant}. Silence ends it. Its reader must
-   * {@link #hold} what it keeps.
+   * The body, of any length, for a caller with a {@link #grant}. Silence ends it, and so does the
+   * grant's loss. Its reader must {@link #hold} what it keeps.
    */
   public InputStream body() {
+    return new FilterInputStream(rawBody()) {
+      @Override
+      public int read() throws IOException {
+        return ifUnrevoked(in.read());
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return ifUnrevoked(in.read(bytes, offset, length));
+      }
+
+      private int ifUnrevoked(int read) {
+        requireUnrevoked();
+        return read;
+      }
+
+      @Override
+      public void close() {
+        // The rest is read after the reply.
+      }
+    };
+  }
+
+  private InputStream rawBody() {
     if (body == null) {
-      body =
-          new FilterInputStream(Content.Source.asInputStream(request)) {
-            @Override
-            public void close() {
-              // The rest is read after the reply.
-            }
-          };
+      body = Content.Source.asInputStream(request);
     }
     return body;
   }
@@ -246,7 +299,7 @@ public final class Call implements AutoCloseable {
   public byte[] bytes(int limit) throws IOException {
     List<byte[]> chunks = new ArrayList<>();
     int length = 0;
-    for (byte[] chunk = chunk(); chunk.length > 0; chunk = chunk()) {
+    for (byte[] chunk = chunk(body()); chunk.length > 0; chunk = chunk(body())) {
       length += chunk.length;
       if (length > limit) {
         throw new Refusal(
@@ -261,15 +314,17 @@ public final class Call implements AutoCloseable {
   }
 
   /** Empty at the end of the body, which without a token must come soon. */
-  private byte[] chunk() throws IOException {
+  private byte[] chunk(InputStream in) throws IOException {
     byte[] chunk = new byte[CHUNK_BYTES];
     int length = 0;
     while (length < chunk.length) {
-      int read = body().read(chunk, length, chunk.length - length);
+      int read = in.read(chunk, length, chunk.length - length);
       if (read < 0) {
         return Arrays.copyOf(chunk, length);
       }
-      if (grant.isEmpty() && System.nanoTime() - request.getHeadersNanoTime() > SILENCE.toNanos()) {
+      if ((grant.isEmpty() || revokedAt.isPresent())
+          && System.nanoTime() - revokedAt.orElse(request.getHeadersNanoTime())
+              > SILENCE.toNanos()) {
         throw new IOException("the body came too slowly");
       }
       length += read;
@@ -354,6 +409,17 @@ public final class Call implements AutoCloseable {
         body);
   }
 
+  /**
+   * Refuses a call that was not admitted. No thread waits while the client takes that, or sends.
+   */
+  void turnAway(Refusal refusal, Callback done) {
+    begin(429, "application/json");
+    String body = Json.MAPPER.writeValueAsString(Map.of("error", refusal.getMessage())) + "\n";
+    Runnable discardBody = () -> Content.Source.consumeAll(request, done);
+    Content.Sink.write(
+        response, true, body, announcesBody() ? Callback.from(discardBody, done::failed) : done);
+  }
+
   /** A large reply may be refused for want of memory, unless it reports an order carried out. */
   public void reply(int status, String contentType, byte[] body) throws IOException {
     if (body.length > SMALL_REPLY_BYTES
@@ -372,10 +438,28 @@ public final class Call implements AutoCloseable {
     } while (at < body.length);
   }
 
-  /** Begins a reply of 200 and any length. A client that stops reading is cut off. */
+  /**
+   * Begins a reply of 200 and any length. A client that stops reading, or loses its grant, is cut
+   * off.
+   */
   public OutputStream stream(String contentType) {
     begin(200, contentType);
-    stream = new BufferedOutputStream(Content.Sink.asOutputStream(response), 4 * CHUNK_BYTES);
+    OutputStream guarded =
+        new FilterOutputStream(Content.Sink.asOutputStream(response)) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            requireUnrevoked();
+            out.write(bytes, offset, length);
+          }
+
+          @Override
+          public void close() throws IOException {
+            // Closing would tell the client that it has the whole reply.
+            requireUnrevoked();
+            out.close();
+          }
+        };
+    stream = new BufferedOutputStream(guarded, 4 * CHUNK_BYTES);
     return stream;
   }
 
@@ -396,9 +480,13 @@ public final class Call implements AutoCloseable {
     if (stream != null) {
       stream.close();
     }
-    if (request.getLength() > 0 || header("Transfer-Encoding") != null) {
-      while (chunk().length > 0) {}
+    if (announcesBody()) {
+      while (chunk(rawBody()).length > 0) {}
     }
+  }
+
+  private boolean announcesBody() {
+    return request.getLength() > 0 || header("Transfer-Encoding") != null;
   }
 
   @Override
