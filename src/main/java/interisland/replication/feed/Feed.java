@@ -130,6 +130,10 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, Remnants.Heir> remnants = new TreeMap<>();
 
+    /** Whether many of them wait to be removed. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean remnantsDue;
+
     /**
      * Whether this session has brought a list that lacks a forked zone, and so waits for an
      * adoption.

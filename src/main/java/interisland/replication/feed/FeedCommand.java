@@ -50,6 +50,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tells an origin's upstream whatever is due. */
   record Report(String origin) implements FeedCommand {}
 
+  /** The leader's: removes some of an origin's {@link Remnants}. Format 4. */
+  record ClearRemnants(String origin) implements FeedCommand {}
+
   /** The leader's: applies a parked message. */
   record Resume(String origin, SessionStream lane) implements FeedCommand {}
 

@@ -410,6 +410,8 @@ public final class Feeds implements StateModule<FeedCommand> {
         hiding.deliver(feed); // ahead of any opening
         reporter.report(feed);
       }
+      case FeedCommand.ClearRemnants(String origin) ->
+          new Remnants(context, replicas).clear(registry().follow(origin));
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();

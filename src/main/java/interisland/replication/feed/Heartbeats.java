@@ -69,7 +69,7 @@ final class Heartbeats {
     }
     feed.catalog.forgetDelisted(oldestSent);
     if (!feed.own) {
-      sorted.gone.forEach(old -> remove(feed, old, feed.catalog.get(old.apex())));
+      sorted.gone.forEach(old -> remove(feed, old, feed.catalog.get(old.apex()), newEpoch));
       long time = vouch(feed, beat, arrivedAt);
       show(feed, sorted.added, sorted.moved);
       confirmRestore(feed, time);
@@ -93,7 +93,7 @@ final class Heartbeats {
     for (Listing old : sorted.gone) {
       Listing successor = successors.apply(old.apex());
       // Its names would otherwise be answered from the zone above until the successor is entered.
-      if (remove(feed, old, successor)
+      if (remove(feed, old, successor, epoch != feed.epoch())
           && successor != null
           && replicas.isEntitled(feed, old.apex())) {
         replicas.place(feed, successor);
@@ -168,13 +168,13 @@ final class Heartbeats {
    * A whole zone that is listed anew is served as it is until its copy comes. Returns whether the
    * apex is now free.
    */
-  private boolean remove(Feed feed, Listing old, @Nullable Listing successor) {
+  private boolean remove(Feed feed, Listing old, @Nullable Listing successor, boolean newEpoch) {
     Name apex = old.apex();
     Zone zone = context.zone(apex);
     if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
       replicas.remove(feed, apex);
     }
-    if (successor == null) {
+    if (successor == null && !newEpoch) {
       new Remnants(context, replicas).leave(feed, old);
     }
     return context.zone(apex) == null;

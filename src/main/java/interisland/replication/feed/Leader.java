@@ -81,6 +81,9 @@ final class Leader {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
         }
+        if (feed.state.remnantsDue) {
+          propose(new FeedCommand.ClearRemnants(feed.origin), () -> {});
+        }
         if (feed.state.parkedBytes > 0 || feed.state.intake != null) {
           wake(feed);
         }

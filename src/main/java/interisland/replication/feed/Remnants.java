@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.zone.Zone;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * applied.
  */
 record Remnants(Context context, Replicas replicas) {
+  private static final int FEW = 64;
+
   /** The zone above, by its number, and the sequence that it must reach. */
   record Heir(long id, long sequence) {
     /** While a long list is being taken. */
@@ -34,20 +37,44 @@ record Remnants(Context context, Replicas replicas) {
     }
   }
 
-  /** Removes those that are no longer needed. */
+  /** At the end of a log entry, removes those that are no longer needed, if they are few. */
   void review(Feed feed) {
-    if (feed.state.remnants.isEmpty() || feed.state.intake != null) {
-      return;
-    }
-    for (String key : List.copyOf(feed.state.remnants.keySet())) {
-      Name apex = Name.of(key);
-      boolean listed = feed.catalog.get(apex) != null;
-      Heir heir =
-          feed.state.remnants.compute(key, (_, old) -> listed ? null : awaited(feed, apex, old));
-      if (heir == null && !listed) {
-        replicas.remove(feed, apex);
+    if (!feed.state.remnants.isEmpty() && feed.state.intake == null) {
+      List<Name> spent = spent(feed);
+      feed.state.remnantsDue = spent.size() > FEW;
+      if (!feed.state.remnantsDue) {
+        spent.forEach(apex -> remove(feed, apex));
       }
     }
+    feed.state.remnantsDue &= !feed.state.remnants.isEmpty() && feed.state.intake == null;
+  }
+
+  /** Removes a slice of many. */
+  void clear(Feed feed) {
+    if (feed.state.intake == null) {
+      spent(feed).stream().limit(ToldList.ZONES_A_SLICE - FEW).forEach(apex -> remove(feed, apex));
+    }
+  }
+
+  /** Brings their heirs up to date, and forgets those whose zones are listed again. */
+  private List<Name> spent(Feed feed) {
+    List<Name> spent = new ArrayList<>();
+    feed.state.remnants.keySet().removeIf(key -> feed.catalog.get(Name.of(key)) != null);
+    for (var remnant : feed.state.remnants.entrySet()) {
+      Name apex = Name.of(remnant.getKey());
+      Heir heir = awaited(feed, apex, remnant.getValue());
+      if (heir == null) {
+        spent.add(apex);
+      } else {
+        remnant.setValue(heir);
+      }
+    }
+    return spent;
+  }
+
+  private void remove(Feed feed, Name apex) {
+    feed.state.remnants.remove(apex.toString());
+    replicas.remove(feed, apex);
   }
 
   /**

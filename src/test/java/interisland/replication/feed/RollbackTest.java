@@ -82,8 +82,9 @@ class RollbackTest {
     Archipelago sea = new Archipelago("earth-luna");
     Island earth = sea.found("earth", "luna.");
     sea.awaitEqual("earth", earth, sea.found("luna", "earth."));
-    earth.edit("earth", 20, 1, 1);
+    earth.edit("earth", 20, 20, 250);
     sea.run(70_000);
+    sea.network.bytesPerSecond = 10_000;
 
     Island luna = sea.found("luna", "earth.");
     List<Long> shown = new ArrayList<>();
