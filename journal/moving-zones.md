@@ -53,4 +53,4 @@ Doing it when the federation changes would have been simpler, but that step runs
 ## Moving back
 
 A random run of moves on real processes met NXDOMAIN from the parent zone between two orders: one that took a suffix from an island, and one that gave it to another. One order with both entries was refused if the taker came first in the file.
-Entries that give up a suffix now go first. The same runs showed that the documented steps published a hidden zone, because hiding belongs to the island. The new origin cannot know, so the old one's alarm says it.
+Entries that give up a suffix now go first, and [the gap itself was closed later](bugs/zone_above_denies_moving_zone.md). The same runs showed that the documented steps published a hidden zone, because hiding belongs to the island. The new origin cannot know, so the old one's alarm says it.

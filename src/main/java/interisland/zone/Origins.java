@@ -11,6 +11,9 @@ import java.util.TreeMap;
 
 /** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
 record Origins(List<Claim> claims, Map<String, Long> confirmations) {
+  private static final int LISTED = 1;
+  private static final int AWAITED = 2;
+
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());
   }
@@ -18,7 +21,10 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   static Origins read(ByteReader in) {
     Origins origins = new Origins(new ArrayList<>(), new HashMap<>());
     for (long left = in.varint(); left > 0; left--) {
-      origins.claims.add(new Claim(Name.fromWire(in.sized()), in.text(), in.u8() == 1));
+      Name suffix = Name.fromWire(in.sized());
+      String island = in.text();
+      int state = in.u8();
+      origins.claims.add(new Claim(suffix, island, state == LISTED, state == AWAITED));
     }
     for (long left = in.varint(); left > 0; left--) {
       origins.confirmations.put(in.text(), in.u64());
@@ -29,7 +35,8 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   ByteWriter write(ByteWriter out) {
     out.varint(claims.size());
     for (Claim claim : claims) {
-      out.sized(claim.suffix().wire()).text(claim.island()).u8(claim.listed() ? 1 : 0);
+      int state = claim.awaited() ? AWAITED : claim.listed() ? LISTED : 0;
+      out.sized(claim.suffix().wire()).text(claim.island()).u8(state);
     }
     out.varint(confirmations.size());
     new TreeMap<>(confirmations).forEach((origin, time) -> out.text(origin).u64(time));

@@ -7,6 +7,7 @@ import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.resolver.OutsideZone.Rank;
 import interisland.external.xfr.MirroredTable;
@@ -108,6 +109,16 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     for (OutsideZone zone : zones.values()) {
       zone.leap(leap);
       partials.changed(zone.apex, List.of());
+    }
+  }
+
+  @Override
+  public void pass(Name apex, int serial) {
+    OutsideZone zone = zones.get(apex);
+    if (zone != null && !Serials.isNewer(zone.serial(), serial)) {
+      zone.leap(
+          Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP));
+      partials.changed(apex, List.of());
     }
   }
 

@@ -53,6 +53,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tells the subscribers from before a restore that their sessions are gone. */
   record Disown() implements FeedCommand {}
 
+  /** The leader's: notes which zones are still between two origins. Format 4. */
+  record ReviewMoves() implements FeedCommand {}
+
   /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
   record Spool(byte[] message) implements FeedCommand {}
 

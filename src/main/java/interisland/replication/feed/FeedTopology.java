@@ -84,6 +84,10 @@ final class FeedTopology {
 
   /** The island with the longest suffix at or above the name. */
   @Nullable String owner(Name name) {
+    return owner(owners, name);
+  }
+
+  static @Nullable String owner(Map<Name, String> owners, Name name) {
     for (Name suffix = name; ; suffix = suffix.parent()) {
       String island = owners.get(suffix);
       if (island != null || suffix.isRoot()) {

@@ -90,7 +90,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
     heartbeats =
         new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
-    publisher = new Publisher(context, heartbeats, this::isHidden);
+    publisher =
+        new Publisher(
+            context, heartbeats, this::isHidden, apex -> registry().successions.needsMark(apex));
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
@@ -199,6 +201,16 @@ public final class Feeds implements StateModule<FeedCommand> {
   public boolean accepts(String origin, long epoch) {
     Feed feed = registry().feeds.get(origin);
     return feed == null || !feed.listed() || (feed.epoch() == epoch && !feed.isChangingEpoch());
+  }
+
+  /** Starts following the lists that will tell of an awaited name's zone. Only in a command. */
+  public void followFor(Name name) {
+    registry().successions.followFor(name);
+  }
+
+  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
+  public boolean isMoving(Name name) {
+    return registry().successions.isMoving(name);
   }
 
   /** Whether the zone is in the list of the island that it belongs to. */
@@ -361,6 +373,11 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();
+      case FeedCommand.ReviewMoves _ ->
+          registry()
+              .successions
+              .review()
+              .forEach(apex -> publisher.replaced(registry().own(), apex));
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
       case FeedCommand.SendAlike(var send, var others) ->

@@ -70,6 +70,9 @@ final class Leader {
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
+    if (registry.get().successions.isReviewDue()) {
+      propose(new FeedCommand.ReviewMoves(), () -> {});
+    }
     crowding.count(registry.get().feeds.values());
     agenda.changed(context.island());
     for (Feed feed :

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.origin.zones.OwnZones;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 
@@ -13,6 +14,9 @@ import interisland.zone.ZoneInfo;
  * @param confirmedAt when the zone's primary last confirmed it, or {@link ZoneInfo#WITH_ORIGIN}
  */
 record Listing(long id, Shape shape, long sequence, long confirmedAt) {
+  /** No zone gets this far. */
+  private static final long MOVED = 1L << 62;
+
   /**
    * What seldom changes, and is sent only when it does.
    *
@@ -34,6 +38,20 @@ record Listing(long id, Shape shape, long sequence, long confirmedAt) {
         new Shape(zone.apex(), zone.head().epoch(), zone.info().staleAfterMs(), zone.whole()),
         zone.head().sequence(),
         zone.info().confirmedAt());
+  }
+
+  /**
+   * The mark that takes this listing's place once the zone has moved away and been removed. An
+   * island that still takes it for ours holds it empty, so its names miss. Its time is the
+   * removal's.
+   */
+  Listing mark(long newId, long epoch, long now) {
+    Shape empty = new Shape(apex(), epoch, OwnZones.MAX_STALE_AFTER_MS, false);
+    return new Listing(newId, empty, MOVED, hasMoved() ? confirmedAt : now);
+  }
+
+  boolean hasMoved() {
+    return sequence == MOVED && !shape.whole();
   }
 
   Name apex() {

@@ -24,7 +24,12 @@ final class Publisher {
 
   private final Predicate<Name> hidden;
 
-  Publisher(Context context, Heartbeats heartbeats, Predicate<Name> hidden) {
+  /** The zones that leave a {@linkplain Listing#mark mark} when they go. */
+  private final Predicate<Name> marked;
+
+  Publisher(
+      Context context, Heartbeats heartbeats, Predicate<Name> hidden, Predicate<Name> marked) {
+    this.marked = marked;
     this.hidden = hidden;
     this.context = context;
     this.heartbeats = heartbeats;
@@ -37,14 +42,15 @@ final class Publisher {
   }
 
   void replaced(Feed own, Name apex) {
-    if (own.catalog.get(apex) != null || ownZone(apex) != null) {
+    Listing listing = own.catalog.get(apex);
+    if ((listing != null && !(listing.hasMoved() && marked.test(apex))) || ownZone(apex) != null) {
       replaced.add(apex);
     }
   }
 
   void changed(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
-    if (listing != null) {
+    if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
     } else if (hidden.test(apex)) {
@@ -93,6 +99,8 @@ final class Publisher {
       Zone zone = ownZone(apex);
       if (zone != null) {
         listed.add(Listing.of(++own.state.lastZoneId, zone));
+      } else if (old != null && marked.test(apex)) {
+        listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
       }
     }
     replaced.clear();

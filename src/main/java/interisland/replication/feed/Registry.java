@@ -45,6 +45,9 @@ final class Registry {
     boolean firstLife;
 
     List<Orphan> orphans = new ArrayList<>();
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Successions.@Nullable State successions;
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */
@@ -52,6 +55,7 @@ final class Registry {
 
   final Settings settings;
   final Moves moves;
+  final Successions successions;
 
   /**
    * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
@@ -95,6 +99,7 @@ final class Registry {
             });
     states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
     moves = new Moves(context, this, listener);
+    successions = new Successions(context, this, listener);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
@@ -253,9 +258,13 @@ final class Registry {
                     new Claim(
                         suffix, island, island.equals(context.island()) || isListed(island))));
     if (!claims.equals(settings.claims)) {
-      boolean moved = !owners(claims).equals(owners(settings.claims));
+      List<Claim> before = settings.claims;
+      boolean moved = !owners(claims).equals(owners(before));
       settings.claims = claims;
-      context.editor().setClaims(claims);
+      if (moved) {
+        successions.suffixesMoved(before);
+      }
+      successions.showClaims();
       if (moved) {
         moves.reassign(replicas, serving);
       }
@@ -277,6 +286,9 @@ final class Registry {
     feed.want(wanted);
     if (onlyWider) {
       feed.state.widened = true;
+      if (context.replica().format() > 3 && feed.catalog.all().stream().anyMatch(feed::declines)) {
+        feed.endSession(); // only an opening can tell the upstream not to send it
+      }
     } else {
       // Messages on their way may carry zones that we are about to drop.
       feed.endSession();

@@ -17,9 +17,12 @@ final class Answering {
   private final Replica replica;
   private final Transport post;
   private final Subscriptions subscriptions;
+  private final Consumer<ShownSerial> passing;
   private final Map<String, List<LeaderTask>> chores = new HashMap<>();
 
-  Answering(Replica replica, Transport post, Subscriptions subscriptions) {
+  Answering(
+      Replica replica, Transport post, Subscriptions subscriptions, Consumer<ShownSerial> passing) {
+    this.passing = passing;
     this.replica = replica;
     this.post = post;
     this.subscriptions = subscriptions;
@@ -42,6 +45,10 @@ final class Answering {
   void read(String from, byte[] bytes) {
     if (replica.format() > 2 && new ByteReader(bytes).u8() == Receipt.TAG) {
       subscriptions.subscriber(from).written.received(Receipt.read(bytes));
+      return;
+    }
+    if (replica.format() > 3 && new ByteReader(bytes).u8() == ShownSerial.TAG) {
+      passing.accept(ShownSerial.read(bytes));
       return;
     }
     NameRequest.StreamMessage message = NameRequest.readMessage(bytes);

@@ -2,6 +2,7 @@ package interisland.replication.partial;
 
 import interisland.cluster.state.Replica;
 import interisland.dtn.stream.Transport;
+import interisland.zone.Claim;
 import interisland.zone.lookup.Expectation;
 import java.util.Collection;
 import java.util.HashSet;
@@ -54,6 +55,9 @@ final class Expectations {
     long now = replica.clock().now();
     if (island.equals(replica.island())) {
       return Expectation.of(now);
+    }
+    if (island.equals(Claim.NOBODY)) {
+      return Expectation.NO_ROUTE;
     }
     if (silent.contains(island)) {
       return Expectation.SILENT;

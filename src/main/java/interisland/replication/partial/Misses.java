@@ -49,6 +49,12 @@ final class Misses {
     return !zone.info().withheld() && zone.verdict(name) != null;
   }
 
+  /** The name's zone is between two origins, so there is nobody to ask yet. */
+  static boolean isAwaited(Zones zones, Name anchor) {
+    Claim claim = zones.claim(anchor);
+    return claim != null && claim.awaited() && zones.enclosing(anchor) == null;
+  }
+
   static @Nullable String islandOf(Zones zones, Name anchor) {
     Zone zone = zones.enclosing(anchor);
     Claim claim = zones.claim(anchor);

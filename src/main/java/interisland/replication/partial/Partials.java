@@ -69,6 +69,9 @@ public final class Partials implements StateModule<PartialCommand> {
     /** Called in a command to move the serials of all its zones this far on. */
     default void leap(int leap) {}
 
+    /** Called in a command to move a zone past a serial that another origin gave its apex. */
+    default void pass(Name apex, int serial) {}
+
     /** Called in a command for a held name that no island has used for a long time. */
     default void unused(Name apex, Name name) {}
   }
@@ -147,7 +150,9 @@ public final class Partials implements StateModule<PartialCommand> {
     holdings = new Holdings(replica.store());
     subscriptions = new Subscriptions(replica, ledger, lists, apex -> resolver.advance(apex));
     asking = new Asking(replica, post, lists, holdings, new Broadcast());
-    answering = new Answering(replica, post, subscriptions);
+    answering =
+        new Answering(
+            replica, post, subscriptions, shown -> resolver.pass(shown.apex(), shown.serial()));
     marking =
         new LeaderTask(
             replica,
@@ -173,6 +178,7 @@ public final class Partials implements StateModule<PartialCommand> {
       Claim claim = replica.format() == 1 ? null : replica.zones().snapshot().claim(name);
       if (claim != null
           && !claim.island().equals(replica.island())
+          && !claim.island().equals(Claim.NOBODY)
           && asking.find(claim.island()) == null) {
         return new PartialCommand.Follow(claim.island());
       }
@@ -223,6 +229,10 @@ public final class Partials implements StateModule<PartialCommand> {
     if (island == null) {
       return null;
     }
+    if (Misses.isAwaited(zones, anchor)) {
+      lists.followFor(anchor);
+      return new Fetch(island);
+    }
     boolean own = island.equals(replica.island());
     if (!own && !Objects.equals(zone, zones.enclosing(anchor)) && post.format(island) == 1) {
       // That origin would only repeat the delegation.
@@ -258,6 +268,9 @@ public final class Partials implements StateModule<PartialCommand> {
     String island = Misses.islandOf(zones, anchor);
     Origin origin = island == null ? null : asking.find(island);
     Zone zone = Misses.source(zones, anchor, replica.format());
+    if (Misses.isAwaited(zones, anchor)) {
+      return true;
+    }
     if (replica.island().equals(island)) {
       return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
     }

@@ -8,7 +8,9 @@ import interisland.base.store.Page;
 import interisland.base.store.StoredQueue;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
+import interisland.origin.serial.LastShown;
 import interisland.replication.feed.Floors;
 import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.replication.partial.Partials.Arrival;
@@ -19,6 +21,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Overrides;
 import java.util.List;
 import java.util.function.Consumer;
@@ -309,7 +312,8 @@ final class ReplyReader {
       return;
     }
     // A replica without an SOA may have been whole until now, and its head says what it showed.
-    boolean behind = zone.soa() == null && seal.isBehind(zone.head());
+    boolean outrun = askToPass(origin, zone, seal);
+    boolean behind = zone.soa() == null && (outrun || seal.isBehind(zone.head()));
     if (draft == null) {
       forEachPart(origin, last, part -> holdInFormat1(origin, part));
     } else {
@@ -335,6 +339,25 @@ final class ReplyReader {
     if (seal.last()) {
       recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex)));
     }
+  }
+
+  /** Whether a resolver's zone has yet to pass what was shown of it from its last origin. */
+  private boolean askToPass(Origin origin, Zone zone, Seal seal) {
+    boolean unshown = zone.soa() == null || zone.info().barred();
+    LastShown last =
+        unshown && post.format(origin.island) > 3 && Delegations.isResolvers(seal.soa())
+            ? LastShown.read(replica.store(), zone.apex())
+            : null;
+    if (last == null
+        || last.origin().equals(origin.island)
+        || Serials.isNewer(Serials.of(seal.soa()), last.serial())) {
+      return false;
+    }
+    post.send(
+        origin.island,
+        Transport.Channel.REQUEST,
+        new ShownSerial(zone.apex(), last.serial()).toBytes());
+    return true;
   }
 
   private void endRepairIfFresh(Origin origin, ReplySection section) {

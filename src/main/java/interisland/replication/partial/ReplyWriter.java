@@ -67,6 +67,7 @@ final class ReplyWriter {
   private final Map<Name, List<Item>> items = new TreeMap<>();
   private final Map<Name, List<Item>> late = new TreeMap<>();
   private final List<Name> homeless = new ArrayList<>();
+  private final List<ReplySection> moving = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
   private int work;
   private int bytes;
@@ -130,6 +131,7 @@ final class ReplyWriter {
 
   private void send(int maxBytes, boolean heartbeat) {
     List<ReplySection> sections = sections(maxBytes);
+    sections.addAll(moving);
     boolean current = isCurrent();
     RequestCounts written = subscriber.written;
     written.late += late.isEmpty() ? 0 : 1;
@@ -208,7 +210,13 @@ final class ReplyWriter {
   /** The turn is null unless a host waits for the name. */
   private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
     List<Zone> homes = finder.of(name);
-    if (asked && homes.isEmpty()) {
+    if (asked && homes.isEmpty() && subscriptions.lists.isMoving(name)) {
+      // This ends the request and not the wait, so the island asks again of whoever it then should.
+      moving.add(
+          new ReplySection(
+              name, false, List.of(new Item(name, null, true)), new ReplySection.Gone()));
+      bytes += name.length();
+    } else if (asked && homes.isEmpty()) {
       refuse(name);
     }
     if (homes.stream().anyMatch(zone -> subscriber.isSweeping(zone.apex()))) {
@@ -292,7 +300,10 @@ final class ReplyWriter {
       replace(subscription, before, awaiting);
       if (!subscriptions.isHeldBack(zone) && !resolver.wanted(zone.apex(), name, turn)) {
         end(subscription, awaiting);
-        refuse(name);
+        // An alias's target has no turn. The resolver may yet take it when a host asks for it.
+        if (owed || replica.format() < 4) {
+          refuse(name);
+        }
       } else if (sent.length > 0) {
         add(zone.apex(), new Item(name, null, false), name.length());
       }

@@ -31,11 +31,29 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Starts to follow the lists that will tell of an awaited name's zone. Only in a command. */
+  default void followFor(Name name) {}
+
+  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
+  default boolean isMoving(Name name) {
+    return false;
+  }
+
   static ZoneLists of(Feeds feeds) {
     return new ZoneLists() {
       @Override
       public void follow(String origin) {
         feeds.follow(origin);
+      }
+
+      @Override
+      public void followFor(Name name) {
+        feeds.followFor(name);
+      }
+
+      @Override
+      public boolean isMoving(Name name) {
+        return feeds.isMoving(name);
       }
 
       @Override

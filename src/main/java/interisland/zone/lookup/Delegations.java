@@ -38,6 +38,10 @@ public final class Delegations {
   /** Whether the zone's SOA shows that a recursive resolver fills it. */
   public static boolean isResolvers(Zone zone) {
     Rr soa = zone.soa();
-    return soa != null && Name.fromWire(soa.data(), 0).equals(RESOLVER_SERVER);
+    return soa != null && isResolvers(soa);
+  }
+
+  public static boolean isResolvers(Rr soa) {
+    return Name.fromWire(soa.data(), 0).equals(RESOLVER_SERVER);
   }
 }

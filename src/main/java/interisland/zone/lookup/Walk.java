@@ -294,7 +294,9 @@ final class Walk {
   /** Whether another island may have a zone for the name that we have not heard of. */
   private static boolean isUnlisted(Zones zones, ChainStep link) {
     Claim claim = zones.claim(link.name, 0, link.length);
-    return claim != null && !claim.listed() && zones.confirmedAt(claim.island()) != Zones.ALWAYS;
+    return claim != null
+        && (claim.awaited()
+            || (!claim.listed() && zones.confirmedAt(claim.island()) != Zones.ALWAYS));
   }
 
   /** Null if the zone cannot answer for the name yet. */

@@ -583,6 +583,19 @@ class OutsideTest {
     assertThat(mars.partials.names()).as("no name is still awaited").isEqualTo(100);
   }
 
+  @Test
+  void anAliasesTicketWaitsForItsTargetThoughTheZoneIsFull() {
+    publish("alias.earth. 60 IN CNAME www.earth.", "www.earth. 60 IN A 10.0.0.1");
+    IntStream.range(0, 100).forEach(i -> want("junk" + i + ".earth.", 1000 + i));
+    world.scheduler.runFor(15_000);
+    String ticket = mars.ask("alias.earth.");
+    world.scheduler.runFor(15_000);
+
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.slip(ticket).homeless()).isFalse();
+    assertThat(mars.records("alias.earth.")).hasSize(2);
+  }
+
   private void want(String name, int earlierTickets) {
     Turn turn = Turn.of(0, earlierTickets);
     mars.replica.entry(() -> mars.partials.want(Name.of(name), Type.A, false, turn));

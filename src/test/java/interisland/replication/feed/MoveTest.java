@@ -32,6 +32,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /**
@@ -72,13 +74,14 @@ class MoveTest {
         .flatMap(step -> orders(Stream.concat(done.stream(), Stream.of(step)).toList()));
   }
 
-  @Test
-  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere(int format) {
     for (String[] links : List.of(THROUGH_EARTH, THROUGH_HUB)) {
       orders(List.of())
           .forEach(
               order ->
-                  assertThatCode(() -> new Move(links, 3, 3).take(order).finish())
+                  assertThatCode(() -> new Move(links, format, format).take(order).finish())
                       .as("%s over %s", order, List.of(links))
                       .doesNotThrowAnyException());
     }
@@ -205,6 +208,11 @@ class MoveTest {
     private final TicketIssuer desk;
     private int turns;
 
+    /**
+     * Earth removed the zone before it knew of any move, so for all that it knew the zone ended.
+     */
+    private boolean removedUnheard;
+
     Move(String[] links, int earthsFormat, int othersFormat) {
       sea = new Archipelago(links);
       earth = sea.found("earth", earthsFormat, ALL);
@@ -239,7 +247,10 @@ class MoveTest {
           case HUB_HEARS -> hear(hub);
           case OUTPOSTS_HEAR -> List.of(mars, vesta).forEach(this::hear);
           case LUNA_ADDS -> luna.replica.entry(() -> luna.create(FARM, 5, 1000));
-          case EARTH_REMOVES -> earth.replica.entry(() -> earth.remove(Name.of(FARM)));
+          case EARTH_REMOVES -> {
+            removedUnheard = earth.zones().claim(HOST).island().equals("earth");
+            earth.replica.entry(() -> earth.remove(Name.of(FARM)));
+          }
         }
         goOn();
       }
@@ -278,6 +289,11 @@ class MoveTest {
       for (Island island : sea.islands.values()) {
         if (island.replica.state.format() > 2) {
           assertThat(island.alarms()).noneMatch(alarm -> alarm.startsWith("feed-rejected"));
+        }
+        if (island.replica.state.format() > 3 && !removedUnheard) {
+          assertThat(answer(island).status())
+              .as(island.name)
+              .isIn(Answer.Status.OK, Answer.Status.MISS);
         }
         for (Answer.Source source : answer(island).zones()) {
           if (source.zone().apex().equals(Name.of(FARM))) {

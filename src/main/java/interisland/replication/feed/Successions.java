@@ -1,0 +1,304 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The zones that are between two origins. Each has an {@linkplain Claim#awaited awaited} claim, so
+ * its names miss, and are neither refused nor answered from the zone above. Only an island that has
+ * lost a suffix can make a zone under it awaited. It acts from format 4, on the state loop.
+ */
+final class Successions {
+  /**
+   * A zone that its old origin has removed is awaited until the new origin lacks it this much
+   * later. It is then taken to have ended.
+   */
+  static final long GRACE_MS = 600_000;
+
+  private static final long STILL_THERE = -1;
+  private static final long PAUSE_MS = 1000;
+  private static final int LISTINGS_A_MS = 10;
+
+  /**
+   * A suffix that an island lost, kept until its list shows nothing more under it.
+   *
+   * @param blind that list is not known, so any zone may be under the suffix
+   */
+  record Loss(Name suffix, String island, long at, boolean blind) {}
+
+  /**
+   * A zone that its new origin does not have yet.
+   *
+   * @param removedAt when its old origin removed it, or {@link #STILL_THERE}
+   */
+  record Gap(Name apex, long removedAt) {}
+
+  /** All that is stored. */
+  record State(List<Loss> losses, List<Gap> gaps) {
+    static final State NONE = new State(List.of(), List.of());
+  }
+
+  private final Context context;
+  private final Registry registry;
+  private final Feeds.Listener listener;
+
+  private long nextLookNanos;
+
+  Successions(Context context, Registry registry, Feeds.Listener listener) {
+    this.context = context;
+    this.registry = registry;
+    this.listener = listener;
+    nextLookNanos = context.replica().loop().nanos();
+  }
+
+  private State state() {
+    return Objects.requireNonNullElse(registry.settings.successions, State.NONE);
+  }
+
+  /** Notes who has lost what, while their replicas are still here. */
+  void suffixesMoved(List<Claim> before) {
+    if (context.replica().format() < 4 || before.isEmpty()) {
+      return;
+    }
+    Map<Name, String> owners = new HashMap<>();
+    before.forEach(claim -> owners.put(claim.suffix(), claim.island()));
+    SortedSet<Name> suffixes = new TreeSet<>(owners.keySet());
+    suffixes.addAll(registry.topology().suffixes().keySet());
+    List<Loss> losses = new ArrayList<>(state().losses);
+    for (Name suffix : suffixes) {
+      String old = Objects.requireNonNullElse(FeedTopology.owner(owners, suffix), Claim.NOBODY);
+      String owner = owner(suffix);
+      boolean ends = owner.equals(Claim.NOBODY) && !registry.topology().isIsland(old);
+      if (!old.equals(owner) && !ends) {
+        losses.removeIf(loss -> loss.suffix.equals(suffix) && loss.island.equals(old));
+        losses.add(loss(suffix, old, context.replica().time()));
+      }
+    }
+    losses.replaceAll(loss -> loss(loss.suffix, loss.island, loss.at));
+    // None is closed here, since only a review may take the marks of moves out of our own list.
+    adopt(new State(losses, gaps(losses, context.replica().time(), true)));
+  }
+
+  /** Whether a review would change anything. It is for the leader, and looks only now and then. */
+  boolean isReviewDue() {
+    long nanos = context.replica().loop().nanos();
+    if (registry.settings.successions == null || nanos - nextLookNanos < 0) {
+      return false;
+    }
+    long listings = registry.feeds.values().stream().mapToLong(feed -> feed.catalog.size()).sum();
+    nextLookNanos = nanos + (PAUSE_MS + listings / LISTINGS_A_MS) * 1_000_000;
+    return !reviewed(context.replica().clock().now()).equals(state()) || !spentMarks().isEmpty();
+  }
+
+  /** Brings the state in step with the lists. Returns the own listings that must go. */
+  List<Name> review() {
+    adopt(reviewed(context.replica().time()));
+    return spentMarks();
+  }
+
+  /** Follows the lists that can tell where a name's zone is. */
+  void followFor(Name name) {
+    follow(owner(name));
+    state().losses.stream()
+        .filter(loss -> name.isWithin(loss.suffix))
+        .forEach(loss -> follow(loss.island));
+  }
+
+  /**
+   * Whether our list must say that a zone which we no longer have has moved. An island that has not
+   * heard of the new suffix would otherwise answer from the zone above.
+   */
+  boolean needsMark(Name apex) {
+    Claim claim = context.editor().snapshot().claim(apex);
+    boolean awaited = claim != null && claim.awaited() && claim.suffix().equals(apex);
+    Listing listing = listing(context.island(), apex);
+    return context.replica().format() > 3
+        && !registry.isHidden(apex)
+        && (!owner(apex).equals(context.island())
+            || (awaited && listing != null && listing.hasMoved()));
+  }
+
+  /** Whether a name that none of our zones has is in one that has left us, or is still to come. */
+  boolean isMoving(Name name) {
+    Claim claim = context.editor().snapshot().claim(name);
+    if (claim != null && claim.island().equals(context.island())) {
+      return claim.awaited();
+    }
+    for (Name apex = name; ; apex = apex.parent()) {
+      Listing listing = listing(context.island(), apex);
+      if (listing != null || apex.isRoot()) {
+        return listing != null && listing.hasMoved();
+      }
+    }
+  }
+
+  private List<Name> spentMarks() {
+    Feed own = registry.feeds.get(context.island());
+    return own == null
+        ? List.of()
+        : own.catalog.all().stream()
+            .filter(listing -> listing.hasMoved() && !needsMark(listing.apex()))
+            .map(Listing::apex)
+            .toList();
+  }
+
+  private State reviewed(long now) {
+    List<Loss> losses = state().losses;
+    return new State(
+        losses.stream()
+            .filter(this::isOpen)
+            .map(loss -> loss(loss.suffix, loss.island, loss.at))
+            .toList(),
+        gaps(losses, now, false));
+  }
+
+  private Loss loss(Name suffix, String island, long at) {
+    boolean unknown = registry.topology().isIsland(island) && heardAt(island, at) < 0;
+    return new Loss(suffix, island, at, unknown && !owner(suffix).equals(island));
+  }
+
+  private boolean isOpen(Loss loss) {
+    return isUnheard(loss) || lost(loss).containsValue(STILL_THERE);
+  }
+
+  /** Whether the island may have zones under the suffix that its list here does not show yet. */
+  private boolean isUnheard(Loss loss) {
+    return registry.topology().isIsland(loss.island) && heardAt(loss.island, loss.at) < loss.at;
+  }
+
+  private List<Gap> gaps(List<Loss> losses, long now, boolean withReplicas) {
+    SortedMap<Name, Long> removals = new TreeMap<>();
+    for (Gap gap : state().gaps) {
+      removals.put(gap.apex, gap.removedAt == STILL_THERE ? now : gap.removedAt);
+    }
+    for (Loss loss : losses) {
+      SortedMap<Name, Long> lost = lost(loss);
+      if (withReplicas) {
+        // A reply can bring a partial replica before any list has named it.
+        zonesOf(loss).forEach(apex -> lost.putIfAbsent(apex, now));
+      }
+      lost.forEach((apex, time) -> removals.merge(apex, time, Successions::later));
+    }
+    List<Loss> unheard = losses.stream().filter(this::isUnheard).toList();
+    List<Gap> gaps = new ArrayList<>();
+    removals.forEach(
+        (apex, time) -> {
+          String owner = owner(apex);
+          boolean mayCome =
+              time == STILL_THERE
+                  || heardAt(owner, now) < time + GRACE_MS
+                  || unheard.stream().anyMatch(loss -> apex.isWithin(loss.suffix));
+          if (mayCome && !has(owner, apex)) {
+            gaps.add(new Gap(apex, time));
+          }
+        });
+    return gaps;
+  }
+
+  private static long later(long one, long other) {
+    return one == STILL_THERE || other == STILL_THERE ? STILL_THERE : Math.max(one, other);
+  }
+
+  /** The zones that went with a suffix, and when their old origin removed each. */
+  private SortedMap<Name, Long> lost(Loss loss) {
+    SortedMap<Name, Long> lost = new TreeMap<>();
+    Feed feed = registry.feeds.get(loss.island);
+    if (feed != null && registry.topology().isIsland(loss.island)) {
+      for (Listing listing : feed.catalog.all()) {
+        if (went(loss, listing.apex())) {
+          lost.put(listing.apex(), listing.hasMoved() ? listing.confirmedAt() : STILL_THERE);
+        }
+      }
+    }
+    if (loss.island.equals(context.island())) {
+      zonesOf(loss).forEach(apex -> lost.put(apex, STILL_THERE)); // the hidden ones too
+    }
+    return lost;
+  }
+
+  private List<Name> zonesOf(Loss loss) {
+    return context.editor().snapshot().all().stream()
+        .filter(zone -> zone.info().origin().equals(loss.island) && went(loss, zone.apex()))
+        .map(Zone::apex)
+        .toList();
+  }
+
+  private boolean went(Loss loss, Name apex) {
+    return apex.isWithin(loss.suffix) && !owner(apex).equals(loss.island);
+  }
+
+  private boolean has(String island, Name apex) {
+    if (island.equals(context.island())) {
+      Zone zone = context.zone(apex);
+      return zone != null && zone.info().origin().equals(island);
+    }
+    Listing listing = listing(island, apex);
+    return listing != null && !listing.hasMoved();
+  }
+
+  /** The time up to which we know an island's zones, or -1. */
+  private long heardAt(String island, long now) {
+    if (island.equals(context.island()) || island.equals(Claim.NOBODY)) {
+      return now;
+    }
+    Feed feed = registry.feeds.get(island);
+    return feed != null && feed.listed() ? feed.state.beat.time() : -1;
+  }
+
+  private @Nullable Listing listing(String island, Name apex) {
+    Feed feed = registry.feeds.get(island);
+    return feed == null ? null : feed.catalog.get(apex);
+  }
+
+  private String owner(Name name) {
+    return Objects.requireNonNullElse(registry.topology().owner(name), Claim.NOBODY);
+  }
+
+  private void follow(String island) {
+    if (registry.topology().isIsland(island) && !registry.feeds.containsKey(island)) {
+      registry.follow(island);
+    }
+  }
+
+  private void adopt(State next) {
+    SortedSet<Name> changed = awaited();
+    registry.settings.successions = next.equals(State.NONE) ? null : next;
+    next.gaps.forEach(gap -> follow(owner(gap.apex)));
+    next.losses.stream()
+        .filter(loss -> owner(loss.suffix).equals(context.island()))
+        .forEach(loss -> follow(loss.island));
+    Zones before = context.editor().snapshot();
+    showClaims();
+    Zones after = context.editor().snapshot();
+    changed.removeIf(
+        apex -> after.get(apex) != null || Objects.equals(before.claim(apex), after.claim(apex)));
+    changed.forEach(listener::zoneChanged);
+  }
+
+  /** Gives the zones the islands' claims, and the awaited ones. */
+  void showClaims() {
+    SortedMap<Name, Claim> claims = new TreeMap<>();
+    registry.settings.claims.forEach(claim -> claims.put(claim.suffix(), claim));
+    awaited().forEach(apex -> claims.put(apex, new Claim(apex, owner(apex), false, true)));
+    context.editor().setClaims(List.copyOf(claims.values()));
+  }
+
+  private SortedSet<Name> awaited() {
+    SortedSet<Name> apexes = new TreeSet<>();
+    state().gaps.forEach(gap -> apexes.add(gap.apex));
+    state().losses.stream().filter(Loss::blind).forEach(loss -> apexes.add(loss.suffix));
+    return apexes;
+  }
+}

@@ -1,0 +1,224 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Gateway;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/**
+ * Luna's zone moves, below Earth's. Ceres holds both whole, Vesta only Earth's, and Tharsis
+ * neither. Between the two origins a name gets its old answer or a ticket.
+ */
+class MovingZoneTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final Name DEPOT = Name.of("depot.earth.");
+  private static final Name WWW = Name.of("www.depot.earth.");
+  private static final Name NET = Name.of("net.");
+  private static final List<String> ALL = List.of("earth", "luna", "ceres", "vesta", "tharsis");
+
+  private record Slip(String island, String id) {}
+
+  private final World world = new World(blueprint(), 1).start();
+  private final List<Slip> tickets = new ArrayList<>();
+
+  private static Blueprint blueprint() {
+    Blueprint blueprint =
+        new Blueprint()
+            .speed(10)
+            .island(island("earth", List.of(), List.of(EARTH), List.of()))
+            .island(island("luna", List.of(DEPOT, NET), List.of(DEPOT), List.of()))
+            .island(island("ceres", List.of(), List.of(), List.of(EARTH, DEPOT)))
+            .island(island("vesta", List.of(), List.of(), List.of(EARTH)))
+            .island(island("tharsis", List.of(), List.of(), List.of()));
+    for (String other : ALL.subList(1, ALL.size())) {
+      blueprint.link("earth", other, Hours.ALWAYS, 200_000, 2000, Noise.NONE);
+    }
+    return blueprint;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth", "ceres"})
+  void noIslandDeniesItWhileItsSuffixIsNobodysOrItsNewOriginLacksIt(String taker) {
+    world.run(5000);
+    setSuffixes("luna", NET);
+    watch(5000);
+    if (!taker.equals("earth")) {
+      setSuffixes(taker, DEPOT);
+    }
+    watch(90_000);
+    add(taker);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    assertAnsweredEverywhere();
+  }
+
+  @Test
+  void aPendingTicketOutlastsARemovalThatComesBeforeTheAddition() {
+    world.run(5000);
+    world.space.cutOff("tharsis", true);
+    ask("tharsis", WWW);
+    setSuffixes("luna", NET);
+    setSuffixes("ceres", DEPOT);
+    world.run(2000);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    world.space.cutOff("tharsis", false);
+    watch(30_000);
+    assertThat(gateway("tharsis").island().tickets().open()).isPositive();
+    add("ceres");
+    assertAnsweredEverywhere();
+  }
+
+  @Test
+  void aZoneThatIsRemovedAndNeverAddedEndsAndItsTicketsAreAnswered() {
+    world.run(5000);
+    setSuffixes("luna", NET);
+    watch(5000);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    ALL.forEach(island -> ask(island, WWW));
+    world.run(90_000);
+
+    for (String island : ALL) {
+      assertThat(lookUp(island, WWW).status()).as(island).isEqualTo(Status.NXDOMAIN);
+      assertThat(gateway(island).island().tickets().open()).as(island).isZero();
+    }
+  }
+
+  @Test
+  void aZoneThatMovesBackIsNotDeniedEither() {
+    noIslandDeniesItWhileItsSuffixIsNobodysOrItsNewOriginLacksIt("earth");
+    setSuffixes("luna", NET, DEPOT);
+    watch(10_000);
+    add("luna");
+    order("earth", new OwnZoneCommand.Remove(DEPOT));
+    assertAnsweredEverywhere();
+  }
+
+  @Test
+  void aResolversZoneGoesOnFromTheSerialThatAnyIslandHasShown() {
+    Name name = Name.of("example.net.");
+    var way = new WayOut(NET, Servers.RESOLVER, World.DAY, 300, 99, List.of());
+    for (int serial = 1; serial < 20; serial++) {
+      order("luna", new OutsideCommand.Open(way));
+    }
+    int before = resolve("luna", name).zones().getFirst().serial();
+    setSuffixes("luna", DEPOT);
+    setSuffixes("vesta", NET);
+    world.run(5000);
+    order("vesta", new OutsideCommand.Open(way));
+
+    Answer after = resolve("vesta", name);
+    assertThat(after.status()).isEqualTo(Status.NXDOMAIN);
+    assertThat(after.zones().getFirst().serial()).isGreaterThan(before);
+    assertThat(world.site("tharsis").machines().getFirst().alarms().active()).isEmpty();
+  }
+
+  private Answer resolve(String origin, Name name) {
+    ask("tharsis", name);
+    world.run(10_000);
+    var absent = new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
+    order(origin, new OutsideCommand.Resolved(NET, name, absent));
+    world.run(10_000);
+    return lookUp("tharsis", name);
+  }
+
+  private void assertAnsweredEverywhere() {
+    watch(20_000);
+    for (String island : ALL) {
+      assertThat(lookUp(island, WWW).status()).as(island).isEqualTo(Status.OK);
+    }
+    for (Slip ticket : tickets) {
+      var slip = world.await(gateway(ticket.island).counter().ticket(ticket.id)).slips().getFirst();
+      assertThat(slip.seq()).as(ticket.island).isNotZero();
+      assertThat(slip.homeless()).as(ticket.island).isFalse();
+    }
+  }
+
+  private void watch(long millis) {
+    for (long end = world.millis() + millis, turn = 0;
+        world.millis() < end;
+        world.run(10), turn++) {
+      for (String island : ALL) {
+        Status status = lookUp(island, WWW).status();
+        assertThat(status).as(island).isIn(Status.OK, Status.MISS);
+        if (status == Status.MISS && turn % 200 == 100) {
+          ask(island, WWW);
+        }
+      }
+    }
+  }
+
+  private void ask(String island, Name name) {
+    var issued =
+        gateway(island).desk().issue(TicketHolders.REQUESTERS.getFirst(), name, Type.A, false);
+    tickets.add(new Slip(island, world.await(issued).id()));
+  }
+
+  private Answer lookUp(String island, Name name) {
+    return Lookup.answer(gateway(island).fence().latest().zones(), name, Type.A, world.now());
+  }
+
+  private void setSuffixes(String island, Name... more) {
+    Party old = requireNonNull(world.federation().party(island));
+    List<Name> suffixes = Stream.concat(Stream.of(Name.of(island)), Stream.of(more)).toList();
+    Party party = new Party(island, old.number(), old.kind(), suffixes, old.keys());
+    order(
+        "earth",
+        new DirectoryCommand.Introduce(new Federation(List.of(party), List.of()), false, false));
+  }
+
+  private void add(String island) {
+    byte[] part = CopyCodec.encode(zone(DEPOT)).next();
+    order(island, new OwnZoneCommand.Add(DEPOT, 1, 0, part, true, World.DAY, false));
+  }
+
+  private void order(String island, Command<?> command) {
+    world.await(gateway(island).island().state().propose(command));
+  }
+
+  private Gateway gateway(String island) {
+    return world.site(island).machines().getFirst().gateway();
+  }
+
+  private static Zone zone(Name apex) {
+    return ZoneFiles.parse(
+        "$ORIGIN %s\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.earth.\nwww A 10.0.0.1\n"
+            .formatted(apex),
+        "zone");
+  }
+
+  private static Blueprint.Island island(
+      String name, List<Name> more, List<Name> own, List<Name> whole) {
+    return new Blueprint.Island(
+        name,
+        1,
+        Stream.concat(Stream.of(Name.of(name)), more.stream()).toList(),
+        own.stream().map(apex -> new OwnZone(zone(apex), World.DAY)).toList(),
+        whole.stream().map(ZonePattern::new).toList(),
+        true);
+  }
+}
