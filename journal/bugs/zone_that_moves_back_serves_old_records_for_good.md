@@ -18,4 +18,7 @@ Entering format 4 clears the same rows. It cannot tell a stuck repair from a liv
 **Test.** `BusyMoveTest.aZoneThatComesBackShowsNothingFromBefore`, in format 4 and across the upgrade. Without the fix, held names have verdicts that their origin has since replaced. Three versions of the test found no wrong verdict without the fix.
 It needs a name that the origin has not been told to forget, and a seal that leaves before the request for a resend arrives. The late replies have no test of their own.
 
+The simulation now checks `NO_ROW_OUTLIVES_ITS_ZONE`. With the fix switched off and every seed made to draw a move, 32 of seeds 0 to 39 broke it, most at a digest row. With digests and held names left out, 2 did, at a repair row.
+With that check off too, 1 of seeds 0 to 119 left a ticket pending for good, and none showed a wrong record: the rows are far easier to find than their harm.
+
 **Cost.** A replica that is under repair at the upgrade misses until its origin has sent it again. Adding a zone that was held here name by name deletes one row for each such name, in that one command.

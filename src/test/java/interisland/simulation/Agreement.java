@@ -6,6 +6,7 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Folders;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.View;
+import interisland.replication.partial.PartialRows;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;
@@ -43,6 +44,14 @@ final class Agreement {
     this.site = site;
     this.referee = referee;
     site.world.outside.repeat(100, this::look);
+    site.world.outside.repeat(500, () -> site.leader().ifPresent(this::searchRows));
+  }
+
+  private void searchRows(Machine machine) {
+    IslandState state = machine.gateway().island().state();
+    Set<String> rows = state.format() > 3 ? PartialRows.outlived(state) : Set.of();
+    referee.require(
+        rows.isEmpty(), Invariant.NO_ROW_OUTLIVES_ITS_ZONE, () -> machine + " keeps " + rows);
   }
 
   private void look() {

@@ -6,6 +6,7 @@ import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.external.resolver.OutsideCommand;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
@@ -35,7 +36,7 @@ import org.xbill.DNS.Type;
  * out, but they share feeds and links with the zones that it judges.
  */
 final class SideZones {
-  private static final Requester HOST = new Requester(InetAddress.ofLiteral("10.0.0.3"), null);
+  static final Requester HOST = new Requester(InetAddress.ofLiteral("10.0.0.3"), null);
 
   private record Replica(Site site, Name apex) {}
 
@@ -61,6 +62,10 @@ final class SideZones {
 
   static String soa(Name apex, int serial) {
     return apex + " 300 IN SOA ns.nowhere. root.nowhere. " + serial + " 60 60 60 300";
+  }
+
+  boolean hasRestored() {
+    return trial.operator.hasRestored();
   }
 
   <T> T pick(List<T> choices) {
@@ -94,7 +99,11 @@ final class SideZones {
     String what =
         through
             + " "
-            + (command instanceof OwnZoneCommand.Add add ? "adds " + add.apex() : command);
+            + switch (command) {
+              case OwnZoneCommand.Add add -> "adds " + add.apex();
+              case OutsideCommand.Preload(var names) -> "preloads " + names.size() + " names";
+              default -> command;
+            };
     referee.note(what);
     referee.expect(
         through,
@@ -175,7 +184,7 @@ final class SideZones {
     Replica replica = new Replica(machine.site, source.zone().apex());
     int last = before.getOrDefault(replica, source.serial());
     referee.require(
-        source.serial() - last >= 0 || rewound.contains(replica) || trial.operator.hasRestored(),
+        source.serial() - last >= 0 || rewound.contains(replica) || hasRestored(),
         Invariant.P2_NEVER_OLDER,
         () -> machine + " shows " + replica.apex + " at " + source.serial() + " after " + last);
     shown.merge(replica, source.serial(), Math::max);
