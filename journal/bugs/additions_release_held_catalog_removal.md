@@ -13,3 +13,5 @@ Script: `additions_release_held_catalog_removal`. Found by the check of existing
 **Cost.** A row for each member that joins during a hold. A removal that was held only because of others in the last 24 hours no longer goes through by itself a day later.
 
 **Ways not taken.** The rule about the example is not enough alone: a catalog that gets one real member back would lose the other eight. Holding every removal while a hold stands would make a mended catalog need a confirmation, to drop the wrong names.
+
+**A variant that the first fix missed.** `catalog_added_again_releases_held_removal`: `primary remove` and `primary add` of the catalog forgot who the newcomers were. They are now kept until a version of the catalog is taken with no hold (`CatalogTest.aHeldRemovalIsHeldAgainWhenItsCatalogIsFollowedAgain`).

@@ -14,3 +14,5 @@ If everything fails, no name is marked and the zone ages, so an outage sends not
 **Cost.** A lookup in a partial replica makes one more pass over the name's records. Marking a name and clearing it are a serial each. Until the mark is set, at between a half and three quarters of the bound, the other names show the failing one's age.
 
 **Way not taken.** Letting the zone age with its worst name needs no new data. But among 100,000 real names one is always broken, so every outside answer would be stale for good.
+
+**A bug that the fix caused.** `older_island_shows_age_mark_as_record`: an island of 0.3 gave the mark to clients as a record, in an HTTP lookup of ANY for an alias. No name is marked now while such an island subscribes (`OutsideTest.noNameGetsATimeOfItsOwnWhileAnIslandOfFormat3HoldsNames`). One that first subscribes after a name was marked can still show it.

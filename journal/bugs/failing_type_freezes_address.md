@@ -13,3 +13,6 @@ Script: `failing_type_freezes_address`. Found by the trials of public bug report
 **Cost.** Such a name is looked up at the floor's pace, and not by its TTL.
 
 **What is left.** If A itself fails, no other type is asked for, since A settles whether the name is an alias. The whole name then ages.
+
+**A variant that the first fix missed.** `expired_type_freezes_address`: BIND with `stale-answer-enable` gives the failing type as an expired answer, and that still spoilt the whole look. For a held name it now counts as that type's failure (`OutsideTest.anExpiredReplyForOneTypeDoesNotFreezeTheOthers`).
+A second reading also found that, in format 3, storing the sound part made the whole name fresh. So the types are judged apart only from format 4.

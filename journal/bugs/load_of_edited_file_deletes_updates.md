@@ -14,3 +14,5 @@ Where the history no longer reaches the last load, as after a restore, the gatew
 **Cost.** A load reads the history since the last, and logs one more small command. Deleting a dynamic record by a load needs `--force`. Format 3 cannot store the mark, so there, and at the first load after the upgrade, earlier loads count as updates too.
 
 **Ways not taken.** Marking each record that an update made would be exact without history, but costs a row for every update. Refusing every load after any update is simple, but then the safe habit, editing an export, would need `--force`, and so lose the guard.
+
+**A variant that the first fix missed.** `load_with_new_ttl_undoes_deletion`: a file with another `$TTL` brought back a record that an update had deleted, since records were matched with their TTLs (`UndoneUpdatesTest.aDeletedRecordDoesNotReturnUnderAnotherTtl`).

@@ -11,3 +11,5 @@ Script: `new_key_keeps_other_views_records`. Found by the check of existing DNS 
 **Test.** `ChangedSourceTest.anotherKeyHasTheZoneComparedWhole`, in formats 3 and 4. Without the fix no AXFR was asked for.
 
 **Cost.** Each rotation of a key costs one AXFR for each zone that uses it. Comparing only the key's name would spare that, but a secret can be moved between views under one name on two servers behind one address, so the whole key counts.
+
+**What is left.** A key that is changed while the island is still in format 3 leads to no comparison.

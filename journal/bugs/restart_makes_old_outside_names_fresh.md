@@ -14,3 +14,5 @@ A name is now looked up at least four times in the bound. Otherwise one with a l
 **Cost.** A sound zone shows an age of up to a quarter of its bound, 12 hours by default, even for a name that has just come. In a blackout it goes stale that much sooner. There is one log entry a minute for each resolver.
 
 **Way not taken.** Counting a name as current for its whole TTL keeps a sound zone's age at nil. But an island that was cut off would then give, as fresh, records that are up to a day past the bound.
+
+**A bug that the fix caused.** `shorter_bound_makes_sound_resolver_stale`: after `zone set` shortened the bound, the names kept their old timers, and a sound zone went stale. The same mistake had just been mended for primaries. A new bound now starts the lookups afresh (`OutsideTest.aShorterBoundBringsMoreFrequentLooks`).

@@ -1,5 +1,7 @@
 package interisland.external.resolver;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
@@ -32,10 +34,17 @@ final class Fetcher {
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
   private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
 
-  /** New names and held ones have places of their own, so that neither starves the other. */
+  private enum Queue {
+    NEW,
+    SOUND,
+    FAILING
+  }
+
+  /** New, sound and failing names each have places of their own, so that none starves another. */
   private final Agenda fetching;
 
   private final Agenda refreshing;
+  private final Agenda retrying;
   private final Replica replica;
   private final Outside outside;
   private final OutsideZone zone;
@@ -66,8 +75,9 @@ final class Fetcher {
     this.lead = lead;
     way = outside.way(zone.apex);
     trouble = outside.trouble(zone.apex);
-    fetching = new Agenda(replica, NAMES_AT_ONCE, this::fetch);
-    refreshing = new Agenda(replica, NAMES_AT_ONCE, this::look);
+    fetching = agenda(Queue.NEW);
+    refreshing = agenda(Queue.SOUND);
+    retrying = agenda(Queue.FAILING);
     reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
@@ -75,7 +85,7 @@ final class Fetcher {
       if (held.verdict(name) == null) {
         fetching.add(name, Turn.LAST.level());
       } else {
-        refreshing.add(name, now);
+        (requireNonNull(zone.entry(name)).isSound() ? refreshing : retrying).add(name, now);
         confirmations.put(name, held.info().confirmedAt());
       }
     }
@@ -84,6 +94,7 @@ final class Fetcher {
   void run() {
     fetching.run();
     refreshing.run();
+    retrying.run();
     reporting.lead();
   }
 
@@ -95,6 +106,7 @@ final class Fetcher {
   void forget(Name name) {
     fetching.remove(name);
     refreshing.remove(name);
+    retrying.remove(name);
     confirmations.remove(name);
     successesBefore.remove(name);
   }
@@ -103,6 +115,7 @@ final class Fetcher {
     closed = true;
     fetching.close();
     refreshing.close();
+    retrying.close();
   }
 
   private @Nullable OutsideCommand nextReport() {
@@ -122,19 +135,23 @@ final class Fetcher {
         : led(new OutsideCommand.Confirmed(zone.apex, oldest));
   }
 
-  /** A name that has come goes on to the other agenda. */
-  private CompletableFuture<Agenda.Next> fetch(Name name, int failures) {
-    return look(name, failures)
-        .thenApplyAsync(
-            next -> {
-              if (closed || zone.zone().verdict(name) == null) {
-                return next;
-              }
-              refreshing.add(
-                  name, replica.clock().now() + (next.failed() ? 0 : Math.max(0, next.delayMs())));
-              return Agenda.Next.NEVER;
-            },
-            replica.loop());
+  private Agenda agenda(Queue queue) {
+    return new Agenda(
+        replica,
+        NAMES_AT_ONCE,
+        (name, failures) ->
+            look(name, failures).thenApplyAsync(next -> place(name, queue, next), replica.loop()));
+  }
+
+  /** Hands a held name to another agenda, if its last look has shown that it belongs there. */
+  private Agenda.Next place(Name name, Queue from, Agenda.Next next) {
+    Queue to = next.failed() ? Queue.FAILING : Queue.SOUND;
+    if (closed || to == from || zone.zone().verdict(name) == null) {
+      return next;
+    }
+    long delayMs = next.failed() ? Agenda.FIRST_RETRY_MS : Math.max(0, next.delayMs());
+    (next.failed() ? retrying : refreshing).add(name, replica.clock().now() + delayMs);
+    return Agenda.Next.NEVER;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
@@ -152,7 +169,7 @@ final class Fetcher {
     }
     long beganAt = replica.clock().now();
     long successesAtStart = successes;
-    return new Inquiry(client, way, name)
+    return new Inquiry(client, way, name, zone.zone().verdict(name) != null)
         .run()
         .handleAsync(
             (finding, failure) -> {
@@ -206,7 +223,8 @@ final class Fetcher {
       if (renewal.unconfirmed().isEmpty()) {
         return store(renewal, succeed(finding));
       }
-      if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE)) {
+      // Before format 4, storing a part would make the whole name fresh.
+      if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE) || replica.format() < 4) {
         return fail(firstFailure(finding));
       }
       var _ = succeed(finding);
@@ -256,7 +274,7 @@ final class Fetcher {
       // A success that came during this look may only mean that the resolver has just returned.
       boolean othersWork = before != null && successesAtStart > before;
       long failingMs = replica.clock().now() - entry.failingSince();
-      if (failingMs > (othersWork ? Math.min(way.staleAfterMs() / 2, REFUSED_MS) : GIVE_UP_MS)) {
+      if (failingMs > (othersWork ? Math.min(bound() / 2, REFUSED_MS) : GIVE_UP_MS)) {
         successesBefore.remove(name);
         return commit(
             new OutsideCommand.Abandon(zone.apex, name), new Agenda.Next(REFUSED_MS, false));
@@ -294,7 +312,7 @@ final class Fetcher {
     private Renewal setApartIfAlone(Renewal renewal) {
       Long confirmedAt = confirmations.get(name);
       long now = replica.clock().now();
-      return replica.format() > 3
+      return outside.areOwnTimesRead()
               && confirmedAt != null
               && now - confirmedAt > bound() / 2
               && now - succeededAt < bound() / 4

@@ -30,8 +30,10 @@ import org.xbill.DNS.Type;
  * whether the name is an alias. Some servers deny a whole name for a type that it lacks (RFC 4074),
  * so it is absent only if it is denied for every type. Otherwise the verdict lists the types that
  * got a sound reply, so that no other is ever denied. Any thread may call.
+ *
+ * @param held if so, an expired reply for a type other than A counts as that type's failure
  */
-record Inquiry(DnsClient client, WayOut way, Name name) {
+record Inquiry(DnsClient client, WayOut way, Name name, boolean held) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
@@ -100,6 +102,8 @@ record Inquiry(DnsClient client, WayOut way, Name name) {
               .sum();
       if (part.isAlias()) {
         failures.put(type, "its replies about the name disagree");
+      } else if (held && part.stale && type != Type.A) {
+        failures.put(type, "it has only an expired answer");
       } else if (bytes + size > MAX_VERDICT_BYTES) {
         failures.put(type, "the name has over " + (MAX_VERDICT_BYTES >> 10) + " KiB of records");
       } else {

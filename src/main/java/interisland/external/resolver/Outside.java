@@ -129,12 +129,24 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     return row == null ? 0 : Cbor.decode(row, Long.class);
   }
 
+  /** Whether this island, and all that hold its names, read a name's own time of confirmation. */
+  boolean areOwnTimesRead() {
+    return replica.format() > 3 && partials.subscribersRead(4);
+  }
+
+  /** Has the names looked up by a new bound, if the zone is a resolver's. */
+  public void boundChanged(Name apex) {
+    if (zones.containsKey(apex)) {
+      changed.run();
+    }
+  }
+
   /**
    * The time to state for a zone whose names were confirmed at this one. An island before format 4
    * reads no name's own time, so for it the zone must be as old as its oldest name.
    */
   long asStated(OutsideZone zone, long confirmedAt) {
-    return partials.subscribersRead(4) ? confirmedAt : zone.oldestApart(confirmedAt);
+    return areOwnTimesRead() ? confirmedAt : zone.oldestApart(confirmedAt);
   }
 
   /** The listener hears when the ways out change, or the state is replaced. */

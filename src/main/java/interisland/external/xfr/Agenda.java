@@ -13,13 +13,16 @@ import java.util.concurrent.CompletableFuture;
  * replicated. The state loop owns it.
  */
 public final class Agenda {
-  /** Goes before all that a timer made due. */
+  /** Goes before what a timer made due, apart from the timers' share. */
   public static final long AT_ONCE = 0;
 
   /** Times up to this are long past, and only rank what is due at once. */
   private static final long LAST_RANK = Integer.MAX_VALUE;
 
-  private static final long FIRST_RETRY_MS = 1000;
+  /** One job in so many is a timer's, if one is due, so that no flood starves the timers. */
+  private static final int TIMERS_TURN = 4;
+
+  public static final long FIRST_RETRY_MS = 1000;
   private static final int MAX_DOUBLINGS = 20;
 
   /**
@@ -55,6 +58,7 @@ public final class Agenda {
 
   private long latest;
   private long order;
+  private long started;
   private boolean closed;
 
   public Agenda(Replica replica, int atOnce, Job job) {
@@ -91,7 +95,10 @@ public final class Agenda {
   public void run() {
     long now = now();
     while (!closed && running.size() < atOnce && !queue.isEmpty() && queue.first().at <= now) {
-      Slot slot = queue.removeFirst();
+      Slot timed = queue.higher(new Slot(LAST_RANK, Long.MAX_VALUE, Name.ROOT, 0));
+      boolean timersTurn = ++started % TIMERS_TURN == 0 && timed != null && timed.at <= now;
+      Slot slot = timersTurn ? timed : queue.first();
+      queue.remove(slot);
       waiting.remove(slot.name);
       running.put(slot.name, false);
       job.start(slot.name, slot.failures)

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class Check {
 
   private final Replica replica;
   private final Upstream upstream;
+  private final CatalogRounds rounds;
   private final DnsClient client;
   private final Source source;
   private final Name apex;
@@ -66,7 +68,8 @@ final class Check {
   /** Whatever the primary says was true at this time or later. */
   final long beganAt;
 
-  Check(Replica replica, Upstream upstream, DnsClient client, Source source) {
+  Check(Replica replica, Upstream upstream, CatalogRounds rounds, DnsClient client, Source source) {
+    this.rounds = rounds;
     this.replica = replica;
     this.upstream = upstream;
     this.client = client;
@@ -162,11 +165,7 @@ final class Check {
     if (source.catalog()) {
       return inBackground(() -> CatalogZone.members(theirs, source))
           .thenComposeAsync(
-              members ->
-                  proposeInTurn(
-                      new Enrolment(replica, upstream, source)
-                          .commands(requireNonNull(theirs.soa()), members, beganAt)),
-              replica.loop());
+              members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
     }
     Zone ours = upstream.zones.get(apex);
     String objection = ours == null ? upstream.zones.objection(theirs) : null;
@@ -272,6 +271,18 @@ final class Check {
     ByteWriter encoded = new ByteWriter();
     deltas.forEach(delta -> delta.write(encoded));
     return new UpstreamCommand.Advance(source, serial, encoded.toBytes(), current ? beganAt : 0);
+  }
+
+  private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
+    List<UpstreamCommand> commands =
+        new Enrolment(replica, upstream, rounds, source).commands(soa, members, beganAt);
+    boolean whole = commands.stream().anyMatch(UpstreamCommand.Catalogued.class::isInstance);
+    return proposeInTurn(commands)
+        .thenCompose(
+            done ->
+                whole
+                    ? completedFuture(done)
+                    : CompletableFuture.failedFuture(FollowedZones.overtaken()));
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

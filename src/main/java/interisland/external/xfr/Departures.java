@@ -114,6 +114,13 @@ final class Departures {
   void hold(Name catalog, @Nullable Hold held) {
     Row row = row(catalog);
     put(catalog, new Row(row.left, row.shrunk, held, false));
+    if (held == null) {
+      newcomers.all().entrySet().stream()
+          .filter(each -> each.getValue().equals(catalog))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::left);
+    }
   }
 
   /** Allows the removal that is held. Returns whether there is one. */
@@ -125,6 +132,7 @@ final class Departures {
     return held != null;
   }
 
+  /** Its newcomers stay so, as they stay followed and the catalog may be followed again. */
   void forget(Name catalog) {
     put(catalog, NOTHING);
   }
@@ -138,13 +146,6 @@ final class Departures {
   }
 
   private void put(Name catalog, Row row) {
-    if (row.held == null && row(catalog).held != null) {
-      newcomers.all().entrySet().stream()
-          .filter(each -> each.getValue().equals(catalog))
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(this::left);
-    }
     if (!row.equals(row(catalog))) {
       rows.put(catalog, row.equals(NOTHING) ? null : row);
       show(catalog);

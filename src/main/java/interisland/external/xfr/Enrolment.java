@@ -18,16 +18,21 @@ final class Enrolment {
 
   private final Replica replica;
   private final Upstream upstream;
+  private final CatalogRounds rounds;
   private final Source catalog;
   private final List<UpstreamCommand> commands = new ArrayList<>();
 
-  Enrolment(Replica replica, Upstream upstream, Source catalog) {
+  Enrolment(Replica replica, Upstream upstream, CatalogRounds rounds, Source catalog) {
+    this.rounds = rounds;
     this.replica = replica;
     this.upstream = upstream;
     this.catalog = catalog;
   }
 
-  /** Call it once. It takes the members that need no change out of the map. */
+  /**
+   * Call it once. It takes the members that need no change out of the map. The last command is a
+   * {@link UpstreamCommand.Catalogued}, unless a removal waits for other catalogs to be checked.
+   */
   List<UpstreamCommand> commands(Rr soa, SortedMap<Name, Source> members, long confirmedAt) {
     Name apex = catalog.apex();
     boolean emptied = members.isEmpty();
@@ -39,8 +44,11 @@ final class Enrolment {
     }
     List<Name> present = new ArrayList<>();
     List<Name> leaving = new ArrayList<>();
+    List<Name> others = new ArrayList<>();
     for (Source old : upstream.sources()) {
-      if (old.isMemberOf(apex)) {
+      if (old.catalog() && !old.apex().equals(apex)) {
+        others.add(old.apex());
+      } else if (old.isMemberOf(apex)) {
         present.add(old.apex());
         if (!members.containsKey(old.apex())) {
           leaving.add(old.apex());
@@ -49,10 +57,13 @@ final class Enrolment {
       }
     }
     Hold held = null;
+    boolean waits = false;
     if (upstream.departures.mustHold(apex, leaving, present, emptied)) {
       held = new Hold(leaving.size(), leaving.getFirst());
-    } else {
+    } else if (leaving.isEmpty() || rounds.mayRemove(apex, others)) {
       removed.addAll(leaving);
+    } else {
+      waits = true;
     }
     List<Source> added = new ArrayList<>();
     List<String> obstacles = new ArrayList<>();
@@ -74,6 +85,9 @@ final class Enrolment {
     }
     for (List<Source> some : batches(added)) {
       commands.add(new UpstreamCommand.Enrol(catalog, List.of(), some, revision()));
+    }
+    if (waits) {
+      return commands;
     }
     String ignored =
         obstacles.isEmpty()

@@ -70,6 +70,7 @@ public final class Refresher implements Notifications {
    */
   private final Set<Name> doubted = new HashSet<>();
 
+  private final CatalogRounds rounds;
   private final LeaderTask reporting;
   private @Nullable Name lastIgnored;
   private @Nullable DnsClient client;
@@ -83,6 +84,7 @@ public final class Refresher implements Notifications {
   public Refresher(Replica replica, Upstream upstream) {
     this.replica = replica;
     this.upstream = upstream;
+    rounds = new CatalogRounds(upstream::makeDue);
     reporting = new LeaderTask(replica, this::nextReport);
     upstream.onDue(source -> schedule(source, Agenda.AT_ONCE));
   }
@@ -197,13 +199,17 @@ public final class Refresher implements Notifications {
         doubted.contains(apex)
             || upstream.isDoubted(apex)
             || Upstream.isBehind(standing(source).trouble());
-    Check check = new Check(replica, upstream, Objects.requireNonNull(client), source);
+    long turn = rounds.nextTurn();
+    Check check = new Check(replica, upstream, rounds, Objects.requireNonNull(client), source);
     return CompletableFuture.completedFuture(check)
         .thenCompose(_ -> check.run(held, inDoubt))
         .handleAsync(
             (confirmed, failure) -> {
               if (!source.equals(upstream.source(apex))) {
                 return Agenda.Next.NEVER;
+              }
+              if (source.catalog()) {
+                rounds.finished(apex, turn, failure == null);
               }
               if (failure != null) {
                 note(source, failure, check.beganAt);

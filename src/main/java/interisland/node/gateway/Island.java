@@ -46,18 +46,19 @@ public record Island(
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(post.notices());
-    Consumer<Name> boundChanged =
-        apex -> {
-          feeds.infoChanged(apex);
-          upstream.makeDue(apex);
-        };
-    OwnZones ownZones =
-        state.add(
-            new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     Partials partials = state.add(new Partials(state, ledger, post, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
+    Consumer<Name> boundChanged =
+        apex -> {
+          feeds.infoChanged(apex);
+          upstream.makeDue(apex);
+          outside.boundChanged(apex);
+        };
+    OwnZones ownZones =
+        state.add(
+            new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     state.add(new SerialGuard(state, feeds::released));
     return new Island(
         state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside,

@@ -9,8 +9,10 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Zone;
 import interisland.zone.journal.Step;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Finds what a load would undo of the updates since the last. Any one thread may use it. */
@@ -21,6 +23,10 @@ public final class UndoneUpdates {
   private final Rr soa;
   private final Set<Rr> deletes;
   private final Set<Rr> adds;
+
+  /** The load's additions that are more than a change of TTL, each by its data. */
+  private final Map<Rr, Rr> brought = new HashMap<>();
+
   private final Set<String> undone = new LinkedHashSet<>();
 
   public UndoneUpdates(Zone held, Delta load) {
@@ -28,6 +34,8 @@ public final class UndoneUpdates {
     soa = load.soa();
     deletes = new HashSet<>(load.deletes());
     adds = new HashSet<>(load.adds());
+    load.adds().forEach(record -> brought.put(withoutTtl(record), record));
+    load.deletes().forEach(record -> brought.remove(withoutTtl(record)));
   }
 
   /** Whether the load changes more than the serial. */
@@ -39,7 +47,12 @@ public final class UndoneUpdates {
   public void compare(Step step) {
     Delta update = step.delta();
     update.adds().stream().filter(deletes::contains).forEach(lost -> undone.add("- " + lost));
-    update.deletes().stream().filter(adds::contains).forEach(back -> undone.add("+ " + back));
+    for (Rr deleted : update.deletes()) {
+      Rr back = adds.contains(deleted) ? deleted : brought.get(withoutTtl(deleted));
+      if (back != null) {
+        undone.add("+ " + back);
+      }
+    }
     if (differ(step.soaBefore(), update.soa()) && differ(soa, requireNonNull(held.soa()))) {
       undone.add("- " + held.soa());
     }
@@ -71,6 +84,10 @@ public final class UndoneUpdates {
               .formatted(
                   held.apex(), deletes.size(), adds.size(), Integer.toUnsignedString(serial)));
     }
+  }
+
+  private static Rr withoutTtl(Rr record) {
+    return new Rr(record.owner(), record.type(), 0, record.data());
   }
 
   private static boolean differ(Rr oneSoa, Rr other) {

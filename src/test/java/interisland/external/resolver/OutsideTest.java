@@ -12,6 +12,8 @@ import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.origin.zones.OwnZones;
 import interisland.replication.partial.PartialCommand;
 import interisland.replication.partial.Turn;
 import interisland.ticket.Island;
@@ -68,6 +70,13 @@ class OutsideTest {
   OutsideTest() {
     dialer.script = request -> List.of(resolve(request));
     new Fetchers(earth.replica.state, outside, new DnsClient(dialer, Clock.systemUTC())).start();
+    earth.replica.state.add(
+        new OwnZones(
+            earth.replica.state,
+            earth.ledger,
+            () -> federation,
+            outside::boundChanged,
+            _ -> false));
     open(100);
     publish(
         "www.earth. 5 IN A 10.0.0.1",
@@ -510,6 +519,57 @@ class OutsideTest {
     publish("www.earth. 5 IN A 10.9.9.9");
     world.scheduler.runFor(65_000);
     assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+  }
+
+  @Test
+  void heldNamesThatHangDoNotHoldUpTheSoundOnes() {
+    IntStream.range(0, 50).forEach(i -> want("dead" + i + ".earth.", 0));
+    fetch(mars, "www.earth.");
+    IntStream.range(0, 50).forEach(i -> broken.add("dead" + i + ".earth."));
+    world.scheduler.runFor(65_000);
+    dialer.hangs = request -> request.getQuestion().getName().toString().startsWith("dead");
+    world.scheduler.runFor(65_000);
+    publish("www.earth. 5 IN A 10.9.9.9");
+    world.scheduler.runFor(65_000);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+  }
+
+  @Test
+  void aShorterBoundBringsMoreFrequentLooks() {
+    open(APEX, 100, 20 * BOUND_MS);
+    fetch(mars, "slow.earth.");
+    earth.replica.await(earth.replica.state.propose(new OwnZoneCommand.SetBound(APEX, 400_000)));
+    world.scheduler.runFor(BOUND_MS);
+    assertThat(earth.lookUp("slow.earth.").stale()).isFalse();
+  }
+
+  @Test
+  void anExpiredReplyForOneTypeDoesNotFreezeTheOthers() {
+    fetch(mars, "www.earth.");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getQuestion().getType() == Type.MX) {
+            var expired = new ExtendedErrorCodeOption(ExtendedErrorCodeOption.STALE_ANSWER);
+            reply.addRecord(new OPTRecord(1232, 0, 0, 0, expired), Section.ADDITIONAL);
+          }
+          return List.of(reply);
+        };
+    publish("www.earth. 5 IN A 10.9.9.9", "www.earth. 5 IN MX 1 mail.test.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+    assertThat(answer("www.earth.", Type.MX).stale()).isTrue();
+  }
+
+  @Test
+  void noNameGetsATimeOfItsOwnWhileAnIslandOfFormat3HoldsNames() {
+    mars.replica.useFormat(3);
+    fetch(mars, "www.earth.", "other.earth.");
+    Verdict before = mars.zone("earth").verdict(Name.of("www.earth."));
+    broken.add("www.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.zone("earth").verdict(Name.of("www.earth."))).isEqualTo(before);
+    assertThat(mars.lookUp("www.earth.").stale()).isTrue();
   }
 
   @Test

@@ -7,7 +7,10 @@ import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
 import interisland.zone.ZoneTables;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AgendaTest {
@@ -38,6 +41,25 @@ class AgendaTest {
 
     pass(agenda, 1);
     assertThat(runs).isEqualTo(2);
+  }
+
+  @Test
+  void jobsThatAreAlwaysDueAtOnceLeaveTheTimersAShare() {
+    LocalReplica replica = new LocalReplica("earth", new ZoneTables(), scheduler, () -> now);
+    List<Name> started = new ArrayList<>();
+    Agenda agenda =
+        new Agenda(
+            replica.state,
+            1,
+            (name, _) -> {
+              started.add(name);
+              return CompletableFuture.completedFuture(Agenda.Next.NEVER);
+            });
+    agenda.add(Name.of("quiet."), now);
+    IntStream.range(0, 100).forEach(i -> agenda.add(Name.of("busy" + i), Agenda.AT_ONCE));
+    pass(agenda, 1);
+    assertThat(started).hasSize(101);
+    assertThat(started.subList(0, 4)).contains(Name.of("quiet."));
   }
 
   private void pass(Agenda agenda, long missionMs) {

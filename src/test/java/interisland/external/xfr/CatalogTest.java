@@ -292,6 +292,34 @@ class CatalogTest {
     assertThat(one().info().staleAfterMs()).isEqualTo(40_000);
   }
 
+  @Test
+  void aMemberPassesToACatalogThatHasYetToBeReadAgain() {
+    publishOther(1);
+    Head before = one().head();
+    rig.serve("other.", 2, "version.other. 0 IN TXT 2", "one.zones.other. 0 IN PTR one.earth.");
+    publish(2, VERSION, TWO);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+    assertThat(one().head()).isEqualTo(before);
+  }
+
+  @Test
+  void aCatalogThatFailsHoldsUpNoRemovalOfAnother() {
+    publishOther(1);
+    rig.zones.remove(Name.of("other."));
+    publish(2, VERSION, TWO);
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
+  @Test
+  void aHeldRemovalIsHeldAgainWhenItsCatalogIsFollowedAgain() {
+    list(2, 10);
+    listWithOthers(3, 1);
+    rig.order(new UpstreamCommand.Unfollow(Name.of("cat."), false));
+    rig.follow("cat.", true);
+    assertThat(members()).isEqualTo(10);
+    assertThat(rig.alarms()).contains("catalog-removal-held");
+  }
+
   private Zone one() {
     return Objects.requireNonNull(rig.held().get(Name.of("one.earth.")));
   }

@@ -56,6 +56,14 @@ class UndoneUpdatesTest {
         .hasMessageContaining("may undo updates");
   }
 
+  @Test
+  void aDeletedRecordDoesNotReturnUnderAnotherTtl() {
+    update(new Delta(soa(2, 60), List.of(OTHER), List.of()));
+    Rr back = RecordText.parse("other.earth. 300 IN A 10.0.0.2");
+    assertThatThrownBy(() -> load(new Delta(soa(9, 60), List.of(), List.of(back)), true))
+        .hasMessageEndingWith("+ " + back);
+  }
+
   private void update(Delta delta) {
     Draft draft = ledger.draft(EARTH);
     draft.apply(delta);

@@ -1,0 +1,15 @@
+# Busy zones starved a primary's timed checks
+
+Script: `busy_zones_starve_timed_checks`. Found by the independent check of the clients and connectors.
+
+**How it showed.** At a slow primary, many zones sent NOTIFY all the time. A quiet zone was never checked, and went stale with no alarm.
+
+**Cause.** `Agenda` always started what was due at once before what a timer had made due.
+
+**Fix.** Every fourth job is a timer's, if one is due.
+
+**Test.** `AgendaTest.jobsThatAreAlwaysDueAtOnceLeaveTheTimersAShare`. Without the fix the quiet zone came last of 101.
+
+**Cost.** While timers are overdue, as after a change of leader, NOTIFYs get three quarters of the checks.
+
+**Way not taken.** Queueing a NOTIFY by its time of arrival is fair too. But a new leader makes every zone due, and a NOTIFY would then wait behind up to a million checks.
