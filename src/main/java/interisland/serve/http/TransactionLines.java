@@ -41,9 +41,29 @@ final class TransactionLines {
 
   private static final int HELD_A_BYTE = 4;
 
+  /** What follows the transaction last read: a token, a fault, or with neither the end. */
+  private record Ahead(@Nullable JsonToken token, @Nullable JacksonException fault, int line) {
+    static Ahead read(JsonParser parser) {
+      try {
+        return new Ahead(parser.nextToken(), null, parser.currentTokenLocation().getLineNr());
+      } catch (JacksonException e) {
+        return new Ahead(null, e, parser.currentLocation().getLineNr());
+      }
+    }
+
+    boolean isEnd() {
+      return token == null && fault == null;
+    }
+
+    Refusal refusal(String ofToken) {
+      return fault == null ? Refusal.invalid(ofToken) : notJson(fault);
+    }
+  }
+
   private final InputStream in;
   private final LongConsumer hold;
   private @Nullable JsonParser parser;
+  private Ahead ahead = new Ahead(null, null, 1);
   private int line = 1;
   private long edits;
   private long bytes;
@@ -64,29 +84,40 @@ final class TransactionLines {
     return bytes;
   }
 
-  /** The next transaction, or null at the end. Anything else throws a refusal. */
+  /**
+   * The next transaction, or null at the end. Anything else throws a refusal. A stray brace can end
+   * a transaction early, so none is given before what follows it has been seen.
+   */
   @Nullable Transaction next() {
-    boolean begun = false;
     try {
       if (parser == null) {
         parser = JSON.createParser(ObjectReadContext.empty(), in);
+        ahead = Ahead.read(parser);
       }
-      JsonToken first = parser.nextToken();
-      if (first == null) {
+      if (ahead.isEnd()) {
         return null;
       }
-      begun = true;
-      line = parser.currentTokenLocation().getLineNr();
-      if (first != JsonToken.START_OBJECT) {
-        throw Refusal.invalid("expected an object with 'zone', and 'delete' or 'add'");
+      line = ahead.line();
+      if (ahead.token() != JsonToken.START_OBJECT) {
+        throw ahead.refusal("expected an object with 'zone', and 'delete' or 'add'");
       }
-      return transaction(parser);
+      Transaction transaction = transaction(parser);
+      int last = parser.currentTokenLocation().getLineNr();
+      ahead = Ahead.read(parser);
+      // Where a transaction has several lines, only the start of another shows that it has ended.
+      boolean endsItsLine =
+          ahead.line() > last && (last == line || ahead.token() == JsonToken.START_OBJECT);
+      if (!endsItsLine && !ahead.isEnd()) {
+        throw ahead.refusal("more follows the transaction's closing brace; give one a line");
+      }
+      return transaction;
     } catch (JacksonException e) {
-      if (!begun && parser != null) {
-        line = parser.currentLocation().getLineNr();
-      }
-      throw Refusal.invalid("not valid JSON: " + e.getOriginalMessage());
+      throw notJson(e);
     }
+  }
+
+  private static Refusal notJson(JacksonException fault) {
+    return Refusal.invalid("not valid JSON: " + fault.getOriginalMessage());
   }
 
   private Transaction transaction(JsonParser parser) {
