@@ -85,9 +85,20 @@ final class Commands {
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
     return line.registerConverter(Name.class, Converters::name)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Commands::execute)
         .setParameterExceptionHandler(Commands::misused)
         .setExecutionExceptionHandler(
             (failure, command, _) -> Main.failed(failure, command.getErr()));
+  }
+
+  /** Java puts U+FFFD in the place of bytes that the locale cannot read, and they are lost. */
+  private static int execute(CommandLine.ParseResult parsed) {
+    if (parsed.originalArgs().stream().anyMatch(word -> word.contains("\uFFFD"))) {
+      throw new ParameterException(
+          parsed.asCommandLineList().getLast(),
+          "an argument has bytes that this locale cannot read. Set LC_ALL=C.UTF-8, or in a record write each as \\DDD");
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static int misused(ParameterException mistake, String[] arguments) {

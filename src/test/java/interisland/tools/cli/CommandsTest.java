@@ -58,6 +58,13 @@ class CommandsTest {
   }
 
   @Test
+  void anArgumentThatTheLocaleGarbledIsRefused() {
+    Shell.Result result = run("update --dir DIR --zone earth. --add caf\uFFFD\uFFFD");
+    assertThat(result.status()).isEqualTo(Main.USAGE);
+    assertThat(result.err()).contains("this locale cannot read");
+  }
+
+  @Test
   void whatInitWritesPassesCheck() {
     initEarth();
     assertThat(run("check DIR/earth-2.toml DIR/secrets.toml DIR/federation.toml DIR/zones").ok())
