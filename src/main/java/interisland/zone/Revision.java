@@ -47,6 +47,11 @@ public final class Revision {
     return soa;
   }
 
+  /** As {@link Zone#size}, after the changes so far. */
+  public long size() {
+    return contents.summary().size();
+  }
+
   public boolean isOpen() {
     return open;
   }

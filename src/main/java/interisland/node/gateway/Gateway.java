@@ -127,7 +127,8 @@ public final class Gateway {
             transfers,
             refresher,
             ports.exchangeLoop(),
-            ports.wallClock());
+            ports.wallClock(),
+            around.random());
     answerer =
         new RequestDispatcher(
             fence,

@@ -10,15 +10,19 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
+import interisland.origin.update.Updater;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Clock;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
@@ -40,37 +44,37 @@ public final class KeyedExchange implements SignedRequests {
 
   private static final long OVERHEAD_BYTES = 2048;
 
+  /** Applies an RFC 2136 message, as {@link Updater#update} does. */
+  public interface Updates {
+    CompletableFuture<Integer> update(Message message, long connection);
+  }
+
   private final Access access;
-  private final Function<Message, CompletableFuture<Integer>> updater;
+  private final Updates updater;
   private final Transfers transfers;
   private final Notifications notifications;
   private final Loop loop;
   private final Clock clock;
+  private final RandomGenerator random;
   private final AtomicLong busyBytes = new AtomicLong();
+
+  /** The numbers of the TCP connections that have brought updates. The loop owns it. */
+  private final Map<Replies, Long> connections = new WeakHashMap<>();
 
   /**
    * Makes the exchange.
    *
-   * @param updater applies an RFC 2136 message, and gives its rcode once the change is visible
    * @param clock real time, which clients' signatures carry
    */
   public KeyedExchange(
       Access access,
-      Function<Message, CompletableFuture<Integer>> updater,
-      Transfers transfers,
-      Loop loop,
-      Clock clock) {
-    this(access, updater, transfers, Notifications.NONE, loop, clock);
-  }
-
-  /** The same for an island that may follow primaries. */
-  public KeyedExchange(
-      Access access,
-      Function<Message, CompletableFuture<Integer>> updater,
+      Updates updater,
       Transfers transfers,
       Notifications notifications,
       Loop loop,
-      Clock clock) {
+      Clock clock,
+      RandomGenerator random) {
+    this.random = random;
     this.notifications = notifications;
     this.access = access;
     this.updater = updater;
@@ -120,7 +124,9 @@ public final class KeyedExchange implements SignedRequests {
       Replies replies,
       Function<KeyedRequest, CompletableFuture<?>> work) {
     if (busyBytes.get() > MAX_BUSY_BYTES) {
-      return replies.send(bareReply(bytes, Rcode.REFUSED));
+      // A datagram may be the repeat of an update that is applied, which REFUSED would deny.
+      boolean inDoubt = !replies.overTcp() && opcode(bytes) == Opcode.UPDATE;
+      return replies.send(bareReply(bytes, inDoubt ? Rcode.SERVFAIL : Rcode.REFUSED));
     }
     AtomicLong charged = new AtomicLong(bytes.length + OVERHEAD_BYTES);
     busyBytes.addAndGet(charged.get());
@@ -190,12 +196,18 @@ public final class KeyedExchange implements SignedRequests {
     }
     request.require(Right.UPDATE);
     return updater
-        .apply(request.message())
+        .update(request.message(), connection(request.replies()))
         .handleAsync(
             (rcode, failure) ->
                 failure == null ? request.reply(rcode) : updateFailed(request, failure),
             loop)
         .thenCompose(sent -> sent);
+  }
+
+  private long connection(Replies replies) {
+    return replies.streams()
+        ? connections.computeIfAbsent(replies, _ -> random.nextLong())
+        : Updater.NO_CONNECTION;
   }
 
   /** REFUSED would say that nothing changed, which is not known once an update is proposed. */
@@ -206,10 +218,14 @@ public final class KeyedExchange implements SignedRequests {
         : request.fail(failure);
   }
 
+  private static int opcode(byte[] request) {
+    return request[2] >> 3 & 0xf;
+  }
+
   /** A header alone, with the request's ID and opcode. */
   private static byte[] bareReply(byte[] request, int rcode) {
     Header header = new Header(ByteBuffer.wrap(request).getChar());
-    header.setOpcode(request[2] >> 3 & 0xf);
+    header.setOpcode(opcode(request));
     header.setFlag(Flags.QR);
     header.setRcode(rcode);
     return header.toWire();

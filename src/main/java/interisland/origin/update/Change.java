@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -58,6 +59,7 @@ final class Change {
 
   private final Draft draft;
   private final boolean strict;
+  private final boolean judgesApex;
   private final Name apex;
   private final Map<Name, Owned> owners = new LinkedHashMap<>();
   private @Nullable Map<Name, Integer> vanishing;
@@ -67,6 +69,7 @@ final class Change {
   Change(Draft draft, int format) {
     this.draft = draft;
     strict = format >= 2;
+    judgesApex = format > 3;
     soa = draft.soa();
     apex = soa.owner();
   }
@@ -127,27 +130,40 @@ final class Change {
 
   /** Adds the transaction to the draft, unless it changes nothing. */
   void apply() {
-    Delta delta = exact();
+    apply(Signatures.Earlier.NOTHING);
+  }
+
+  /** The same for the last step of a large transaction. */
+  void apply(Signatures.Earlier earlier) {
+    Delta delta = exact(Change::refuseDname);
     int serial = Serials.of(draft.soa());
     if (!delta.deletes().isEmpty()
         || !delta.adds().isEmpty()
         || !soa.equals(draft.soa())
         || draft.pieces() > 0) {
       if (strict) {
-        Signatures.check(draft, soa, delta, this::standing);
+        Signatures.check(draft, soa, delta, this::standing, earlier);
       }
       Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
       draft.apply(new Delta(next, delta.deletes(), delta.adds()));
     }
   }
 
-  /** Adds the edits to the draft as a piece of a larger transaction. */
-  void applyAsPiece() {
-    Delta delta = exact();
+  /** Adds the edits to the draft as a piece of a larger transaction, and notes what is in doubt. */
+  void applyAsPiece(Doubts doubts) {
+    Delta delta = exact(doubts::namesBelowDname);
+    if (owners.values().stream().anyMatch(owned -> Admission.has(owned.records, Type.RRSIG))) {
+      doubts.signedNamesEdited(apex, delta, this::standing);
+    }
     draft.applyPiece(delta.deletes(), delta.adds());
   }
 
-  private Delta exact() {
+  private static void refuseDname(Name owner) {
+    throw Admission.namesBelowDname(owner);
+  }
+
+  /** The consumer hears of each DNAME that these edits leave with names below it. */
+  private Delta exact(Consumer<Name> namesBelowDname) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
     owners.forEach(
@@ -155,16 +171,16 @@ final class Change {
           int first = adds.size();
           Delta.compare(owned.before, settled(owned), deletes, adds);
           if (strict && adds.size() > first) {
-            admit(owner, owned, adds.subList(first, adds.size()));
+            admit(owner, owned, adds.subList(first, adds.size()), namesBelowDname);
           }
         });
     return new Delta(soa, deletes, adds);
   }
 
-  private void admit(Name owner, Owned owned, List<Rr> added) {
+  private void admit(Name owner, Owned owned, List<Rr> added, Consumer<Name> namesBelowDname) {
     Admission.check(apex, owner, added, owned.records);
-    if (Admission.has(added, Type.DNAME) && draft.children(owner) > vanishingChildren(owner)) {
-      throw Admission.namesBelowDname(owner);
+    if (Admission.has(added, Type.DNAME) && leavesNamesBelow(owner)) {
+      namesBelowDname.accept(owner);
     }
     for (Name above = owner; owned.before.isEmpty() && !above.equals(apex); ) {
       above = above.parent();
@@ -172,9 +188,21 @@ final class Change {
       if (changed == null
           ? draft.owns(above, Type.DNAME)
           : Admission.has(changed.records, Type.DNAME)) {
-        throw Admission.namesBelowDname(above);
+        namesBelowDname.accept(above);
       }
     }
+  }
+
+  /** Whether the zone has names below this one after these edits. It may overlook new ones. */
+  boolean leavesNamesBelow(Name owner) {
+    if (!owner.equals(apex) || !judgesApex) {
+      return draft.children(owner) > vanishingChildren(owner);
+    }
+    long vanished =
+        owners.values().stream()
+            .filter(owned -> !owned.before.isEmpty() && owned.records.isEmpty())
+            .count();
+    return draft.size() - vanished > 1;
   }
 
   /** How many of the names just below this one cease to exist. */

@@ -39,8 +39,6 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     }
   }
 
-  private record SetName(Name owner, int type) {}
-
   /** The rcode for the zone section (3.1). */
   static int checkZoneSection(Message message) {
     List<org.xbill.DNS.Record> zones = message.getSection(Section.ZONE);

@@ -31,15 +31,25 @@ final class RequestQueue {
   private static final long HOLD_MS = 50;
 
   private record Waiting(
-      byte[] request, long weight, Set<Name> zones, CompletableFuture<Object> result) {}
+      byte[] request,
+      long weight,
+      Set<Name> zones,
+      long connection,
+      CompletableFuture<Object> result) {}
 
   private final Replica replica;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
-  /** Requests that wait for a large transaction in one of their zones, and those behind them. */
+  /**
+   * Requests that wait for a large transaction in one of their zones, and those that follow one on
+   * its connection.
+   */
   private final Deque<Waiting> held = new ArrayDeque<>();
 
+  /** The busy zones that they wait for. */
   private final Set<Name> heldZones = new HashSet<>();
+
+  private final Set<Long> heldConnections = new HashSet<>();
   private final Supplier<@Nullable Name> busyZone;
   private int inFlight;
 
@@ -62,7 +72,8 @@ final class RequestQueue {
         "the disk is nearly full, so updates are refused until space is freed");
   }
 
-  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones) {
+  /** The requests of one connection apply in the order submitted. See {@link Updater#update}. */
+  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones, long connection) {
     if (replica.log().diskNearlyFull()) {
       return CompletableFuture.failedFuture(diskFull());
     }
@@ -72,7 +83,7 @@ final class RequestQueue {
         return CompletableFuture.failedFuture(
             new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
       }
-      waiting.add(new Waiting(request, weight, zones, result));
+      waiting.add(new Waiting(request, weight, zones, connection, result));
     }
     proposeMore();
     return result;
@@ -111,15 +122,20 @@ final class RequestQueue {
 
   private boolean hold(Waiting request) {
     Name busy = busyZone.get();
-    if ((busy == null || !request.zones().contains(busy))
-        && Collections.disjoint(heldZones, request.zones())) {
+    if (busy != null && request.zones().contains(busy)) {
+      heldZones.add(busy);
+    }
+    if (Collections.disjoint(heldZones, request.zones())
+        && !heldConnections.contains(request.connection())) {
       return false;
     }
     if (held.isEmpty()) {
       replica.loop().schedule(HOLD_MS, this::release);
     }
     held.add(request);
-    heldZones.addAll(request.zones());
+    if (request.connection() != Updater.NO_CONNECTION) {
+      heldConnections.add(request.connection());
+    }
     return true;
   }
 
@@ -137,6 +153,7 @@ final class RequestQueue {
       }
       held.clear();
       heldZones.clear();
+      heldConnections.clear();
     }
     proposeMore();
   }

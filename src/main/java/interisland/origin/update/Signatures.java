@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -21,37 +22,78 @@ import org.xbill.DNS.Type;
  * only a signer can change one: with the next SOA, and new signatures for whatever it changes.
  */
 final class Signatures {
+  /**
+   * What a large transaction's pieces did. It matters only if they leave the zone signed.
+   *
+   * @param broken the first set that changed and kept a signature
+   * @param soaRenewed whether every signature of the SOA is new
+   */
+  record Earlier(@Nullable SetName broken, boolean soaRenewed) {
+    static final Earlier NOTHING = new Earlier(null, false);
+
+    /** The same after one more piece. No other piece has any of its names. */
+    Earlier and(Name apex, Delta edits, Function<Name, List<Rr>> after) {
+      Set<Rr> differing = differing(edits);
+      Map<Name, Set<Integer>> changed = changed(differing);
+      return new Earlier(
+          broken != null ? broken : keptSignature(changed, differing, after),
+          changed.containsKey(apex)
+              ? keptSignature(Map.of(apex, Set.of(Type.SOA)), differing, after) == null
+              : soaRenewed);
+    }
+  }
+
   private Signatures() {}
 
   /**
+   * Judges a whole transaction, or the last step of a large one.
+   *
    * @param soa has the zone's present serial unless the update gave a newer one
    * @param after what each name is to own
    */
-  static void check(Draft draft, Rr soa, Delta edits, Function<Name, List<Rr>> after) {
+  static void check(
+      Draft draft, Rr soa, Delta edits, Function<Name, List<Rr>> after, Earlier earlier) {
     Name apex = soa.owner();
     if ((!draft.owns(apex, Type.RRSIG) && !Admission.has(edits.adds(), Type.RRSIG))
         || after.apply(apex).stream().noneMatch(record -> Admission.covered(record) == Type.SOA)) {
       return;
     }
     if (Serials.of(soa) == Serials.of(draft.soa())) {
-      throw broken(apex, apex, Type.SOA);
+      throw broken(apex, new SetName(apex, Type.SOA));
     }
-    Map<Name, Set<Integer>> changed = new TreeMap<>();
-    // The SOA's new signature may have come in an earlier piece.
-    changed.put(apex, new TreeSet<>(draft.pieces() == 0 ? Set.of(Type.SOA) : Set.of()));
     Set<Rr> differing = differing(edits);
+    Map<Name, Set<Integer>> changed = changed(differing);
+    Set<Integer> atApex = changed.computeIfAbsent(apex, _ -> new TreeSet<>());
+    if (!earlier.soaRenewed()) {
+      atApex.add(Type.SOA);
+    }
+    SetName kept = keptSignature(changed, differing, after);
+    SetName set = kept != null ? kept : earlier.broken();
+    if (set != null) {
+      throw broken(apex, set);
+    }
+  }
+
+  private static Map<Name, Set<Integer>> changed(Set<Rr> differing) {
+    Map<Name, Set<Integer>> changed = new TreeMap<>();
     for (Rr record : differing) {
       changed.computeIfAbsent(record.owner(), _ -> new TreeSet<>()).add(record.type());
     }
-    changed.forEach(
-        (owner, types) -> {
-          for (Rr record : after.apply(owner)) {
-            int covered = Admission.covered(record);
-            if (types.contains(covered) && !differing.contains(timeless(record))) {
-              throw broken(apex, owner, covered);
-            }
-          }
-        });
+    return changed;
+  }
+
+  /** The first of the changed sets that still has an old signature. */
+  private static @Nullable SetName keptSignature(
+      Map<Name, Set<Integer>> changed, Set<Rr> differing, Function<Name, List<Rr>> after) {
+    for (Map.Entry<Name, Set<Integer>> types : changed.entrySet()) {
+      for (Rr record : after.apply(types.getKey())) {
+        int covered = Admission.covered(record);
+        if (types.getValue().contains(covered) && !differing.contains(timeless(record))) {
+          return new SetName(types.getKey(), covered);
+        }
+      }
+    }
+    return null;
   }
 
   /** What comes or goes, TTLs aside: a signature holds the TTL that it covers. */
@@ -70,10 +112,10 @@ final class Signatures {
     return new Rr(record.owner(), record.type(), 0, record.folded().data());
   }
 
-  private static Refusal broken(Name apex, Name owner, int type) {
+  private static Refusal broken(Name apex, SetName set) {
     return new Refusal(
         Refusal.Reason.FORBIDDEN,
         "the zone %s is signed, and this would break the signature of %s %s; sign the changed zone with a newer serial, and give it to `zone load`"
-            .formatted(apex, owner, Rdata.typeName(type)));
+            .formatted(apex, set.owner(), Rdata.typeName(set.type())));
   }
 }

@@ -62,6 +62,7 @@ final class Staging {
   private final Replica replica;
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
+  private final Doubts doubts;
   private final LeaderTask expiry;
   private @Nullable Slot slot;
   private int silentTurns;
@@ -71,6 +72,7 @@ final class Staging {
     this.replica = replica;
     this.ledger = ledger;
     this.checkUpdatable = checkUpdatable;
+    doubts = new Doubts(replica);
     expiry =
         new LeaderTask(
             replica,
@@ -103,17 +105,18 @@ final class Staging {
       Draft draft = part.index() == 0 ? ledger.draft(old.zone()) : ledger.resume(old.zone());
       if (part.index() > 0 && !old.leadsTo(part.index(), draft)) {
         // Another change to the zone has slipped in, and the pieces are gone.
+        doubts.clear();
         save(old.after(0, draft));
         return 0;
       }
       Change change = Transaction.read(new ByteReader(part.bytes())).over(draft, replica.format());
       if (part.last()) {
-        change.apply();
+        doubts.settle(draft, change);
         ledger.commit(draft);
         save(null);
         return new Applied(1, Map.of(old.zone(), Serials.of(draft.soa())), null);
       }
-      change.applyAsPiece();
+      change.applyAsPiece(doubts);
       ledger.stage(draft);
       save(old.after(part.index() + 1, draft));
       return part.index() + 1;
@@ -126,6 +129,13 @@ final class Staging {
   void abandon(long id, long steps) {
     if (slot != null && slot.id() == id && slot.steps() == steps) {
       drop(slot);
+    }
+  }
+
+  /** Has an upload that is under way send its parts again. */
+  void startOver() {
+    if (slot != null) {
+      save(new Slot(slot.id(), slot.zone(), new byte[0], 0, 0, slot.restarts(), slot.steps()));
     }
   }
 
@@ -155,6 +165,7 @@ final class Staging {
   private void save(@Nullable Slot next) {
     if (next == null) {
       replica.store().delete(SLOT);
+      doubts.clear();
     } else {
       replica.store().put(SLOT, Cbor.encode(next));
     }

@@ -26,6 +26,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final Ledger ledger;
   private final Predicate<Name> followsPrimary;
   private final Staging staging;
+  private final Receipts receipts;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
   public UpdateSubject(Replica replica, Ledger ledger, Predicate<Name> followsPrimary) {
@@ -33,6 +34,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
     staging = new Staging(replica, ledger, this::checkUpdatable);
+    receipts = new Receipts(replica);
   }
 
   Replica replica() {
@@ -46,6 +48,15 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   @Override
   public void reload() {
     staging.reload();
+    receipts.reload();
+  }
+
+  /** The pieces that came before format 4 left no {@link Doubts}. */
+  @Override
+  public void upgrade(int format) {
+    if (format == 4) {
+      staging.startOver();
+    }
   }
 
   @Override
@@ -88,11 +99,16 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     for (byte[] request : requests) {
       ByteReader in = new ByteReader(request);
       results.add(
-          in.u8() == Requests.DYNAMIC
-              ? dynamic(DynamicUpdate.read(in), drafts)
-              : transactions(in, drafts));
+          switch (in.u8()) {
+            case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), drafts);
+            case Requests.SIGNED ->
+                receipts.once(
+                    Receipts.Stub.read(in), () -> dynamic(DynamicUpdate.read(in), drafts));
+            default -> transactions(in, drafts);
+          });
     }
     drafts.values().forEach(ledger::commit);
+    receipts.expire();
     return results;
   }
 
@@ -126,6 +142,20 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     return ledger.draft(apex);
   }
 
+  /** Refuses an update of an island's zone that is now under another's suffix. */
+  static void checkNotMoved(Zones zones, Name apex, String island) {
+    Zone zone = zones.get(apex);
+    Claim claim = zones.claim(apex);
+    if (zone != null
+        && zone.info().origin().equals(island)
+        && claim != null
+        && !claim.island().equals(island)) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone " + apex + " has moved to the island " + claim.island() + "; update it there");
+    }
+  }
+
   private void checkUpdatable(Name apex) {
     Zones zones = replica.zones().snapshot();
     Zone zone = zones.get(apex);
@@ -140,11 +170,8 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
           Refusal.Reason.FORBIDDEN,
           "the zone " + apex + " belongs to the island " + origin + "; update it there");
     }
-    Claim claim = zones.claim(apex);
-    if (replica.format() > 2 && claim != null && !claim.island().equals(origin)) {
-      throw new Refusal(
-          Refusal.Reason.FORBIDDEN,
-          "the zone " + apex + " has moved to the island " + claim.island() + "; update it there");
+    if (replica.format() > 2) {
+      checkNotMoved(zones, apex, origin);
     }
     if (SerialGuard.isHeldBack(origin, zone)) {
       throw new Refusal(

@@ -28,6 +28,8 @@ import org.xbill.DNS.Rcode;
  * ends only once its changes are durable on a majority and every later lookup shows them.
  */
 public final class Updater {
+  public static final long NO_CONNECTION = 0;
+
   /** The heap that an edit takes, parsed and sorted, on the one node that a client hands it to. */
   private static final long HEAP_BYTES_AN_EDIT = 300;
 
@@ -64,6 +66,7 @@ public final class Updater {
       Transaction transaction;
       try {
         transaction = given.admitted(replica.format());
+        checkNotMoved(given.zone());
       } catch (Refusal refusal) {
         stop = refusal;
         break;
@@ -101,7 +104,7 @@ public final class Updater {
     if (!zones.isEmpty()) {
       byte[] request = batch.toBytes();
       Set<Name> touched = Set.copyOf(zones);
-      requests.add(() -> queue.submit(request, weight, touched));
+      requests.add(() -> queue.submit(request, weight, touched, NO_CONNECTION));
       batch.clear();
       batch.u8(Requests.TRANSACTIONS);
       zones.clear();
@@ -134,17 +137,20 @@ public final class Updater {
 
   /**
    * Applies an RFC 2136 request and gives its rcode. Fails with a refusal if the zone may not take
-   * it, the disk is nearly full, too many updates wait, or the island has no majority.
+   * it, the disk is nearly full, too many updates wait, or the island has no majority. A signed
+   * request that the island has taken before gets its first outcome again.
+   *
+   * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
    */
-  public CompletableFuture<Integer> update(Message message) {
+  public CompletableFuture<Integer> update(Message message, long connection) {
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
       return CompletableFuture.completedFuture(rcode);
     }
-    ByteWriter out = new ByteWriter().u8(Requests.DYNAMIC);
     DynamicUpdate update;
     try {
       update = DynamicUpdate.of(message).admitted(replica.format());
+      checkNotMoved(update.zone());
     } catch (Refusal refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -152,10 +158,17 @@ public final class Updater {
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
+    ByteWriter out = new ByteWriter();
+    if (message.getTSIG() != null && replica.format() > 3) {
+      Receipts.Stub.of(message.getTSIG(), connection, replica.clock())
+          .write(out.u8(Requests.SIGNED));
+    } else {
+      out.u8(Requests.DYNAMIC);
+    }
     update.write(out);
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
-        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()))
+        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()), connection)
         .thenCompose(result -> visible().thenApply(_ -> result))
         .thenApply(
             result -> {
@@ -197,6 +210,13 @@ public final class Updater {
                     ? applied
                     : Applied.NONE.refused(
                         new Refusal(Refusal.Reason.UNAVAILABLE, refusal(failure).getMessage())));
+  }
+
+  /** Before format 3 the log would take the update, so it must not get there. */
+  private void checkNotMoved(Name apex) {
+    if (replica.format() < 3) {
+      UpdateSubject.checkNotMoved(views.latest().zones(), apex, replica.island());
+    }
   }
 
   /** Null also on a node that has no view yet, where the log refuses the update. */

@@ -26,8 +26,11 @@ public interface Draft {
   /** Whether {@link #at} has a record of the type. */
   boolean owns(Name owner, int type);
 
-  /** How many names exist one label below this one. */
+  /** How many names exist one label below this one. Those below the apex are not counted. */
   int children(Name owner);
+
+  /** How many names own records, the apex included. */
+  long size();
 
   /** How many pieces wait for the end of their transaction. */
   int pieces();

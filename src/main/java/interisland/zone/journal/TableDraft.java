@@ -73,6 +73,11 @@ final class TableDraft implements Draft, Held {
   }
 
   @Override
+  public long size() {
+    return revision.size();
+  }
+
+  @Override
   public int pieces() {
     return steps.openPieces();
   }

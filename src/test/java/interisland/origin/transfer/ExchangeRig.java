@@ -11,6 +11,7 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Grant;
+import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
@@ -27,9 +28,9 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -43,11 +44,12 @@ final class ExchangeRig {
   static final byte[] SECRET = new byte[32];
   static final TSIG KEY = key("ops.");
 
+  long now;
   final Scheduler scheduler = new Scheduler();
-  final LocalReplica replica = new LocalReplica("earth", new ZoneTables(), scheduler, () -> 0);
+  final LocalReplica replica =
+      new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
-  Function<Message, CompletableFuture<Integer>> updater =
-      _ -> CompletableFuture.completedFuture(Rcode.NOERROR);
+  KeyedExchange.Updates updater = (_, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final KeyedExchange exchange =
       new KeyedExchange(
           new Access(
@@ -62,10 +64,12 @@ final class ExchangeRig {
                       "reader.",
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
-          message -> updater.apply(message),
+          (message, connection) -> updater.update(message, connection),
           new Transfers(replica, ledger, replica.state.loop(), replica.state.background()),
+          Notifications.NONE,
           scheduler.newHost(),
-          Clock.systemUTC());
+          Clock.systemUTC(),
+          new Random(1));
 
   /** Collects replies. */
   static class Client implements SignedRequests.Replies {

@@ -42,7 +42,7 @@ class KeyedExchangeTest {
   KeyedExchangeTest() {
     rig.create(1, List.of());
     rig.updater =
-        message -> {
+        (message, _) -> {
           applied.add(message);
           return CompletableFuture.completedFuture(Rcode.NOERROR);
         };
@@ -174,7 +174,8 @@ class KeyedExchangeTest {
   @Test
   void anUpdateWhoseFateIsUnknownIsNotRefused() throws IOException {
     rig.updater =
-        _ -> CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "no leader"));
+        (_, _) ->
+            CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "no leader"));
     assertThat(rig.rcode(update(), KEY)).isEqualTo(Rcode.SERVFAIL);
   }
 
@@ -252,12 +253,18 @@ class KeyedExchangeTest {
 
   @Test
   void requestsThatAwaitTheirRepliesAreBounded() throws IOException {
-    rig.updater = _ -> new CompletableFuture<>();
+    rig.updater = (_, _) -> new CompletableFuture<>();
     byte[] request = large(KEY, 65_280, new byte[64_000]);
     for (int i = 0; i < 600; i++) {
       var _ = rig.exchange.handle(request, new Client());
     }
     assertThat(rig.ask(signed(KEY)).getRcode()).isEqualTo(Rcode.REFUSED);
+    Client udp = new Client();
+    udp.tcp = false;
+    var _ = rig.exchange.handle(signed(KEY), udp);
+    assertThat(new Message(udp.received.getFirst()).getRcode())
+        .as("it may be a repeat")
+        .isEqualTo(Rcode.SERVFAIL);
   }
 
   @Test

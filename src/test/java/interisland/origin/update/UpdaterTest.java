@@ -11,6 +11,7 @@ import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
@@ -229,6 +230,20 @@ class UpdaterTest {
   }
 
   @Test
+  void aZoneThatHasMovedTakesNoUpdateInAnyFormat() {
+    replica.entry(() -> tables.setClaims(List.of(new Claim(EARTH, "luna", false))));
+    for (int format = 4; format > 0; format--) {
+      replica.useFormat(format);
+      for (Transaction transaction : List.of(add(SECOND), large("a"))) {
+        assertThat(apply(transaction).refusal()).hasMessageContaining("moved to the island luna");
+      }
+      assertThatThrownBy(() -> send(update -> update.add(record(SECOND))))
+          .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
+    }
+    assertThat(Serials.of(zone().soa())).isOne();
+  }
+
+  @Test
   void refusalsNameTheirCause() {
     Map.of(
             "luna.",
@@ -282,13 +297,16 @@ class UpdaterTest {
             });
     assertThat(rcode).isEqualTo(Rcode.NOERROR);
     assertThat(at("www.earth.")).isEmpty();
-    assertThatThrownBy(() -> replica.await(updater.update(new Update(name("mars.")))))
+    assertThatThrownBy(
+            () -> replica.await(updater.update(new Update(name("mars.")), Updater.NO_CONNECTION)))
         .hasMessageContaining("there is no zone mars.")
         .satisfies(refusedAs(Refusal.Reason.NOT_FOUND));
-    assertThatThrownBy(() -> replica.await(updater.update(new Update(name("luna.")))))
+    assertThatThrownBy(
+            () -> replica.await(updater.update(new Update(name("luna.")), Updater.NO_CONNECTION)))
         .hasMessageContaining("belongs to the island luna")
         .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
-    assertThat(replica.await(updater.update(new Message()))).isEqualTo(Rcode.FORMERR);
+    assertThat(replica.await(updater.update(new Message(), Updater.NO_CONNECTION)))
+        .isEqualTo(Rcode.FORMERR);
   }
 
   @Test
@@ -321,7 +339,7 @@ class UpdaterTest {
       Update update = new Update(name("earth."));
       update.present(name(i == 0 ? "earth." : "h" + (i - 1) + ".earth."));
       update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
-      results.add(updater.update(update));
+      results.add(updater.update(update, Updater.NO_CONNECTION));
     }
     assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
     assertThat(Serials.of(zone().soa())).isEqualTo(1001);
@@ -339,7 +357,7 @@ class UpdaterTest {
     Update update = new Update(name("earth."));
     filling.accept(update);
     try {
-      return replica.await(updater.update(new Message(update.toWire())));
+      return replica.await(updater.update(new Message(update.toWire()), Updater.NO_CONNECTION));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -370,6 +388,29 @@ class UpdaterTest {
         .flatMap(index -> ledger.piece(EARTH, 2, index).delta().adds())
         .hasSize(LARGE);
     assertThat(Ledger.Copy.of(zone()).digest()).isEqualTo(zone().head().digest());
+  }
+
+  @Test
+  void anUpdateWaitsForThoseBeforeItOnItsConnectionAndForNoOther() {
+    var large = updater.apply(List.of(large("a")));
+    awaitBusy();
+    Name wrap = Name.of("wrap.");
+    var first = updater.update(adding("earth.", "host.earth. 1 A 1.1.1.1"), 7);
+    var second = updater.update(adding("wrap.", "alias.wrap. 1 CNAME host.earth."), 7);
+    Transaction other =
+        new Transaction(wrap, List.of(), List.of(RecordText.parse("b.wrap. 1 TXT x")));
+    var bothZones = updater.apply(List.of(add(SECOND), other));
+    replica.await(updater.update(adding("wrap.", "a.wrap. 1 TXT x"), 8));
+    assertThat(apply(other).count()).isOne();
+    assertThat(List.of(large, first, second, bothZones)).noneMatch(CompletableFuture::isDone);
+    replica.await(second);
+    assertThat(at("host.earth.")).hasSize(1);
+  }
+
+  private static Update adding(String zone, String record) {
+    Update update = new Update(name(zone));
+    update.add(record(record));
+    return update;
   }
 
   @Test

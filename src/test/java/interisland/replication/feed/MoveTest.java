@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
@@ -12,7 +13,9 @@ import interisland.dns.Rr;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
+import interisland.origin.update.UpdateCommand;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
@@ -290,6 +293,15 @@ class MoveTest {
 
     @Nullable Refusal update(Island origin, String apex) {
       Rr added = RecordText.parse("n" + ++turns + "." + apex + " 60 IN A 10.0.0.1");
+      if (origin.replica.state.format() < 3) {
+        // As a gateway of 0.2 does, which proposes it even if the zone has moved.
+        ByteWriter request = new ByteWriter().u8(1).sized(Name.of(apex).wire());
+        Rr.writeList(request, List.of());
+        Rr.writeList(request, List.of(added));
+        var command = new UpdateCommand.Requests(List.of(request.sized(new byte[0]).toBytes()));
+        var results = origin.replica.await(origin.replica.state.propose(command));
+        return ((Applied) results.getFirst()).refusal();
+      }
       var change = List.of(new Transaction(Name.of(apex), List.of(), List.of(added)));
       return origin.replica.await(requireNonNull(updaters.get(origin)).apply(change)).refusal();
     }

@@ -12,6 +12,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
+import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
@@ -36,6 +37,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.xbill.DNS.DClass;
@@ -77,10 +79,12 @@ final class SocketIsland implements AutoCloseable {
       SignedRequests exchange =
           new KeyedExchange(
               access,
-              _ -> CompletableFuture.completedFuture(0),
+              (_, _) -> CompletableFuture.completedFuture(0),
               transfers,
+              Notifications.NONE,
               loop,
-              Clock.systemUTC());
+              Clock.systemUTC(),
+              new Random(1));
       TicketIssuer desk =
           (requester, _, _, _) -> {
             requesters.add(requester);

@@ -1,0 +1,139 @@
+package interisland.origin.update;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.time.MissionClock;
+import interisland.cluster.state.Replica;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIGRecord;
+
+/**
+ * The outcomes of signed RFC 2136 requests, kept for as long as their signatures may be accepted,
+ * so that one that comes again, at any gateway, is not applied again. They are filed by the minute
+ * in which the signature ends, and dropped a minute at a time. The state loop owns this.
+ */
+final class Receipts {
+  private static final int MINUTES = 3;
+  private static final int RECEIPTS = 4;
+  private static final int MAC_BYTES = 16;
+
+  /** For the coarseness of elapsed time, and for a repeat that waits to be proposed. */
+  private static final Duration MARGIN = Duration.ofMinutes(5);
+
+  /**
+   * What a request's receipt is made from.
+   *
+   * @param minute when its signature ends, by its client's clock
+   * @param connection see {@link Updater#update}
+   * @param keepMs in elapsed time, which no clock's error moves
+   */
+  record Stub(long minute, byte[] mac, long connection, long keepMs) {
+    /** A signature is accepted from one fudge before its time until one after. */
+    static Stub of(TSIGRecord signature, long connection, MissionClock clock) {
+      Duration fudge = signature.getFudge();
+      return new Stub(
+          signature.getTimeSigned().plus(fudge).getEpochSecond() / 60,
+          Arrays.copyOf(signature.getSignature(), MAC_BYTES),
+          connection,
+          clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()));
+    }
+
+    static Stub read(ByteReader in) {
+      return new Stub(in.varint(), in.raw(MAC_BYTES), in.u64(), in.varint());
+    }
+
+    void write(ByteWriter out) {
+      out.varint(minute).raw(mac).u64(connection).varint(keepMs);
+    }
+  }
+
+  /** The rcode counts only if there is no reason. */
+  private record Outcome(int rcode, Refusal.@Nullable Reason reason, String cause) {
+    static Outcome of(Object result) {
+      return result instanceof Refusal refusal
+          ? new Outcome(0, refusal.reason(), refusal.getMessage())
+          : new Outcome((Integer) result, null, "");
+    }
+
+    Object result() {
+      return reason == null ? rcode : new Refusal(reason, cause);
+    }
+  }
+
+  private final Replica replica;
+
+  /** The elapsed time until which each minute's receipts are kept. */
+  private final Map<Long, Long> keptUntil = new TreeMap<>();
+
+  Receipts(Replica replica) {
+    this.replica = replica;
+  }
+
+  /**
+   * Gives the request's first result, an rcode or a refusal, and applies it only if it has none. No
+   * client resends on one TCP connection, so the same bytes on the first one's are a new update.
+   */
+  Object once(Stub stub, Supplier<Object> apply) {
+    byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();
+    byte[] row = replica.store().probe(key);
+    if (row != null
+        && (stub.connection() == Updater.NO_CONNECTION
+            || stub.connection() != new ByteReader(row).u64())) {
+      return row.length == Long.BYTES
+          ? Rcode.NOERROR
+          : Cbor.decode(row, Long.BYTES, Outcome.class).result();
+    }
+    Object result = apply.get();
+    ByteWriter receipt = new ByteWriter().u64(stub.connection());
+    if (!result.equals(Rcode.NOERROR)) {
+      receipt.raw(Cbor.encode(Outcome.of(result)));
+    }
+    replica.store().put(key, receipt.toBytes());
+    long until = replica.elapsed() + stub.keepMs();
+    if (until > keptUntil.getOrDefault(stub.minute(), Long.MIN_VALUE)) {
+      keptUntil.put(stub.minute(), until);
+      replica
+          .store()
+          .put(key(MINUTES, stub.minute()).toBytes(), new ByteWriter().u64(until).toBytes());
+    }
+    return result;
+  }
+
+  /** Drops the minutes that have had their time. */
+  void expire() {
+    for (var rest = keptUntil.entrySet().iterator(); rest.hasNext(); ) {
+      Map.Entry<Long, Long> minute = rest.next();
+      if (minute.getValue() < replica.elapsed()) {
+        replica.store().deletePrefix(key(RECEIPTS, minute.getKey()).toBytes());
+        replica.store().delete(key(MINUTES, minute.getKey()).toBytes());
+        rest.remove();
+      }
+    }
+  }
+
+  void reload() {
+    keptUntil.clear();
+    Page.walk(
+        replica.store(),
+        Keyspace.UPDATE.key(MINUTES).toBytes(),
+        row -> {
+          ByteReader key = new ByteReader(row.key());
+          var _ = key.raw(Keyspace.TABLE_BYTES);
+          keptUntil.put(key.u64(), new ByteReader(row.value()).u64());
+        });
+  }
+
+  private static ByteWriter key(int table, long minute) {
+    return Keyspace.UPDATE.key(table).u64(minute);
+  }
+}

@@ -1,0 +1,163 @@
+package interisland.origin.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.origin.transfer.ExchangeRig.Client;
+import interisland.origin.update.UpdateSubject;
+import interisland.origin.update.Updater;
+import interisland.zone.ZoneInfo;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Update;
+
+class ResentUpdateTest {
+  private static final Name PRINTER = Name.of("printer.earth.");
+
+  private final ExchangeRig rig = new ExchangeRig();
+  private final IslandState state = rig.replica.state;
+  private final UpdateSubject subject = state.add(new UpdateSubject(state, rig.ledger, _ -> false));
+  private int ids;
+
+  @BeforeEach
+  void createZone() {
+    String text = "$ORIGIN earth.\n@ 60 SOA ns a 1 1 1 1 1\n NS ns\nd DNAME new.";
+    ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
+    rig.replica.entry(() -> rig.ledger.create(ZoneFiles.parse(text, "earth."), info, 1));
+    state.keep(() -> {}, rig.ledger::reload);
+    rig.updater = new Updater(subject, rig.replica)::update;
+  }
+
+  @Test
+  void aRepeatUndoesNoLaterUpdateThoughItComesToAnotherGateway(@TempDir Path folder)
+      throws IOException {
+    byte[] first = moveTo(1);
+    assertThat(send(first, udp())).isEqualTo(Rcode.NOERROR);
+    assertThat(send(moveTo(2), udp())).isEqualTo(Rcode.NOERROR);
+    rig.replica.restart(folder);
+    rig.updater = new Updater(subject, rig.replica)::update;
+    assertThat(send(first, udp())).isEqualTo(Rcode.NOERROR);
+    first[0]++; // the MAC does not cover the header's ID
+    assertThat(send(first, new Client())).isEqualTo(Rcode.NOERROR);
+    assertThat(printer()).containsExactly(address(2));
+    assertThat(serial()).isEqualTo(3);
+  }
+
+  @Test
+  void aRepeatGetsItsFirstReplyWhateverThatWas() throws IOException {
+    Consumer<Update> guarded =
+        update -> {
+          update.absent(PRINTER.toDnsjava());
+          update.add(address(1).toDnsjava());
+        };
+    byte[] taken = signed(guarded);
+    byte[] failed = signed(guarded);
+    byte[] refused = signed(update -> update.add(record("a.d.earth. 1 TXT x")));
+    for (int round = 0; round < 2; round++) {
+      assertThat(List.of(send(taken, udp()), send(failed, udp()), send(refused, udp())))
+          .containsExactly(Rcode.NOERROR, Rcode.YXDOMAIN, Rcode.FORMERR);
+      send(signed(update -> update.delete(PRINTER.toDnsjava())), udp());
+      send(signed(update -> update.delete(Name.of("d.earth.").toDnsjava())), udp());
+    }
+    assertThat(serial()).isEqualTo(4);
+  }
+
+  @Test
+  void theSameBytesAreANewUpdateOnlyOnTheirFirstConnection() throws IOException {
+    byte[] first = moveTo(1);
+    Client own = new Client();
+    Client other = new Client();
+    send(first, own);
+    send(moveTo(2), own);
+    send(first, other);
+    send(first, other);
+    assertThat(printer()).containsExactly(address(2));
+    send(first, own);
+    assertThat(printer()).containsExactly(address(1));
+  }
+
+  @Test
+  void receiptsOutlastTheirSignaturesAndThenGo(@TempDir Path folder) throws IOException {
+    send(moveTo(1), udp());
+    rig.replica.restart(folder);
+    rig.now = Duration.ofMinutes(11).toMillis();
+    unsignedUpdate();
+    assertThat(rows()).hasSize(2);
+    rig.now = Duration.ofMinutes(16).toMillis();
+    unsignedUpdate();
+    assertThat(rows()).isEmpty();
+  }
+
+  @Test
+  void formatThreeStoresNoReceipt() throws IOException {
+    rig.replica.useFormat(3);
+    assertThat(send(moveTo(1), udp())).isEqualTo(Rcode.NOERROR);
+    assertThat(rows()).isEmpty();
+  }
+
+  private void unsignedUpdate() {
+    rig.replica.await(
+        rig.updater.update(new Update(ExchangeRig.EARTH.toDnsjava()), Updater.NO_CONNECTION));
+  }
+
+  private List<Page.Row> rows() {
+    List<Page.Row> rows = new ArrayList<>();
+    Page.walk(state.store(), new byte[] {(byte) Keyspace.UPDATE.code()}, rows::add);
+    return rows;
+  }
+
+  private byte[] moveTo(int host) {
+    return signed(update -> update.replace(address(host).toDnsjava()));
+  }
+
+  private byte[] signed(Consumer<Update> filling) {
+    Update update = new Update(ExchangeRig.EARTH.toDnsjava());
+    update.getHeader().setID(++ids);
+    filling.accept(update);
+    update.setTSIG(ExchangeRig.KEY);
+    return update.toWire(Message.MAXLENGTH);
+  }
+
+  private int send(byte[] request, Client client) throws IOException {
+    rig.replica.await(rig.exchange.handle(request, client));
+    return new Message(client.received.getLast()).getRcode();
+  }
+
+  private static Client udp() {
+    Client client = new Client();
+    client.tcp = false;
+    return client;
+  }
+
+  private static Rr address(int host) {
+    return RecordText.parse(PRINTER + " 60 A 10.0.0." + host);
+  }
+
+  private static org.xbill.DNS.Record record(String text) {
+    return RecordText.parse(text).toDnsjava();
+  }
+
+  private List<Rr> printer() {
+    return rig.replica.latest().zones().get(ExchangeRig.EARTH).at(PRINTER);
+  }
+
+  private int serial() {
+    return Serials.of(rig.replica.latest().zones().get(ExchangeRig.EARTH).soa());
+  }
+}
