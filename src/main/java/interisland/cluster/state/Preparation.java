@@ -47,6 +47,10 @@ public final class Preparation<T> {
     try {
       return done.join();
     } catch (CompletionException e) {
+      // An error is this node's own, and a caller would take the wrapper for a fault of the input.
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }

@@ -1,11 +1,10 @@
 package interisland.dtn.directory;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
-import interisland.base.codec.MalformedException;
+import interisland.base.codec.Compression;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ final class Batches {
     ByteWriter plain = new ByteWriter();
     log.after(from).forEach(signed -> plain.sized(signed.statement()).sized(signed.signature()));
     byte[] packed =
-        new ByteWriter().varint(plain.size()).raw(Zstd.compress(plain.toBytes())).toBytes();
+        new ByteWriter().varint(plain.size()).raw(Compression.compress(plain.toBytes())).toBytes();
     int count = Math.ceilDiv(packed.length, Notice.PIECE_BYTES);
     List<Notice.Piece> fragments = new ArrayList<>();
     for (int at = 0; at < packed.length; at += Notice.PIECE_BYTES) {
@@ -104,16 +103,16 @@ final class Batches {
 
   private static List<Statement.Signed> unpack(ByteReader packed) {
     int length = packed.count(MAX_UNPACKED_BYTES);
-    try {
-      ByteReader in = new ByteReader(Zstd.decompress(packed.raw(packed.remaining()), length));
-      List<Statement.Signed> statements = new ArrayList<>();
-      while (in.remaining() > 0) {
-        statements.add(new Statement.Signed(in.sized(), in.sized()));
-      }
-      return statements;
-    } catch (ZstdException e) {
-      throw new MalformedException("a batch of statements does not decompress", e);
+    byte[] bytes = packed.raw(packed.remaining());
+    ByteReader in =
+        new ByteReader(
+            Compression.run(
+                "a batch of statements does not decompress", () -> Zstd.decompress(bytes, length)));
+    List<Statement.Signed> statements = new ArrayList<>();
+    while (in.remaining() > 0) {
+      statements.add(new Statement.Signed(in.sized(), in.sized()));
     }
+    return statements;
   }
 
   private List<Waiting> waiting(String neighbour) {

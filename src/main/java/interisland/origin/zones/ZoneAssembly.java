@@ -27,7 +27,7 @@ final class ZoneAssembly {
   private final Lock working = new ReentrantLock();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private Ledger.@Nullable Copy copy;
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
 
   /** With no numbering, the zone keeps its serial. */
   ZoneAssembly(ZoneEditor.Builder builder, Endings.@Nullable Numbering numbering) {
@@ -59,8 +59,10 @@ final class ZoneAssembly {
   void check() {
     working.lock();
     workAndUnlock();
-    if (failure != null) {
-      throw failure;
+    if (failure instanceof Error error) {
+      throw error;
+    } else if (failure != null) {
+      throw (RuntimeException) failure;
     }
   }
 
@@ -77,7 +79,8 @@ final class ZoneAssembly {
           build(part);
         }
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
+      // After an error too, or the next thread would go on without the part that was lost.
       failure = e;
       ended.complete(false);
     } finally {

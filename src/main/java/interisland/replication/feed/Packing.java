@@ -1,9 +1,9 @@
 package interisland.replication.feed;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Compression;
 import interisland.base.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ final class Packing {
 
   static void write(ByteWriter out, ByteWriter table) {
     byte[] plain = table.toBytes();
-    byte[] packed = plain.length < WORTH_TRYING_BYTES ? plain : Zstd.compress(plain, LEVEL);
+    byte[] packed = plain.length < WORTH_TRYING_BYTES ? plain : Compression.compress(plain, LEVEL);
     if (packed.length < plain.length) {
       out.varint(plain.length).sized(packed);
     } else {
@@ -30,11 +30,10 @@ final class Packing {
   static ByteReader read(ByteReader in) {
     int length = in.count(MAX_UNPACKED_BYTES);
     byte[] bytes = in.sized();
-    try {
-      return new ByteReader(length == 0 ? bytes : Zstd.decompress(bytes, length));
-    } catch (ZstdException e) {
-      throw new MalformedException("a table does not decompress", e);
-    }
+    return new ByteReader(
+        length == 0
+            ? bytes
+            : Compression.run("a table does not decompress", () -> Zstd.decompress(bytes, length)));
   }
 
   /** Reads a count and that many items, each of at least one byte. */

@@ -1,10 +1,9 @@
 package interisland.zone.delta;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Compression;
 import interisland.base.codec.MalformedException;
 import java.util.Arrays;
 
@@ -60,7 +59,7 @@ final class Columns {
       byte[] packed =
           plain.length < WORTH_COMPRESSING
               ? plain
-              : Zstd.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
+              : Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
       if (packed.length < plain.length) {
         out.varint(plain.length * 2L + 1).sized(packed);
       } else {
@@ -80,6 +79,10 @@ final class Columns {
     if (format != FORMAT) {
       throw new MalformedException("records are encoded in format " + format + ", not " + FORMAT);
     }
+    return Compression.run("a column does not decompress", () -> unpack(in));
+  }
+
+  private static byte[][] unpack(ByteReader in) {
     byte[][] streams = new byte[Column.COUNT][];
     int room = MAX_BYTES;
     try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
@@ -89,8 +92,6 @@ final class Columns {
         room -= length;
         streams[column] = header % 2 == 0 ? in.raw(length) : zstd.decompress(in.sized(), length);
       }
-    } catch (ZstdException e) {
-      throw new MalformedException("a column does not decompress", e);
     }
     return streams;
   }
