@@ -41,7 +41,10 @@ final class Batches {
     ByteWriter plain = new ByteWriter();
     log.after(from).forEach(signed -> plain.sized(signed.statement()).sized(signed.signature()));
     byte[] packed =
-        new ByteWriter().varint(plain.size()).raw(Compression.compress(plain.toBytes(), Zstd.defaultCompressionLevel())).toBytes();
+        new ByteWriter()
+            .varint(plain.size())
+            .raw(Compression.compress(plain.toBytes(), Zstd.defaultCompressionLevel()))
+            .toBytes();
     int count = Math.ceilDiv(packed.length, Notice.PIECE_BYTES);
     List<Notice.Piece> fragments = new ArrayList<>();
     for (int at = 0; at < packed.length; at += Notice.PIECE_BYTES) {
