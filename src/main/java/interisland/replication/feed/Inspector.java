@@ -268,7 +268,7 @@ final class Inspector {
     }
   }
 
-  private static void checkCeded(Registry registry, Map<Key, String> alarms) {
+  private void checkCeded(Registry registry, Map<Key, String> alarms) {
     NavigableSet<Name> ceded = registry.moves.ceded;
     if (!ceded.isEmpty()) {
       String owner =
@@ -288,6 +288,9 @@ final class Inspector {
           ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
                       + " Add each there from `interisland zone export %2$s`, and then remove it here")
                   .formatted(ceded.size(), ceded.first(), owner)
+              + (context.replica().format() < 3
+                  ? ". Updates go on at gateways of 0.2 or earlier, so upgrade all before the export"
+                  : "")
               + warning);
     }
   }
