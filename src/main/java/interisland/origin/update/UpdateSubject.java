@@ -152,7 +152,11 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         && !claim.island().equals(island)) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
-          "the zone " + apex + " has moved to the island " + claim.island() + "; update it there");
+          "the zone "
+              + apex
+              + (claim.island().equals(Claim.NOBODY)
+                  ? " is no longer under any island's suffix"
+                  : " has moved to the island " + claim.island() + "; update it there"));
     }
   }
 
