@@ -6,7 +6,7 @@ Script: `moved_hidden_zone_is_published` (K42). Found by trying the list of know
 
 **Cause.** Hiding is each island's own setting, and nothing in a move carried it.
 
-**Fix.** The export of a hidden zone begins with the comment `; interisland: hidden`. `zone add` hides a zone whose text has it, before the zone exists, and says so.
+**Fix.** The export of a hidden zone begins with the comment `; interisland: hidden`. `zone add` hides a zone whose text has it, before the zone exists, and says so. `form` hides it too.
 
 **Tests.** `HiddenZonesIT.anExportOfAHiddenZoneIsHiddenWhereItIsAdded`, which failed without the fix because the zone was added in the open, and `ZoneFilesTest.findsTheMarkOfAHiddenZoneOnlyInAComment`.
 

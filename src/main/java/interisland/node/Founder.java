@@ -6,6 +6,8 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.raft.Founding;
+import interisland.cluster.state.Command;
+import interisland.dns.ZonePattern;
 import interisland.federation.trust.Curves;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
@@ -13,8 +15,10 @@ import interisland.node.config.SettingsFile;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
 import interisland.node.recovery.FoundingNote;
+import interisland.replication.feed.FeedCommand;
 import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.file.ZoneText;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -105,9 +109,14 @@ public final class Founder {
                         Refusal.Reason.INVALID,
                         config.node() + " is a relay, which needs no founding"));
     List<Genesis.OwnZone> zones = new ArrayList<>();
+    List<Command<?>> orders = new ArrayList<>(gateway.orders());
     for (ZoneSource source : gateway.zones()) {
-      ZoneFiles.readAll(List.of(source.path()))
-          .forEach(zone -> zones.add(new Genesis.OwnZone(zone, source.staleAfterMs())));
+      for (ZoneText text : ZoneFiles.readTexts(List.of(source.path()))) {
+        zones.add(new Genesis.OwnZone(text.zone(), source.staleAfterMs()));
+        if (text.hidden()) {
+          orders.add(new FeedCommand.Hide(List.of(new ZonePattern(text.zone().apex()))));
+        }
+      }
     }
     return new Genesis(
         config.party().name(),
@@ -119,7 +128,7 @@ public final class Founder {
         gateway.replicate(),
         gateway.islandSecret(),
         gateway.ticketsPerAddress().map(Long::valueOf).orElse(Tickets.DEFAULT_LIMIT_PER_ADDRESS),
-        gateway.orders(),
+        orders,
         leap);
   }
 }

@@ -93,21 +93,30 @@ public final class ZoneFiles {
   }
 
   public static List<Zone> readAll(List<Path> filesOrFolders, Consumer<String> warnings) {
+    return readTexts(filesOrFolders, warnings).stream().map(ZoneText::zone).toList();
+  }
+
+  public static List<ZoneText> readTexts(List<Path> filesOrFolders) {
+    return readTexts(filesOrFolders, LOG::warn);
+  }
+
+  private static List<ZoneText> readTexts(List<Path> filesOrFolders, Consumer<String> warnings) {
     Map<Name, Path> sources = new HashMap<>();
-    List<Zone> zones = new ArrayList<>();
+    List<ZoneText> texts = new ArrayList<>();
     for (Path path : filesOrFolders) {
       for (Path file : list(path)) {
-        Zone zone = read(file, null, warnings);
+        ZoneText text = readText(file, null, warnings);
+        Zone zone = text.zone();
         Path earlier = sources.put(zone.apex(), file);
         if (earlier != null) {
           throw new Refusal(
               Refusal.Reason.INVALID,
               file + ": the zone " + zone.apex() + " is also in " + earlier);
         }
-        zones.add(zone);
+        texts.add(text);
       }
     }
-    return zones;
+    return texts;
   }
 
   private static boolean isZoneFile(Path file) {

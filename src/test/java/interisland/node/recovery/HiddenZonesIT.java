@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +43,19 @@ class HiddenZonesIT {
       assertThat(drill.lab().command("zone", "add", file.toString(), "--island=tharsis").ok())
           .contains("It is hidden");
       assertThat(hidden(drill, "tharsis-1")).contains("library.tharsis.");
+    }
+  }
+
+  @Test
+  void anIslandThatIsFormedFromSuchAnExportHidesIt(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("earth.zone");
+    Files.writeString(
+        file,
+        "; interisland: hidden\nearth. 60 SOA ns.test. root.test. 1 1 1 1 1\nearth. 60 NS ns.test.\n");
+    String scenario =
+        "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['%s']\n".formatted(file);
+    try (Drill drill = new Drill(RunningLab.up("hidden-formed", scenario))) {
+      assertThat(hidden(drill, NODE)).contains("earth.");
     }
   }
 

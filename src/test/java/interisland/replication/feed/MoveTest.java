@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
@@ -12,7 +13,9 @@ import interisland.dns.Rr;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
+import interisland.origin.update.UpdateCommand;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
@@ -32,6 +35,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /**
@@ -72,13 +77,14 @@ class MoveTest {
         .flatMap(step -> orders(Stream.concat(done.stream(), Stream.of(step)).toList()));
   }
 
-  @Test
-  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere(int format) {
     for (String[] links : List.of(THROUGH_EARTH, THROUGH_HUB)) {
       orders(List.of())
           .forEach(
               order ->
-                  assertThatCode(() -> new Move(links, 3, 3).take(order).finish())
+                  assertThatCode(() -> new Move(links, format, format).take(order).finish())
                       .as("%s over %s", order, List.of(links))
                       .doesNotThrowAnyException());
     }
@@ -205,6 +211,11 @@ class MoveTest {
     private final TicketIssuer desk;
     private int turns;
 
+    /**
+     * Earth removed the zone before it knew of any move, so for all that it knew the zone ended.
+     */
+    private boolean removedUnheard;
+
     Move(String[] links, int earthsFormat, int othersFormat) {
       sea = new Archipelago(links);
       earth = sea.found("earth", earthsFormat, ALL);
@@ -239,7 +250,10 @@ class MoveTest {
           case HUB_HEARS -> hear(hub);
           case OUTPOSTS_HEAR -> List.of(mars, vesta).forEach(this::hear);
           case LUNA_ADDS -> luna.replica.entry(() -> luna.create(FARM, 5, 1000));
-          case EARTH_REMOVES -> earth.replica.entry(() -> earth.remove(Name.of(FARM)));
+          case EARTH_REMOVES -> {
+            removedUnheard = earth.zones().claim(HOST).island().equals("earth");
+            earth.replica.entry(() -> earth.remove(Name.of(FARM)));
+          }
         }
         goOn();
       }
@@ -279,6 +293,11 @@ class MoveTest {
         if (island.replica.state.format() > 2) {
           assertThat(island.alarms()).noneMatch(alarm -> alarm.startsWith("feed-rejected"));
         }
+        if (island.replica.state.format() > 3 && !removedUnheard) {
+          assertThat(answer(island).status())
+              .as(island.name)
+              .isIn(Answer.Status.OK, Answer.Status.MISS);
+        }
         for (Answer.Source source : answer(island).zones()) {
           if (source.zone().apex().equals(Name.of(FARM))) {
             assertThat(source.serial()).isGreaterThanOrEqualTo(shown.getOrDefault(island, 0));
@@ -290,6 +309,15 @@ class MoveTest {
 
     @Nullable Refusal update(Island origin, String apex) {
       Rr added = RecordText.parse("n" + ++turns + "." + apex + " 60 IN A 10.0.0.1");
+      if (origin.replica.state.format() < 3) {
+        // As a gateway of 0.2 does, which proposes it even if the zone has moved.
+        ByteWriter request = new ByteWriter().u8(1).sized(Name.of(apex).wire());
+        Rr.writeList(request, List.of());
+        Rr.writeList(request, List.of(added));
+        var command = new UpdateCommand.Requests(List.of(request.sized(new byte[0]).toBytes()));
+        var results = origin.replica.await(origin.replica.state.propose(command));
+        return ((Applied) results.getFirst()).refusal();
+      }
       var change = List.of(new Transaction(Name.of(apex), List.of(), List.of(added)));
       return origin.replica.await(requireNonNull(updaters.get(origin)).apply(change)).refusal();
     }

@@ -1,6 +1,6 @@
 # A power cut could lose the record of the config's settings
 
-A suspicion about hiding in the list of known bugs. It was confirmed by reading, and no power cut was staged.
+Script: `power_cut_after_restore_publishes_hidden_zone`. It was a suspicion in the list of known bugs, and was shown by the record that was judged against every promise.
 
 **Cause.** `settings.json` was renamed into place with no sync. If it was lost, new `hide` patterns were not carried out. If a restore's version was lost, the earlier one said that the config's patterns were in force, though the backup lacked them.
 
