@@ -1,5 +1,7 @@
 package interisland.origin.update;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
@@ -9,6 +11,7 @@ import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
 import java.util.ArrayDeque;
@@ -109,6 +112,20 @@ public final class Updater {
       batch.u8(Requests.TRANSACTIONS);
       zones.clear();
     }
+  }
+
+  /**
+   * A whole zone as the island may store it. At format 1 its PTRs lose their case as those of
+   * updates do, or no update could name them.
+   */
+  public Zone admitted(Zone zone) {
+    if (replica.format() >= 2) {
+      return zone;
+    }
+    ZoneBuilder builder = new ZoneBuilder(zone.apex());
+    builder.add(requireNonNull(zone.soa()));
+    zone.names().forEach(name -> zone.at(name).forEach(record -> builder.add(record.folded())));
+    return builder.finish();
   }
 
   /**

@@ -161,6 +161,22 @@ class UpdaterTest {
   }
 
   @Test
+  void aPointerFromAFileCanBeDeletedInAnyFormat() {
+    String pointer = "_ipp._tcp.earth. 1 IN PTR Lab._ipp._tcp.earth.";
+    String file = "earth. 60 SOA a. b. 1 1 1 1 1\n" + SERVER + "\n" + pointer;
+    ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
+    for (int format = 2; format > 0; format--) {
+      replica.useFormat(format);
+      replica.entry(
+          () -> ledger.create(updater.admitted(ZoneFiles.parse(file, "earth.")), info, 1));
+      assertThat(at("_ipp._tcp.earth."))
+          .containsExactly(format == 1 ? pointer.replace("Lab", "lab") : pointer);
+      apply(edit(List.of(pointer), List.of()));
+      assertThat(at("_ipp._tcp.earth.")).isEmpty();
+    }
+  }
+
+  @Test
   void onlyASignerChangesASignedZone() {
     String signature = "%s 60 RRSIG %s 13 1 60 20400101000000 20200101000000 1 earth. %s";
     String soa = "earth. 60 SOA ns.earth. a.earth. %d 1 1 1 1";
