@@ -7,6 +7,7 @@ import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.resolver.OutsideZone.Rank;
 import interisland.external.xfr.MirroredTable;
@@ -111,6 +112,16 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     }
   }
 
+  @Override
+  public void pass(Name apex, int serial) {
+    OutsideZone zone = zones.get(apex);
+    if (zone != null && !Serials.isNewer(zone.serial(), serial)) {
+      zone.leap(
+          Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP));
+      partials.changed(apex, List.of());
+    }
+  }
+
   Collection<OutsideZone> zones() {
     return zones.values();
   }
@@ -129,12 +140,24 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     return row == null ? 0 : Cbor.decode(row, Long.class);
   }
 
+  /** Whether this island, and all that hold its names, read a name's own time of confirmation. */
+  boolean areOwnTimesRead() {
+    return replica.format() > 3 && partials.subscribersRead(4);
+  }
+
+  /** Has the names looked up by a new bound, if the zone is a resolver's. */
+  public void boundChanged(Name apex) {
+    if (zones.containsKey(apex)) {
+      changed.run();
+    }
+  }
+
   /**
    * The time to state for a zone whose names were confirmed at this one. An island before format 4
    * reads no name's own time, so for it the zone must be as old as its oldest name.
    */
   long asStated(OutsideZone zone, long confirmedAt) {
-    return partials.subscribersRead(4) ? confirmedAt : zone.oldestApart(confirmedAt);
+    return areOwnTimesRead() ? confirmedAt : zone.oldestApart(confirmedAt);
   }
 
   /** The listener hears when the ways out change, or the state is replaced. */
