@@ -92,7 +92,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean hide = call.flag("hide");
     requireRoom();
     ZoneText received = ZoneUpload.read(call, apex);
-    Zone zone = received.zone();
+    Zone zone = updater.admitted(received.zone());
     int own = Serials.of(requireNonNull(zone.soa()));
     int first =
         keepSerial
@@ -178,7 +178,7 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = Orders.zone(call);
     boolean force = call.flag("force");
     boolean dryRun = call.flag("dry_run");
-    Zone file = ZoneUpload.read(call, apex).zone();
+    Zone file = updater.admitted(ZoneUpload.read(call, apex).zone());
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));
