@@ -254,8 +254,27 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: Export-Receipt, in: header, schema: {type: string}, description: "With any value: the export counts for the removal of a moved zone only once the reply's header of this name, if it has one, is given to zones/exported."}
       responses:
         "200": {description: "Done.", content: {text/dns: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/zones/exported:
+    post:
+      summary: Confirm that an export has been written
+      x-access: zone-admin
+      security: [{token: []}]
+      parameters:
+        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
+        - {name: receipt, in: query, required: true, schema: {type: string}, description: "The export's Export-Receipt header."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  zone: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/remove:
     post:

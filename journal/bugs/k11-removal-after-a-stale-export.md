@@ -14,3 +14,5 @@ The check needs no word from the new origin. It is made before the command is pr
 **Cost.** Each export logs one small command. If that fails, as on a full disk, the export still stands, and the removal asks for another. So does a copy taken by AXFR, from another island, or before format 4.
 
 **What is left.** The gateway cannot know whether the last export is the file that was loaded at the new origin.
+
+**A variant that the first fix missed.** `failed_export_allows_removal`: an export to a full disk exited with 1, and still counted. The command now asks for a receipt, and gives it back once it has written the last byte. A plain HTTP call counts when its reply has been sent. The test above has this case too.

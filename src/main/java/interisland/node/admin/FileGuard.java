@@ -74,7 +74,7 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
    * and a later order may then need {@code --force}.
    */
   void note(Zone zone, long sequence, OwnZoneCommand.Filing how) {
-    if (orders.replica().format() > 3 && isOwn(zone)) {
+    if (notes(zone)) {
       try {
         var _ =
             orders.give(new OwnZoneCommand.Filed(zone.apex(), zone.head().epoch(), sequence, how));
@@ -82,6 +82,11 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
         LOG.warn("could not note that a file has {}: {}", zone.apex(), refusal.getMessage());
       }
     }
+  }
+
+  /** Whether the island keeps track of this zone's files. */
+  boolean notes(Zone zone) {
+    return orders.replica().format() > 3 && isOwn(zone);
   }
 
   private boolean isOwn(Zone zone) {

@@ -45,11 +45,16 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
 public final class ZoneRoutes implements RouteGroup {
+  /** With this header, an export counts only once its receipt has been given back. */
+  public static final String RECEIPT = "Export-Receipt";
+
   static final int MAX_HISTORY = 1000;
   private static final int DEFAULT_HISTORY = 10;
   private static final int LOAD_ATTEMPTS = 3;
@@ -81,6 +86,7 @@ public final class ZoneRoutes implements RouteGroup {
     router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
     router.post("/v1/admin/zones/remove", this::remove, "zone", "force");
     router.get("/v1/admin/zones/export", this::export, "zone");
+    router.post("/v1/admin/zones/exported", this::exported, "zone", "receipt");
     router.post("/v1/admin/rewind", this::rewind, "patterns");
     router.get("/v1/admin/history", this::history, "zone", "after", "limit");
   }
@@ -233,6 +239,10 @@ public final class ZoneRoutes implements RouteGroup {
   private void export(Call call) throws IOException {
     Zone zone = shownWhole(Orders.zone(call));
     boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
+    boolean confirms = call.header(RECEIPT) != null;
+    if (confirms && guard.notes(zone)) {
+      call.setHeader(RECEIPT, zone.head().epoch() + "-" + zone.head().sequence());
+    }
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
     if (hidden) {
       out.write(ZoneText.HIDDEN_MARK + "\n");
@@ -244,7 +254,21 @@ public final class ZoneRoutes implements RouteGroup {
       }
     }
     out.flush();
-    guard.note(zone, zone.head().sequence(), Filing.EXPORTED);
+    if (!confirms) {
+      guard.note(zone, zone.head().sequence(), Filing.EXPORTED);
+    }
+  }
+
+  private void exported(Call call) throws IOException {
+    Name apex = Orders.zone(call);
+    Matcher receipt = Pattern.compile("(\\d{1,18})-(\\d{1,18})").matcher(call.required("receipt"));
+    if (!receipt.matches() || !guard.notes(shownWhole(apex))) {
+      throw new Refusal(Refusal.Reason.INVALID, "this island gave no such receipt for " + apex);
+    }
+    long epoch = Long.parseLong(receipt.group(1));
+    long sequence = Long.parseLong(receipt.group(2));
+    var _ = orders.give(new OwnZoneCommand.Filed(apex, epoch, sequence, Filing.EXPORTED));
+    call.json(200, Map.of("zone", apex));
   }
 
   private Zone shownWhole(Name apex) {

@@ -1,8 +1,10 @@
 package interisland.tools.cli;
 
 import interisland.dns.Name;
+import interisland.node.admin.ZoneRoutes;
 import interisland.node.admin.ZoneUpload;
 import interisland.serve.http.Call;
+import interisland.tools.client.ApiClient;
 import interisland.tools.client.Wording;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
@@ -11,6 +13,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -157,9 +160,23 @@ final class ZoneCommands {
     @Override
     public Integer call() throws IOException {
       String path = Order.path("/v1/admin/zones/export", "zone", zone);
-      try (InputStream in = target.authorized().download(path, Call.PATIENCE)) {
+      ApiClient client = target.authorized();
+      URLConnection reply =
+          client.withHeader(ZoneRoutes.RECEIPT, "wanted").beginDownload(path, Call.PATIENCE);
+      try (InputStream in = reply.getInputStream()) {
         // Unlike System.out, this reports a full disk.
         in.transferTo(new FileOutputStream(FileDescriptor.out));
+      }
+      String receipt = reply.getHeaderField(ZoneRoutes.RECEIPT);
+      if (receipt != null) {
+        try {
+          client.post(
+              Order.path("/v1/admin/zones/exported", "zone", zone, "receipt", receipt),
+              new byte[0]);
+        } catch (IOException e) {
+          System.err.println(
+              "warning: the export is whole, but the island has not noted it: " + e.getMessage());
+        }
       }
       return 0;
     }

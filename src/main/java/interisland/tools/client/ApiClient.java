@@ -13,6 +13,7 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLConnection;
 import java.net.URLEncoder;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -176,6 +177,11 @@ public final class ApiClient {
 
   /** As {@link #get}, for a body that is not JSON and may be too large for memory. */
   public InputStream download(String path, Duration patience) throws IOException {
+    return beginDownload(path, patience).getInputStream();
+  }
+
+  /** The same, for a caller that reads the reply's headers too. */
+  public URLConnection beginDownload(String path, Duration patience) throws IOException {
     return first(
         healthyFirst(),
         server -> {
@@ -183,7 +189,7 @@ public final class ApiClient {
           if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
             throw new IOException("HTTP " + read(server, connection).status());
           }
-          return connection.getInputStream();
+          return connection;
         });
   }
 

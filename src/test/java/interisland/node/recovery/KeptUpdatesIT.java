@@ -72,6 +72,9 @@ class KeptUpdatesIT {
       Path moved = Files.writeString(drill.file("party.toml"), entry);
       lab.command("party", "add", moved, "--island=earth").ok();
 
+      String toAFullDisk = "\"$0\" zone export farm.earth. --island=earth --dir \"$1\" >/dev/full";
+      assertThat(Shell.run("sh", "-c", toAFullDisk, Shell.LAUNCHER, lab.lab().folder()).status())
+          .isOne();
       assertThat(lab.command("zone", "remove", "farm.earth.", "--island=earth").err())
           .contains("has moved to tharsis", "since it was last exported");
       assertThat(lab.command("zone", "export", "farm.earth.", "--island=earth").ok())
