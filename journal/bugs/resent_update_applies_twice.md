@@ -10,11 +10,10 @@ Script: `resent_update_applies_twice`, and K47. Found by the check of clients an
 Failures are kept too, or a refused update could apply when it is replayed. A receipt lasts twice the fudge and 5 minutes, in elapsed time. Going by a wall clock was
 considered and dropped, since one fast clock would have expired every receipt. An overloaded gateway now answers an update over UDP with SERVFAIL, as REFUSED would deny a first copy that had been applied.
 
-**What cannot be told apart.** A client that signs the same change with the same message ID within one second makes the same bytes, and means a new update.
-On one TCP connection nobody resends, so there the bytes are applied again. Over UDP, HTTP or a new connection they are taken for a repeat. With random IDs that is one such pair in 65,536.
+A new update can have the same bytes as an earlier one. The first version acknowledged those without applying them; see [that bug](new_update_is_taken_for_a_repeat.md).
 
-**Tests.** `ResentUpdateTest`; four of its five tests failed without receipts, and the fifth pins format 3. `KeyedExchangeTest.requestsThatAwaitTheirRepliesAreBounded` has the overload.
+**Tests.** `ResentUpdateTest`; four of its first five tests failed without receipts, and the fifth pins format 3. `KeyedExchangeTest.requestsThatAwaitTheirRepliesAreBounded` has the overload.
 
-**Cost.** A row of about 35 bytes for each signed update, for 15 minutes at the usual fudge. One gateway that shared four cores with its client took 400,000 pipelined updates
+**Cost.** A row of about 40 bytes for each signed update, for 15 minutes at the usual fudge. One gateway that shared four cores with its client took 400,000 pipelined updates
 at 33,000, 38,700 and 35,900 a second in 0.3.0. With receipts it took 23,600 and 24,600, and then 24,800 and 32,000 once the store's key filter was used for the search.
 An island with a gateway of 0.3 keeps the bug until that is upgraded.

@@ -135,7 +135,7 @@ final class Change {
 
   /** The same for the last step of a large transaction. */
   void apply(Signatures.Earlier earlier) {
-    Delta delta = exact(Change::refuseDname);
+    Delta delta = exact(this::judgeDname);
     int serial = Serials.of(draft.soa());
     if (!delta.deletes().isEmpty()
         || !delta.adds().isEmpty()
@@ -158,11 +158,24 @@ final class Change {
     draft.applyPiece(delta.deletes(), delta.adds());
   }
 
-  private static void refuseDname(Name owner) {
-    throw Admission.namesBelowDname(owner);
+  private void judgeDname(Name owner) {
+    if (!goesBySize(owner) || leavesNamesBelow(owner)) {
+      throw Admission.namesBelowDname(owner);
+    }
   }
 
-  /** The consumer hears of each DNAME that these edits leave with names below it. */
+  /** The table does not count the apex's children, so from format 4 the zone's size stands in. */
+  private boolean goesBySize(Name owner) {
+    return judgesApex && owner.equals(apex);
+  }
+
+  /** Whether the edits leave the zone as it is. */
+  boolean changesNothing() {
+    Delta delta = exact(this::judgeDname);
+    return delta.deletes().isEmpty() && delta.adds().isEmpty() && soa.equals(draft.soa());
+  }
+
+  /** The consumer hears of each DNAME that these edits leave with names below it, or may. */
   private Delta exact(Consumer<Name> namesBelowDname) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
@@ -179,7 +192,7 @@ final class Change {
 
   private void admit(Name owner, Owned owned, List<Rr> added, Consumer<Name> namesBelowDname) {
     Admission.check(apex, owner, added, owned.records);
-    if (Admission.has(added, Type.DNAME) && leavesNamesBelow(owner)) {
+    if (Admission.has(added, Type.DNAME) && (goesBySize(owner) || leavesNamesBelow(owner))) {
       namesBelowDname.accept(owner);
     }
     for (Name above = owner; owned.before.isEmpty() && !above.equals(apex); ) {
@@ -193,16 +206,19 @@ final class Change {
     }
   }
 
-  /** Whether the zone has names below this one after these edits. It may overlook new ones. */
+  /**
+   * Whether a DNAME here has names below it after these edits. Except at the apex, new ones are not
+   * counted. The apex's own NSEC3 record may lie below one (RFC 6672, 2.3).
+   */
   boolean leavesNamesBelow(Name owner) {
-    if (!owner.equals(apex) || !judgesApex) {
+    if (!goesBySize(owner)) {
       return draft.children(owner) > vanishingChildren(owner);
     }
-    long vanished =
-        owners.values().stream()
-            .filter(owned -> !owned.before.isEmpty() && owned.records.isEmpty())
-            .count();
-    return draft.size() - vanished > 1;
+    long names = draft.size();
+    for (Owned owned : owners.values()) {
+      names += Boolean.compare(owned.before.isEmpty(), owned.records.isEmpty());
+    }
+    return names > (Admission.has(standing(apex), Type.NSEC3PARAM) ? 2 : 1);
   }
 
   /** How many of the names just below this one cease to exist. */

@@ -106,16 +106,32 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
 
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
   int applyTo(Draft draft, int format) {
+    int rcode = check(draft, format);
+    if (rcode == Rcode.NOERROR) {
+      over(draft, format).apply();
+    }
+    return rcode;
+  }
+
+  /** Whether an rcode that it got before is true of the draft too: for NOERROR, its edits stand. */
+  boolean bearsOut(int rcode, Draft draft, int format) {
+    return rcode == Rcode.NOERROR
+        ? over(draft, format).changesNothing()
+        : check(draft, format) == rcode;
+  }
+
+  private int check(Draft draft, int format) {
     int rcode = checkPrerequisites(draft, format >= 2 ? Rr::folded : record -> record);
     for (int i = 0; i < updates.size() && rcode == Rcode.NOERROR; i++) {
       rcode = prescan(updates.get(i));
     }
-    if (rcode == Rcode.NOERROR) {
-      Change change = new Change(draft, format);
-      updates.forEach(item -> apply(item, change));
-      change.apply();
-    }
     return rcode;
+  }
+
+  private Change over(Draft draft, int format) {
+    Change change = new Change(draft, format);
+    updates.forEach(item -> apply(item, change));
+    return change;
   }
 
   /** Section 3.2. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Rcode;
@@ -31,13 +32,21 @@ final class Receipts {
   private static final Duration MARGIN = Duration.ofMinutes(5);
 
   /**
+   * A signature's time is in seconds, so a client that makes one change twice with one message ID
+   * may send the same bytes for a second. The other second is for their journey.
+   */
+  private static final Duration TWINS_WITHIN = Duration.ofSeconds(2);
+
+  /**
    * What a request's receipt is made from.
    *
    * @param minute when its signature ends, by its client's clock
    * @param connection see {@link Updater#update}
    * @param keepMs in elapsed time, which no clock's error moves
+   * @param cameAt the mission time at which its gateway took it
+   * @param twinsMs {@link #TWINS_WITHIN} in mission time
    */
-  record Stub(long minute, byte[] mac, long connection, long keepMs) {
+  record Stub(long minute, byte[] mac, long connection, long keepMs, long cameAt, long twinsMs) {
     /** A signature is accepted from one fudge before its time until one after. */
     static Stub of(TSIGRecord signature, long connection, MissionClock clock) {
       Duration fudge = signature.getFudge();
@@ -45,15 +54,17 @@ final class Receipts {
           signature.getTimeSigned().plus(fudge).getEpochSecond() / 60,
           Arrays.copyOf(signature.getSignature(), MAC_BYTES),
           connection,
-          clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()));
+          clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()),
+          clock.now(),
+          clock.during(TWINS_WITHIN.toMillis()));
     }
 
     static Stub read(ByteReader in) {
-      return new Stub(in.varint(), in.raw(MAC_BYTES), in.u64(), in.varint());
+      return new Stub(in.varint(), in.raw(MAC_BYTES), in.u64(), in.varint(), in.u64(), in.varint());
     }
 
     void write(ByteWriter out) {
-      out.varint(minute).raw(mac).u64(connection).varint(keepMs);
+      out.varint(minute).raw(mac).u64(connection).varint(keepMs).u64(cameAt).varint(twinsMs);
     }
   }
 
@@ -82,19 +93,33 @@ final class Receipts {
   /**
    * Gives the request's first result, an rcode or a refusal, and applies it only if it has none. No
    * client resends on one TCP connection, so the same bytes on the first one's are a new update.
+   * Bytes that follow closely may be either, and get the first rcode only if that is still true.
    */
-  Object once(Stub stub, Supplier<Object> apply) {
+  Object once(Stub stub, Supplier<Object> apply, IntPredicate stillTrue) {
     byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();
     byte[] row = replica.store().probe(key);
-    if (row != null
-        && (stub.connection() == Updater.NO_CONNECTION
-            || stub.connection() != new ByteReader(row).u64())) {
-      return row.length == Long.BYTES
-          ? Rcode.NOERROR
-          : Cbor.decode(row, Long.BYTES, Outcome.class).result();
+    if (row == null) {
+      return keep(key, stub, apply.get());
     }
-    Object result = apply.get();
-    ByteWriter receipt = new ByteWriter().u64(stub.connection());
+    ByteReader in = new ByteReader(row);
+    long connection = in.u64();
+    if (connection != Updater.NO_CONNECTION && connection == stub.connection()) {
+      return keep(key, stub, apply.get());
+    }
+    boolean mayBeNew = stub.cameAt() - in.u64() < stub.twinsMs();
+    Object first =
+        in.remaining() == 0
+            ? Rcode.NOERROR
+            : Cbor.decode(in.raw(in.remaining()), Outcome.class).result();
+    return mayBeNew && first instanceof Integer rcode && !stillTrue.test(rcode)
+        ? new Refusal(
+            Refusal.Reason.UNAVAILABLE,
+            "the same signed bytes came a moment ago, and were not applied again; if this is a new update, give it another message ID")
+        : first;
+  }
+
+  private Object keep(byte[] key, Stub stub, Object result) {
+    ByteWriter receipt = new ByteWriter().u64(stub.connection()).u64(stub.cameAt());
     if (!result.equals(Rcode.NOERROR)) {
       receipt.raw(Cbor.encode(Outcome.of(result)));
     }

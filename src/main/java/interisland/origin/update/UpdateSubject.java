@@ -101,9 +101,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       results.add(
           switch (in.u8()) {
             case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), drafts);
-            case Requests.SIGNED ->
-                receipts.once(
-                    Receipts.Stub.read(in), () -> dynamic(DynamicUpdate.read(in), drafts));
+            case Requests.SIGNED -> signed(Receipts.Stub.read(in), DynamicUpdate.read(in), drafts);
             default -> transactions(in, drafts);
           });
     }
@@ -125,6 +123,20 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       return new Applied(count, serials, null);
     } catch (Refusal refusal) {
       return new Applied(count, serials, refusal);
+    }
+  }
+
+  private Object signed(Receipts.Stub stub, DynamicUpdate update, Map<Name, Draft> drafts) {
+    return receipts.once(
+        stub, () -> dynamic(update, drafts), rcode -> bearsOut(update, rcode, drafts));
+  }
+
+  private boolean bearsOut(DynamicUpdate update, int rcode, Map<Name, Draft> drafts) {
+    try {
+      return update.bearsOut(
+          rcode, drafts.computeIfAbsent(update.zone(), this::draft), replica.format());
+    } catch (Refusal _) {
+      return false;
     }
   }
 

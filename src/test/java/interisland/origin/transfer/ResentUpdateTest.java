@@ -25,9 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
 import org.xbill.DNS.Update;
 
 class ResentUpdateTest {
+  private static final long RETRY_MS = 3000;
   private static final Name PRINTER = Name.of("printer.earth.");
 
   private final ExchangeRig rig = new ExchangeRig();
@@ -52,6 +54,7 @@ class ResentUpdateTest {
     assertThat(send(moveTo(2), udp())).isEqualTo(Rcode.NOERROR);
     rig.replica.restart(folder);
     rig.updater = new Updater(subject, rig.replica)::update;
+    rig.now += RETRY_MS;
     assertThat(send(first, udp())).isEqualTo(Rcode.NOERROR);
     first[0]++; // the MAC does not cover the header's ID
     assertThat(send(first, new Client())).isEqualTo(Rcode.NOERROR);
@@ -74,7 +77,26 @@ class ResentUpdateTest {
           .containsExactly(Rcode.NOERROR, Rcode.YXDOMAIN, Rcode.FORMERR);
       send(signed(update -> update.delete(PRINTER.toDnsjava())), udp());
       send(signed(update -> update.delete(Name.of("d.earth.").toDnsjava())), udp());
+      rig.now += RETRY_MS;
     }
+    assertThat(serial()).isEqualTo(4);
+  }
+
+  @Test
+  void bytesThatMayBeANewUpdateAreNeitherAppliedNorFalselyAcknowledged() throws IOException {
+    byte[] first = moveTo(1);
+    byte[] guarded = signed(update -> update.present(PRINTER.toDnsjava(), Type.TXT));
+    assertThat(send(first, udp())).isEqualTo(Rcode.NOERROR);
+    assertThat(send(guarded, udp())).isEqualTo(Rcode.NXRRSET);
+    rig.now += 1500;
+    assertThat(send(first, udp())).as("its edits stand").isEqualTo(Rcode.NOERROR);
+    assertThat(send(guarded, udp())).isEqualTo(Rcode.NXRRSET);
+    send(moveTo(2), udp());
+    assertThat(send(first, udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(send(first, new Client())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).containsExactly(address(2));
+    send(signed(update -> update.add(record(PRINTER + " 1 TXT x"))), udp());
+    assertThat(send(guarded, udp())).isEqualTo(Rcode.SERVFAIL);
     assertThat(serial()).isEqualTo(4);
   }
 

@@ -202,6 +202,19 @@ class LargeVerdictTest {
   }
 
   @Test
+  void theApexsOwnNsec3MayLieBelowItsDname() {
+    String hashed = "%s.earth. 60 NSEC3 1 0 0 - 2t7b4g4vsa5smi47k61mv5bv1a22bojr NS";
+    List<String> old = List.of("earth. 60 DNAME a.", hashed.formatted("0".repeat(32)));
+    List<String> next = List.of("earth. 60 DNAME b.", hashed.formatted("1".repeat(32)));
+    Origin origin = new Origin(4, join(old, List.of("earth. 0 NSEC3PARAM 1 0 0 -")));
+    assertThat(origin.apply(edit(old, next)).refusal()).isNull();
+    List<Name> owners = parse(join(next, old)).stream().map(Rr::owner).distinct().toList();
+    assertThat(origin.applyInParts(edit(next, old), owners, () -> {}).refusal()).isNull();
+    assertThat(origin.apply(edit(List.of(), List.of("a.earth. 1 TXT x"))).refusal())
+        .hasMessageContaining("names below");
+  }
+
+  @Test
   void doubtsOutliveARestartAndAnUploadStartsOverAtTheUpgrade(@TempDir Path folder) {
     String old = signature("earth.", "SOA", 1);
     List<String> held = List.of(old, "a.earth. 60 A 10.0.0.1", signature("a.earth.", "A", 1));

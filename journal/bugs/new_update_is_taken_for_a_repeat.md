@@ -1,0 +1,19 @@
+# A new update was taken for a repeat, and acknowledged without being applied
+
+Script: `new_update_is_taken_for_a_repeat`. Found by the independent check of the fixes to updates. It came with [the receipts](resent_update_applies_twice.md), and was never released.
+
+**How it showed.** `nsupdate` added and deleted one record thousands of times, and some acknowledged updates made no serial. Over HTTP, where every message has the ID 0, add, delete and add left the record missing.
+
+**Cause.** The same change, signed in the same second with the same ID, has the same bytes. The first version knew this, excused only one TCP connection, and judged the rest too rare.
+That overlooked the ID 0, and that the chance grows with the square of the rate.
+
+**What no fix can do.** Add, delete and the first bytes again, from one host within a second, is what this client sends. It is also exactly what a replay sends.
+Applying the third message breaks "applies once" for the replay, and NOERROR breaks "saved and shown" for the client. Going by the source port would only choose the first of these.
+
+**Fix.** The gateway refuses what it cannot be sure of. A receipt has the time at which its request came. Equal bytes within 2 seconds get the first rcode only if that is true of the zone now:
+for NOERROR, if their edits would change nothing. Otherwise they get SERVFAIL, with the reason, and change nothing. Later ones cannot be newly signed, and get the first reply.
+The script wants no error at all, so it now ends without a verdict. The times are those of the two gateways, so if their clocks differ by seconds, a twin that goes to the faster one is still taken for a repeat.
+
+**Test.** `ResentUpdateTest.bytesThatMayBeANewUpdateAreNeitherAppliedNorFalselyAcknowledged`, which got NOERROR before.
+
+**Cost.** Such a client must send the update again. A true repeat that comes within 2 seconds, after another client has undone its edits, gets SERVFAIL and not its first reply.

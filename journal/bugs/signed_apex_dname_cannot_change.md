@@ -1,0 +1,13 @@
+# A zone with NSEC3 could not change the DNAME at its apex
+
+Script: `signed_apex_dname_cannot_change`. Found by the independent check of the fixes to updates. It came with [the check of a DNAME at the apex](large_transaction_refused_for_dname.md), and was never released.
+
+**How it showed.** `zone load` of a newly signed zone that has only a DNAME was refused for names below it. The only such name was the apex's NSEC3 record.
+
+**Cause.** The new check went by the zone's size, which counts that name. The case had been seen for `ZoneBuilder`, and missed for updates.
+
+**Fix.** A zone whose apex has an NSEC3PARAM may have one more name. New names meet the same count, so the salt may change too.
+
+**Test.** `LargeVerdictTest.theApexsOwnNsec3MayLieBelowItsDname`, which was refused before.
+
+**Cost.** It is only a count: a zone with an NSEC3PARAM and no NSEC3 record may have one ordinary name below the DNAME.
