@@ -12,7 +12,7 @@ Applying the third message breaks "applies once" for the replay, and NOERROR bre
 
 **Fix.** The gateway refuses what it cannot be sure of. A receipt has the time at which its request came. Equal bytes within 2 seconds get the first rcode only if that is true of the zone now:
 for NOERROR, if their edits would change nothing. Otherwise they get SERVFAIL, with the reason, and change nothing. Later ones cannot be newly signed, and get the first reply.
-The script wants no error at all, so it now ends without a verdict. The times are those of the two gateways, so if their clocks differ by seconds, a twin that goes to the faster one is still taken for a repeat.
+The script wants no error at all, so it still exits with 1, now for the SERVFAILs. The times are those of the two gateways, so if their clocks differ by seconds, a twin that goes to the faster one is still taken for a repeat.
 
 **Test.** `ResentUpdateTest.bytesThatMayBeANewUpdateAreNeitherAppliedNorFalselyAcknowledged`, which got NOERROR before.
 
