@@ -32,6 +32,10 @@ record Cursor(
    */
   static final String UNCONFIRMED = "?";
 
+  static boolean isKeptCopy(String key, Map<String, Long> confirmed) {
+    return key.endsWith(UNCONFIRMED) && confirmed.containsKey(island(key));
+  }
+
   /** The island that a key of {@link #confirmed} stands for. */
   static String island(String key) {
     return key.replace(UNCONFIRMED, "");
@@ -102,10 +106,7 @@ record Cursor(
   /** Where the islands that take the zone this way stand, leaving out the copies that hubs keep. */
   OptionalLong leastConfirmed() {
     return confirmed.entrySet().stream()
-        .filter(
-            each ->
-                !each.getKey().endsWith(UNCONFIRMED)
-                    || !confirmed.containsKey(island(each.getKey())))
+        .filter(each -> !isKeptCopy(each.getKey(), confirmed))
         .mapToLong(Map.Entry::getValue)
         .min();
   }

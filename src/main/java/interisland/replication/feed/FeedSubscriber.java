@@ -47,6 +47,18 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean asks;
 
+    /** The number of the {@link StandIns notice} that it has yet to answer, or 0. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long notice;
+
+    /** The zones that are kept for it only because a lost hub may have given them to it. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Long> guessed = new TreeSet<>();
+
+    /** Whether it began to open in format 3, which forgot its places. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean placeless;
+
     /** Whether it was founded together with us, and so reads format 4 though it has not said so. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean seeded;

@@ -471,6 +471,15 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Format 2 passed over a zone that moved away from here for good, and could not decline one. */
   @Override
   public void upgrade(int format) {
+    if (format == 4) {
+      registry()
+          .all()
+          .forEach(
+              feed ->
+                  feed.subscribers
+                      .values()
+                      .forEach(each -> each.state.placeless = each.state.opening));
+    }
     if (format == 4 && !registry().settings.hidden.isEmpty()) {
       hiding.note(List.of());
     }

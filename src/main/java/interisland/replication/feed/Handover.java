@@ -85,9 +85,9 @@ final class Handover {
   }
 
   /** An island has a stand-in for us. A question that is already open is too old to end it. */
-  static void stoodIn(Feed feed, String island) {
+  static void stoodIn(Feed feed, String island, long notice) {
     if (!island.equals(feed.state.upstream)) {
-      feed.state.formerSessions.putIfAbsent(island, 0L);
+      feed.state.formerSessions.put(island, notice);
       if (feed.state.question != null) {
         feed.state.question.former.remove(island);
       }

@@ -192,6 +192,9 @@ final class Reporter {
         if (context.replica().format() > 2 && context.post().format(upstream) < 3) {
           confirmed.keySet().removeIf(key -> key.endsWith(Cursor.UNCONFIRMED));
         }
+        if (context.replica().format() > 3 && context.post().format(upstream) < 4) {
+          confirmed.keySet().removeIf(key -> Cursor.isKeptCopy(key, confirmed));
+        }
         Copies.Kept kept = feed.copies.kept(id);
         if (kept != null && context.post().format(upstream) > 3) {
           // A new subscriber may start from it, and need the origin's history if we are then lost.

@@ -118,6 +118,7 @@ final class Serving {
     FeedSubscriber.State state = new FeedSubscriber.State();
     state.session = session;
     state.patterns = open.patterns();
+    state.placeless = before != null && before.state.opening && before.state.placeless;
     state.epoch = open.epoch() == SignedHeartbeat.NO_EPOCH ? feed.epoch() : open.epoch();
     state.beat = open.epoch() == SignedHeartbeat.NO_EPOCH ? Cursor.NONE : open.beat();
     state.heardAt = context.replica().time();
@@ -332,8 +333,8 @@ final class Serving {
     if (zone == null) {
       return;
     }
-    if (context.replica().format() < 4
-        && served.stream().anyMatch(subscriber -> subscriber.state.opening)) {
+    boolean forgets = context.replica().format() < 4;
+    if (served.stream().anyMatch(each -> each.state.opening && (forgets || each.state.placeless))) {
       // Its place is forgotten until its positions have come, so no history may go.
       served.forEach(subscriber -> subscriber.due.add(id));
       return;

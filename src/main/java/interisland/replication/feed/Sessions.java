@@ -141,10 +141,10 @@ final class Sessions implements Transport.Reader {
                 }
               });
       case Control.Close close
-          when close.equals(StandIns.NOTICE)
-              && control.session() == 0
+          when close.keepHistory()
+              && StandIns.isNotice(control.session())
               && context.replica().format() > 3 ->
-          stoodIn(from, origin);
+          stoodIn(from, origin, control.session());
       case Control.Close close -> close(from, control, close.keepHistory());
       case Control.Ask _ -> withSubscriber(from, control, handover::asked);
       case Control.Kept _ -> {
@@ -199,8 +199,8 @@ final class Sessions implements Transport.Reader {
       if (subscriber != null) {
         subscriber.state.suspended = true;
         serving.standIns.lost(feed, subscriber);
-        if (subscriber.isStandIn()) {
-          serving.standIns.announce(feed, island);
+        if (subscriber.isStandIn() || subscriber.state.notice != 0) {
+          serving.standIns.announce(feed, subscriber);
         }
         if (context.replica().format() > 2) {
           registry.get().changed(feed.origin);
@@ -227,23 +227,29 @@ final class Sessions implements Transport.Reader {
     }
   }
 
-  private void stoodIn(String from, String origin) {
+  private void stoodIn(String from, String origin, long notice) {
     Feed feed = registry.get().find(origin);
     if (feed == null || feed.own) {
-      context.send(from, new Control(origin, 0, new Control.Close(false)));
+      context.send(from, new Control(origin, notice, new Control.Close(false)));
     } else {
-      Handover.stoodIn(feed, from);
+      Handover.stoodIn(feed, from, notice);
     }
   }
 
   private void close(String from, Control control, boolean keepHistory) {
     Feed feed = registry.get().find(control.origin());
     FeedSubscriber subscriber = feed == null ? null : feed.subscribers.get(from);
-    if (feed != null
-        && subscriber != null
-        && (subscriber.state.session == control.session()
-            || (subscriber.isStandIn() && context.replica().format() > 3))) {
-      subscriber.state.suspended = true;
+    if (feed == null || subscriber == null) {
+      return;
+    }
+    FeedSubscriber.State state = subscriber.state;
+    if (state.notice != 0 && state.notice != control.session()) {
+      if (!keepHistory && !StandIns.isNotice(control.session())) {
+        serving.standIns.announce(feed, subscriber); // it ignores a notice from its upstream
+      }
+    } else if (state.session == control.session()
+        || (state.suspended && StandIns.isNotice(control.session()))) {
+      state.suspended = true;
       if (!keepHistory) {
         feed.dropSubscriber(from);
         registry.get().changed(feed.origin);

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -17,8 +19,12 @@ import java.util.function.Supplier;
  * reported by a hub, or closes it. It runs only while a command is applied.
  */
 final class StandIns {
-  /** Tells an island that it has a stand-in, which it closes as it would a session it has left. */
-  static final Control.Close NOTICE = new Control.Close(true);
+  /**
+   * A notice tells an island that history is kept for it, as if it had left a session. Its number
+   * is above this, where no session's is. Only a close with that number ends what is kept, since an
+   * earlier one may rest on the word of the hub that was lost.
+   */
+  private static final long NOTICES = 1L << 60;
 
   private final Context context;
   private final Supplier<FeedTopology> topology;
@@ -39,6 +45,7 @@ final class StandIns {
       behind.addAll(topology.get().behind(feed.origin, hub.island));
       behind.removeIf(island -> !mayClose(island));
     }
+    Set<String> told = new HashSet<>();
     for (var row : hub.cursors.rows().entrySet()) {
       Cursor cursor = row.getValue();
       SortedMap<String, Long> needs = new TreeMap<>(cursor.confirmed());
@@ -47,7 +54,7 @@ final class StandIns {
             .filter(island -> !needs.containsKey(island))
             .forEach(island -> needs.put(island + Cursor.UNCONFIRMED, cursor.keptFrom()));
       }
-      keep(feed, hub, row.getKey(), needs);
+      keep(feed, hub, row.getKey(), needs, each -> told.add(each.island));
     }
   }
 
@@ -70,7 +77,7 @@ final class StandIns {
     SortedMap<String, Long> reported = requireNonNull(hub.cursors.get(id)).confirmed();
     if (feed.own
         && !reported.keySet().stream().map(Cursor::island).allMatch(topology.get()::isIsland)) {
-      keep(feed, hub, id, reported);
+      keep(feed, hub, id, reported, each -> each.state.notice == 0);
     }
   }
 
@@ -87,13 +94,38 @@ final class StandIns {
     }
   }
 
-  void announce(Feed feed, String island) {
-    if (context.replica().format() > 3) {
-      context.send(island, new Control(feed.origin, 0, NOTICE));
+  static boolean isNotice(long session) {
+    return session > NOTICES;
+  }
+
+  /** Sends a subscriber a new notice, if it may answer one. */
+  void announce(Feed feed, FeedSubscriber subscriber) {
+    if (mayClose(subscriber.island)) {
+      subscriber.state.notice = NOTICES + feed.nextNumber();
+      context.send(
+          subscriber.island,
+          new Control(feed.origin, subscriber.state.notice, new Control.Close(true)));
     }
   }
 
-  private void keep(Feed feed, FeedSubscriber hub, long id, SortedMap<String, Long> needs) {
+  /** Stops waiting for the islands that have turned out to be too old to answer a notice. */
+  void review(Feed feed) {
+    for (FeedSubscriber subscriber : feed.subscribers.values()) {
+      if (subscriber.state.notice != 0 && !mayClose(subscriber.island)) {
+        subscriber.state.notice = 0;
+        subscriber.state.guessed.forEach(subscriber.cursors::remove);
+        feed.touched.addAll(subscriber.state.guessed);
+        subscriber.state.guessed.clear();
+      }
+    }
+  }
+
+  private void keep(
+      Feed feed,
+      FeedSubscriber hub,
+      long id,
+      SortedMap<String, Long> needs,
+      Predicate<FeedSubscriber> needsNotice) {
     int format = context.replica().format();
     if (format < 3 || hub.state.epoch != feed.epoch()) {
       return;
@@ -110,6 +142,9 @@ final class StandIns {
           }
           FeedSubscriber standIn =
               feed.subscribers.computeIfAbsent(island, _ -> create(feed, hub, island));
+          if (standIn.state.suspended && needsNotice.test(standIn)) {
+            announce(feed, standIn);
+          }
           Cursor old = standIn.cursors.get(id);
           boolean needsMore =
               format < 4
@@ -123,6 +158,11 @@ final class StandIns {
             if (format > 3) {
               feed.touched.add(id);
             }
+          }
+          if (requireNonNull(hub.cursors.get(id)).confirmed().containsKey(key)) {
+            standIn.state.guessed.remove(id);
+          } else if (needsMore && old == null) {
+            standIn.state.guessed.add(id);
           }
         });
   }
@@ -139,7 +179,6 @@ final class StandIns {
     state.patterns = hub.state.patterns;
     state.epoch = hub.state.epoch;
     state.heardAt = hub.state.heardAt;
-    announce(feed, island);
     return new FeedSubscriber(context.store(), feed.origin, island, state);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin keeps an island's history while that island changes its upstream, or loses it. */
@@ -173,8 +174,8 @@ class HandoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory(int format) {
+  @CsvSource({"3, false", "3, true", "4, false"})
+  void anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory(int format, boolean upgrades) {
     Archipelago sea = new Archipelago("earth-luna", "earth-ceres");
     Island earth = sea.found("earth", format);
     earth.replica.entry(
@@ -196,6 +197,9 @@ class HandoverTest {
     ceres.order(new FeedCommand.Refill(Name.of("z1.earth")));
     sea.run(5000);
     assertThat(held).isNotEmpty();
+    if (upgrades) {
+      earth.upgrade();
+    }
 
     IntStream.range(0, 300).forEach(i -> earth.edit("z" + i + ".earth"));
     earth.edit("last.earth", 50, 100, 250);
@@ -206,6 +210,75 @@ class HandoverTest {
     sea.network.lost = _ -> false;
     held.forEach(earth.post::receive);
     sea.awaitEqual("last.earth", earth, ceres);
+  }
+
+  @Test
+  void aCloseThatRestsOnALostHubsWordEndsNothing() {
+    Archipelago sea = new Archipelago("earth-hub", "earth-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub", "earth.");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    List<StreamMessage> late = new ArrayList<>();
+    sea.network.lost =
+        sent ->
+            sent.from().equals("ceres")
+                && Control.decode(sent.bytes()).body().equals(new Control.Close(false))
+                && late.add(sent);
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    assertThat(sea.scheduler.runUntil(() -> !late.isEmpty(), 130_000)).isTrue();
+
+    sea.network.lost = _ -> false;
+    sea.network.open = (from, to) -> !from.equals("ceres") && !to.equals("ceres");
+    sea.found("hub", "earth.");
+    outgrowHistory(earth);
+    sea.run(60_000);
+    late.forEach(earth.post::receive);
+
+    assertSkipsNothing(sea, earth, ceres);
+    sea.skippedMs += 3_600_000;
+    sea.run(200_000);
+    assertThat(subscribers(earth)).containsExactly("hub");
+  }
+
+  @Test
+  void nothingIsKeptForABystanderThatTurnsOutToBeOfFormat3() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    sea.found("ceres", 3);
+    sea.awaitEqual("earth", earth, sea.found("hub", "earth."));
+    sea.network.formats.put("ceres", 1);
+    sea.found("hub", "earth.");
+    sea.run(70_000);
+    assertThat(subscribers(earth)).contains("ceres");
+
+    sea.network.formats.put("ceres", 3);
+    sea.run(70_000);
+    assertThat(subscribers(earth)).containsExactly("hub");
+  }
+
+  @Test
+  void anOriginOfFormat3IsNotToldOfAFarHubsCopy() {
+    Archipelago sea = new Archipelago("earth-near", "near-far", "far-ceres");
+    Island earth = sea.found("earth", 3);
+    sea.found("near");
+    sea.found("far");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, ceres);
+    earth.edit("earth");
+    sea.run(70_000);
+
+    assertThat(sea.network.sent)
+        .filteredOn(sent -> sent.to().equals("earth") && sent.from().equals("near"))
+        .last()
+        .satisfies(
+            sent ->
+                assertThat(
+                        ((Control.Acknowledge) Control.decode(sent.bytes()).body())
+                            .zones()
+                            .getFirst()
+                            .confirmed())
+                    .containsOnlyKeys("near", "far", "ceres"));
   }
 
   /** Commits more than is kept for IXFR, which is little for each of many zones. */
