@@ -31,3 +31,8 @@ A request with a TSIG key inside `/dns-query` still counts as a call without a t
 
 **A wrong first version.** With refusals written on the selector's thread, one client that pipelined them could have kept that thread for good, since Jetty reads
 until nothing comes. This was seen in reading, not in a run. A connection now gets one read for each turn of the selector.
+
+**A bug that the fix caused.** `idle_connections_cut_off_new_uploads`: an idle connection was charged 24 times the tail of its last body, as if that were headers. About 240 of them filled the budget, and new calls were cut off.
+The charge now comes from the count of header bytes in Jetty's own parser (`FloodTest.anIdleConnectionIsNotChargedForABodyThatWasRead`).
+
+**A variant that the first fix missed.** `unfinished_trailers_exhaust_heap`: Jetty parses trailers as they come, and an admitted call was not charged for them. The same count covers them (`FloodTest.soAreUnfinishedTrailers`).

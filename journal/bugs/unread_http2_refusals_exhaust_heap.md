@@ -17,3 +17,5 @@ connections stayed open in each. In the script the gateway now answers.
 
 **Considered and dropped.** A second budget for refusals, past which a call is reset. It would not have seen Jetty's own refusals, and a burst from an honest client
 would have got resets in place of 429.
+
+**A bug that the fix caused.** `burst_of_http2_updates_loses_replies`: each refused POST counted as 64 KiB until its body had come, so an honest burst lost its connections, and got neither 200 nor 429. A refused call that has a token now counts as its real size (`FloodTest.aBurstOfCallsWithATokenIsRefusedAndNotCutOff`). One without a token still counts as the largest.

@@ -178,7 +178,9 @@ public final class ApiServer implements AutoCloseable {
       admitted = 1;
     } catch (Refusal full) {
       if (!call.isOwnHealthCheck()) {
-        call.turnAway(full, Callback.from(done, connection::charge));
+        // A caller with a token must learn that its calls were refused, so a burst is not cut off.
+        Runnable ended = call.hasToken() ? connection.measure(call.refusedBytes()) : () -> {};
+        call.turnAway(full, Callback.from(Callback.from(ended, done), connection::charge));
         return;
       }
     }

@@ -58,6 +58,9 @@ public final class Call implements AutoCloseable {
   /** Each header and parameter past the usual number counts as this much more. */
   private static final int ITEM_BYTES = 128;
 
+  /** A stream, its request and its refusal. */
+  private static final int REFUSED_BYTES = 6 << 10;
+
   private static final int USUAL_ITEMS = 32;
   private static final int SMALL_REPLY_BYTES = 4 << 10;
 
@@ -106,6 +109,15 @@ public final class Call implements AutoCloseable {
     String pairs = Objects.requireNonNullElse(request.getHttpURI().getQuery(), "");
     long items = request.getHeaders().size() + pairs.chars().filter(c -> c == '&').count();
     hold(CALL_BYTES + ITEM_BYTES * Math.max(0, items - USUAL_ITEMS));
+  }
+
+  /** What Jetty holds for the call if it is turned away. */
+  long refusedBytes() {
+    return REFUSED_BYTES
+        + request.getHttpURI().asString().length()
+        + request.getHeaders().stream()
+            .mapToLong(field -> ITEM_BYTES + field.getName().length() + field.getValue().length())
+            .sum();
   }
 
   /** Charges this much heap to the call until it ends. Refuses it if the budget has no room. */
@@ -254,7 +266,7 @@ public final class Call implements AutoCloseable {
       revokedAt = OptionalLong.of(System.nanoTime());
     }
     if (revokedAt.isPresent()) {
-      challenged = true;
+      // Not a 401, whose body some clients drop. It says how much was saved.
       throw new Refusal(
           Refusal.Reason.FORBIDDEN, "the token was revoked, or lost a right, during this call");
     }

@@ -15,6 +15,7 @@ import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
@@ -39,8 +40,16 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   private int calls;
   private int lastRead;
 
-  /** What may be the headers of the next call. */
+  /** What may be an unfinished block of HTTP/2 headers, which Jetty keeps unparsed. */
   private int beforeCall;
+
+  /** The size of the HTTP/1.1 headers that the admitted call was charged for. */
+  private int admittedHeaderBytes;
+
+  /** The refused calls whose size is known, and the sum of it. */
+  private int measured;
+
+  private long measuredBytes;
 
   /** What has come since the client stopped reading. Jetty queues an answer to each ping. */
   private long whileStalled;
@@ -68,8 +77,22 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   int count(int change) {
     synchronized (lock) {
       calls += change;
-      beforeCall = lastRead;
+      beforeCall = Math.min(lastRead, ApiServer.MAX_HEADER_BYTES);
+      admittedHeaderBytes = change > 0 ? parsedHeaderBytes() : 0;
       return calls;
+    }
+  }
+
+  /** Has a refused call count as this much, and not as the largest. Run the result at its end. */
+  Runnable measure(long bytes) {
+    addMeasured(1, bytes);
+    return () -> addMeasured(-1, -bytes);
+  }
+
+  private void addMeasured(int count, long bytes) {
+    synchronized (lock) {
+      measured += count;
+      measuredBytes += bytes;
     }
   }
 
@@ -106,20 +129,29 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
 
   /** Brings the account up to date, which may close this or another connection. */
   void charge() {
-    Connection connection =
-        getConnection() instanceof SslConnection tls
-            ? tls.getSslEndPoint().getConnection()
-            : getConnection();
     int streams = 0;
     long bytes = 0;
-    if (connection instanceof HTTP2Connection http2) {
+    if (protocol() instanceof HTTP2Connection http2) {
       streams = http2.getSession().getStreamCount();
       bytes = ((UnreadFrames) http2.getSession().getFlowControlStrategy()).bytes();
     }
     synchronized (lock) {
-      bytes += (long) STREAM_BYTES * Math.max(0, streams - calls) + HELD_A_BYTE * whileStalled;
-      bytes += calls == 0 ? IDLE_BYTES + (long) HELD_A_BYTE * beforeCall : 0;
+      bytes += (long) STREAM_BYTES * Math.max(0, streams - calls - measured) + measuredBytes;
+      bytes +=
+          HELD_A_BYTE * (whileStalled + Math.max(0, parsedHeaderBytes() - admittedHeaderBytes));
+      bytes += calls == 0 ? IDLE_BYTES + beforeCall : 0;
     }
     account.set(bytes);
+  }
+
+  /** The headers and trailers of the present HTTP/1.1 request, which are parsed as they come. */
+  private int parsedHeaderBytes() {
+    return protocol() instanceof HttpConnection http1 ? http1.getParser().getHeaderLength() : 0;
+  }
+
+  private Connection protocol() {
+    return getConnection() instanceof SslConnection tls
+        ? tls.getSslEndPoint().getConnection()
+        : getConnection();
   }
 }

@@ -52,6 +52,7 @@ public final class UpdateRoutes implements RouteGroup {
     private final Map<Name, Integer> serials = new HashMap<>();
     private long applied;
     private int faultLine;
+    private int lastGoodLine;
     private long batchHeld;
     private long savingHeld;
     private @Nullable CompletableFuture<Applied> saving;
@@ -100,7 +101,8 @@ public final class UpdateRoutes implements RouteGroup {
       long edits = 0;
       for (Transaction next = read(lines, grant); next != null; next = read(lines, grant)) {
         batch.add(next);
-        batchLines.add(lines.line());
+        lastGoodLine = lines.line();
+        batchLines.add(lastGoodLine);
         edits += 1L + next.deletes().size() + next.adds().size() + lines.bytes() / BYTES_AN_EDIT;
         if (edits >= BATCH_EDITS) {
           handOver();
@@ -121,7 +123,8 @@ public final class UpdateRoutes implements RouteGroup {
       } catch (Refusal refusal) {
         handOver();
         awaitSaved();
-        faultLine = lines.line();
+        // A token may be revoked before the next line has begun.
+        faultLine = Math.max(lines.line(), lastGoodLine + 1);
         throw refusal;
       }
     }

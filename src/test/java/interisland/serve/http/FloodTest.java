@@ -13,6 +13,7 @@ import java.io.BufferedReader;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -103,12 +104,15 @@ class FloodTest {
   }
 
   /** A POST announces a body. */
-  private static byte[] call(int stream, String method, String path) {
+  private static byte[] call(int stream, String method, String path, String... authorization) {
     ByteWriter fields = new ByteWriter();
     fields.u8(0).text(":method").text(method).u8(0).text(":scheme").text("http");
     fields.u8(0).text(":authority").text("gateway").u8(0).text(":path").text(path);
     boolean body = method.equals("POST");
     fields.u8(0).text("content-length").text(body ? "100000" : "0");
+    for (String value : authorization) {
+      fields.u8(0).text("authorization").text(value);
+    }
     return frame(HEADERS, END_HEADERS | (body ? 0 : END_STREAM), stream, fields.finish());
   }
 
@@ -236,5 +240,59 @@ class FloodTest {
     }
     assertThat(first.getInputStream().read()).isEqualTo(-1);
     assertThat(status(host, "")).isEqualTo(200);
+  }
+
+  @Test
+  void soAreUnfinishedTrailers() throws IOException {
+    byte[] head =
+        "POST /open HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n"
+            .getBytes(US_ASCII);
+    byte[] trailers = ("0\r\n" + "a:\r\n".repeat(3900)).getBytes(US_ASCII);
+    List<Socket> flood = new ArrayList<>();
+    while (flood.size() < 40) {
+      flood.add(connect(OUTSIDER));
+      flood.getLast().getOutputStream().write(head);
+      assertThat(flood.getLast().getInputStream().read()).isEqualTo('H');
+    }
+    for (int i = 0; i < flood.size(); i++) {
+      flood.get(i).getOutputStream().write(trailers, 0, trailers.length - (i == 0 ? 0 : 1000));
+    }
+    assertThat(new String(flood.getFirst().getInputStream().readAllBytes(), US_ASCII))
+        .startsWith("TTP/1.1 4");
+  }
+
+  @Test
+  void anIdleConnectionIsNotChargedForABodyThatWasRead() throws IOException {
+    String request =
+        "POST /open HTTP/1.1\r\nHost: h\r\nContent-Length: 7000\r\n\r\n" + "a".repeat(7000);
+    List<Socket> hosts = new ArrayList<>();
+    while (hosts.size() < 100) {
+      hosts.add(connect(INSIDER));
+      hosts.getLast().getOutputStream().write(request.getBytes(US_ASCII));
+      InputStream reply = hosts.getLast().getInputStream();
+      for (int next = 0; next != '}'; next = reply.read()) {
+        assertThat(next).isNotNegative();
+      }
+      assertThat(reply.read()).isEqualTo('\n');
+    }
+    for (Socket host : hosts) {
+      assertThat(status(host, "")).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aBurstOfCallsWithATokenIsRefusedAndNotCutOff() throws IOException {
+    ByteWriter calls = preface(65_535);
+    for (int stream = 1; stream < 200; stream += 2) {
+      calls.raw(call(stream, "POST", "/wait", "Bearer " + TOKEN));
+    }
+    List<Socket> burst = new ArrayList<>();
+    while (burst.size() < 14) {
+      burst.add(connect(INSIDER));
+      assertThat(survives(burst.getLast(), calls.toBytes())).isTrue();
+    }
+    for (Socket socket : burst) {
+      assertThat(survives(socket, new byte[0])).isTrue();
+    }
   }
 }

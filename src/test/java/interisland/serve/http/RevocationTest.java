@@ -70,13 +70,13 @@ class RevocationTest {
 
   @Test
   void aRevokedTokenUpdatesNoMore() throws IOException {
-    assertThat(updateAcross(access())).contains("HTTP/1.1 401", "\"applied\":0");
+    assertThat(updateAcross(access())).contains("HTTP/1.1 403", "\"applied\":0");
   }
 
   @Test
   void norDoesOneThatHasLostTheZone() throws IOException {
     Grant narrowed = new Grant("all", Set.of(Right.values()), List.of(ZonePattern.of("other.")));
-    assertThat(updateAcross(access(narrowed))).contains("HTTP/1.1 401", "\"applied\":0");
+    assertThat(updateAcross(access(narrowed))).contains("HTTP/1.1 403", "\"applied\":0");
   }
 
   @Test
