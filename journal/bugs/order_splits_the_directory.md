@@ -7,6 +7,7 @@ Script: `order_splits_the_directory`. Found by the check of the operator's tools
 **Cause.** The issuer checked its authority once for the whole order. The others check each statement against what those before it have left, and the entry that gives up a suffix goes first.
 
 **Fix.** From format 4 an order is refused if any statement but its last ends the issuer's authority. The same goes for one that takes a key from the issuer, which would fail in the same way.
+Before format 4 a new gateway refuses such an order without proposing it.
 We thought of moving that statement to the end instead. The order would then be whole, but would still end an authority that the operator never meant to end.
 
 **Test.** `OrdersTest.anOrderThatWouldEndItsIssuersAuthorityMidwayIsRefused`. Without the fix the order is taken.

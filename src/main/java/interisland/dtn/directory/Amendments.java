@@ -69,6 +69,12 @@ final class Amendments {
         }
       }
     }
+    for (Party party : export.parties()) {
+      Party old = known.party(party.name());
+      if (old != null && (old.number() != party.number() || old.kind() != party.kind())) {
+        bodies.add(new Statement.Terms(party.name(), null)); // it was removed, and added again
+      }
+    }
     export.parties().stream()
         .sorted(Comparator.comparing(party -> !party.authority()))
         .forEach(party -> bodies.add(Statement.Terms.of(party)));

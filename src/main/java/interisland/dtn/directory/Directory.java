@@ -164,6 +164,13 @@ public final class Directory implements StateModule<DirectoryCommand> {
         : new DirectoryCommand.Tend(parties);
   }
 
+  /** Refuses an order that other parties would take only in part. It changes nothing. */
+  public void requireWhole(DirectoryCommand.Introduce order) {
+    if (!order.local()) {
+      book().requireWhole(introductions(order));
+    }
+  }
+
   private void introduce(DirectoryCommand.Introduce order) {
     List<Statement.Body> bodies = introductions(order);
     if (replica.format() > 3 && order.local() && order.replaceKeys()) {
@@ -171,8 +178,8 @@ public final class Directory implements StateModule<DirectoryCommand> {
       gossip().renew(replica.time());
       return;
     }
-    if (replica.format() > 3 && !order.local()) {
-      book().requireWhole(bodies);
+    if (replica.format() > 3) {
+      requireWhole(order);
     }
     state(bodies, order.local(), order.file());
   }

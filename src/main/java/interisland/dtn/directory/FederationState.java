@@ -203,10 +203,26 @@ final class FederationState {
    */
   void catchUp(List<Statement.Body> bodies, Federation export) {
     Contents next = contents();
-    for (Statement.Body body : Amendments.newer(next.federation(), export)) {
+    List<Statement.Body> newer = Amendments.newer(next.federation(), export);
+    for (Statement.Body body : newer) {
       next = amended(next, body, export.version(body.subject()));
     }
     overrule(next, bodies, export);
+    newer.forEach(body -> store.put(provisional(body.subject()), new byte[0]));
+  }
+
+  /**
+   * The key that marks a subject as taken from an export. An export is what its island made of the
+   * statements, so the statement of that very version still replaces it.
+   */
+  private static byte[] provisional(String subject) {
+    return Keyspace.DIRECTORY.key(8).text(subject).toBytes();
+  }
+
+  private void confirm(String subject) {
+    if (store.get(provisional(subject)) != null) {
+      store.delete(provisional(subject));
+    }
   }
 
   /** An operator's change that goes no further. A later statement replaces it. */
@@ -221,6 +237,7 @@ final class FederationState {
       next = amended(next, body, source.version(body.subject()));
     }
     save(requireSelf(next));
+    bodies.forEach(body -> confirm(body.subject()));
     // Every neighbour sends its statements again, and they are judged anew.
     lacking.keySet().forEach(neighbour -> alarms.clear(REJECTED, neighbour));
     lacking.clear();
@@ -257,7 +274,10 @@ final class FederationState {
         return Optional.empty();
       }
       String fault = fault(statement, signed);
-      if (statement.version() <= federation().version(subject)) {
+      long known = federation().version(subject);
+      boolean replaces =
+          statement.version() == known && fault == null && store.get(provisional(subject)) != null;
+      if (statement.version() <= known && !replaces) {
         // We had it from a file, but those behind us may not have.
         if (fault == null) {
           log.append(statement, signed);
@@ -285,6 +305,7 @@ final class FederationState {
     }
     save(next);
     log.append(statement, signed);
+    confirm(statement.body().subject());
     clearAlarms(neighbour);
     return Optional.of(statement.body());
   }

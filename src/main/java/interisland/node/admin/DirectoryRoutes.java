@@ -59,14 +59,7 @@ public final class DirectoryRoutes implements RouteGroup {
         order(
             call -> new DirectoryCommand.SetPlan(body(call, true).contacts(), call.flag("local"))),
         "local");
-    router.post(
-        "/v1/admin/parties/add",
-        order(
-            call ->
-                new DirectoryCommand.Introduce(
-                    body(call, false), call.flag("replace_keys"), call.flag("local"))),
-        "replace_keys",
-        "local");
+    router.post("/v1/admin/parties/add", order(this::introduction), "replace_keys", "local");
     router.post(
         "/v1/admin/parties/remove",
         order(call -> new DirectoryCommand.Remove(call.required("party"), call.flag("local"))),
@@ -90,6 +83,18 @@ public final class DirectoryRoutes implements RouteGroup {
               Instant now = Instant.ofEpochMilli(island.state().clock().now());
               call.json(200, Map.of("time", now.toString()));
             }));
+  }
+
+  /** In format 3 the command itself must take what its older members do. */
+  private DirectoryCommand introduction(Call call) throws IOException {
+    var order =
+        new DirectoryCommand.Introduce(
+            body(call, false), call.flag("replace_keys"), call.flag("local"));
+    return orders.read(
+        () -> {
+          directory.requireWhole(order);
+          return order;
+        });
   }
 
   private interface Reading {

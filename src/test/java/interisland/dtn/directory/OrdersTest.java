@@ -57,7 +57,13 @@ class OrdersTest {
     replica.useFormat(3);
     directory.found(parties.founded, List.of(CheapCurves.key("p0")));
     add(entry(0, true, "p0", "lib"), entry(2, true, "p2"));
-    add(entry(0, false, "p0"), entry(1, false, "p1", "lib"));
+    var file =
+        new Federation(List.of(entry(0, false, "p0"), entry(1, false, "p1", "lib")), List.of());
+    assertThatThrownBy(
+            () -> directory.requireWhole(new DirectoryCommand.Introduce(file, false, false)))
+        .as("a new gateway does not propose it")
+        .hasMessageContaining("authority = true");
+    order(file, false);
     assertThat(directory.federation().party("p0").authority()).isFalse();
   }
 
@@ -85,6 +91,34 @@ class OrdersTest {
     order(
         new Federation(parties.founded.parties().subList(0, 3), parties.founded.contacts()), true);
     assertThat(directory.federation()).as("an older file undoes nothing").isEqualTo(export);
+  }
+
+  @Test
+  void theStatedPlanReplacesTheShorterOneOfAnExport() {
+    parties.book(1).catchUp(List.of(), changed());
+    parties.settle();
+    Party back = Parties.entry(3);
+    parties
+        .book(0)
+        .publish(
+            List.of(Statement.Terms.of(back), new Statement.Keys("p3", back.keys())), parties.now);
+    parties.settle();
+
+    assertThat(parties.book(1).federation()).isEqualTo(parties.book(0).federation());
+  }
+
+  @Test
+  void anExportBringsAPartyThatCameBackWithAnotherNumber() {
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    changed();
+    Party back = new Party("p3", 9, Party.Kind.ISLAND, List.of(), Parties.entry(3).keys());
+    parties
+        .book(0)
+        .publish(
+            List.of(Statement.Terms.of(back), new Statement.Keys("p3", back.keys())), parties.now);
+    order(parties.book(0).federation(), true);
+
+    assertThat(directory.federation()).isEqualTo(parties.book(0).federation());
   }
 
   @Test
