@@ -25,5 +25,7 @@ Following the new origin's list early showed an older fault. A hub that widened 
 **Test.** `MovingZoneTest`, and `MoveTest`, which now takes its 720 orders of steps in format 4 too and allows no denial. Without the fix they meet NXDOMAIN and REFUSED.
 The simulation checks `MOVING_ZONE_IS_NOT_DENIED`. With every seed made to draw a move, 26 of seeds 0 to 39 broke it with the fix switched off, and none of 0 to 119 with it on.
 
+A longer run then broke the first version: in seed 88 the new origin's clock was fast, so a heartbeat from before the addition seemed late enough to end the wait. A heartbeat now counts only from its arrival (`MoveTest.aFastClockAtTheNewOriginDoesNotEndTheWait`).
+
 **Cost.** A zone that is given up for good misses until ten minutes after its removal, and only then is denied. One whose old origin never removes it misses until that party is removed.
 The first miss under a moved suffix can take a round trip more. The mark stays in the old origin's list, and is counted there, until the suffix returns.

@@ -20,5 +20,6 @@ It needs a name that the origin has not been told to forget, and a seal that lea
 
 The simulation now checks `NO_ROW_OUTLIVES_ITS_ZONE`. With the fix switched off and every seed made to draw a move, 32 of seeds 0 to 39 broke it, most at a digest row. With digests and held names left out, 2 did, at a repair row.
 With that check off too, 1 of seeds 0 to 119 left a ticket pending for good, and none showed a wrong record: the rows are far easier to find than their harm.
+Only 1 of 200 further seeds left staged sections, since the change to 450 names had nearly always crossed before the suffix did. With 1,200 names, and a change made together with the order, 10 of 160 left staged sections and 8 more a repair row.
 
 **Cost.** A replica that is under repair at the upgrade misses until its origin has sent it again. Adding a zone that was held here name by name deletes one row for each such name, in that one command.

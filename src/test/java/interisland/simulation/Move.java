@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 final class Move implements Story {
   /** More than one reply can carry the changes of. */
-  private static final int HELD_NAMES = 450;
+  private static final int HELD_NAMES = 1200;
 
   private final SideZones zones;
   private final List<Site> sites;
@@ -121,7 +121,7 @@ final class Move implements Story {
         .map(this::changedParties)
         .filter(file -> !file.parties().isEmpty())
         .map(file -> new DirectoryCommand.Introduce(file, false, false))
-        .ifPresent(order -> steps.add(() -> zones.order(sites.getFirst(), order)));
+        .ifPresent(order -> steps.add(() -> moveSuffix(order)));
     for (Site site : sites) {
       boolean has = zones.own(site, apex).isPresent();
       if (site.equals(target) && !has) {
@@ -138,6 +138,12 @@ final class Move implements Story {
       }
     }
     return steps;
+  }
+
+  /** The order races a change to every held name. */
+  private void moveSuffix(DirectoryCommand order) {
+    write(wildcard);
+    zones.order(sites.getFirst(), order);
   }
 
   private void remove(Site site) {

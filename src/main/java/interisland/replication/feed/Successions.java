@@ -218,7 +218,9 @@ final class Successions {
     if (feed != null && registry.topology().isIsland(loss.island)) {
       for (Listing listing : feed.catalog.all()) {
         if (went(loss, listing.apex())) {
-          lost.put(listing.apex(), listing.hasMoved() ? listing.confirmedAt() : STILL_THERE);
+          lost.put(
+              listing.apex(),
+              listing.hasMoved() ? Math.max(listing.confirmedAt(), loss.at) : STILL_THERE);
         }
       }
     }
@@ -254,7 +256,10 @@ final class Successions {
       return now;
     }
     Feed feed = registry.feeds.get(island);
-    return feed != null && feed.listed() ? feed.state.beat.time() : -1;
+    // A heartbeat from a fast clock counts only from its arrival.
+    return feed != null && feed.listed()
+        ? Math.min(feed.state.beat.time(), context.editor().snapshot().confirmedAt(island))
+        : -1;
   }
 
   private @Nullable Listing listing(String island, Name apex) {

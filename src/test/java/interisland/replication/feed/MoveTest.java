@@ -151,6 +151,17 @@ class MoveTest {
   }
 
   @Test
+  void aFastClockAtTheNewOriginDoesNotEndTheWait() {
+    Move move = new Move(THROUGH_HUB, 4, 4);
+    move.luna.clockErrorMs = 3_600_000;
+    move.take(List.of(Step.EARTH_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.EARTH_REMOVES));
+    move.sea.run(130_000);
+    move.goOn();
+
+    assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.MISS);
+  }
+
+  @Test
   void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
     Move move = new Move(THROUGH_HUB, 3, 3);
     move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
