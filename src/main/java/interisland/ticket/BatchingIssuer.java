@@ -210,9 +210,10 @@ public final class BatchingIssuer implements TicketIssuer {
       TicketRequest application = miss.application();
       byte[] fingerprint = terms.ids().fingerprint(application);
       Ticket ticket = TicketStore.latest(replica.store(), fingerprint);
-      if (ticket != null && !ticket.answered() && ticket.number() <= terms.issued()) {
+      boolean pending = ticket != null && !ticket.answered() && ticket.number() <= terms.issued();
+      if (ticket != null && pending && tickets.standing.covers(ticket)) {
         repeat(miss, ticket);
-      } else if (ticket != null || !open) {
+      } else if (!open || (ticket != null && !(pending && hasDerivedId(ticket, fingerprint)))) {
         log.add(miss, false);
       } else if (!terms.allow(
           application.address(),
@@ -226,6 +227,11 @@ public final class BatchingIssuer implements TicketIssuer {
         return true;
       }
       return false;
+    }
+
+    /** If so, the journals can keep a ticket that does not stand yet, as if it were new. */
+    private boolean hasDerivedId(Ticket ticket, byte[] fingerprint) {
+      return terms.ids().id(ticket).equals(terms.ids().derive(fingerprint, terms.era()));
     }
 
     private void repeat(Miss miss, Ticket ticket) {

@@ -396,7 +396,8 @@ public final class Journal {
       applications.raw(held.batch.applications());
     }
     issuer.folding = true;
-    replica
+    tickets
+        .standing
         .propose(new TicketCommand.Fold(first.epoch(), first.era(), applications.finish()))
         .whenCompleteAsync((results, failure) -> folded(issuer, group, results, failure), loop);
     if (issuer.equals(own) && !pausing) {

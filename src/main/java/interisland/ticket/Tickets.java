@@ -58,6 +58,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private record Loaded(TicketStore book, Eras eras, Resolution resolution) {}
 
   final Replica replica;
+  final Standing standing;
   final Partials partials;
   final InboxWatchers watchers;
   final Repeats repeats;
@@ -78,6 +79,7 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   public Tickets(Replica replica, Ledger ledger, Partials partials) {
     this.replica = replica;
+    standing = new Standing(replica, () -> issued);
     this.partials = partials;
     watchers = new InboxWatchers(replica.loop());
     repeats = new Repeats(replica);
@@ -127,7 +129,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     byte[] secret = unusedSecret();
     return secret != null && replica.format() > 1
         ? turnover.drain().thenComposeAsync(_ -> issue(applications), replica.loop())
-        : replica.propose(
+        : standing.propose(
             new TicketCommand.Issue(applications, replica.log().diskNearlyFull(), secret));
   }
 
@@ -226,6 +228,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     Resolution resolution = new Resolution(replica, partials, book, this::delivered);
     loaded = new Loaded(book, new Eras(replica, book), resolution);
     repeats.clear();
+    standing.reloaded();
     publish(true);
     watchers.wakeAll();
   }
@@ -293,6 +296,7 @@ public final class Tickets implements StateModule<TicketCommand> {
             partials.names(),
             limitPerAddress,
             nameLimit);
+    standing.follow();
     usedOwnSecret = unusedSecret() == null;
     if (before == null || !before.era().equals(era)) {
       turnover.changed();

@@ -107,23 +107,64 @@ class AstrayTest {
   }
 
   @Test
-  void aCopyOfTheLeadersStateOutvotesNobodyEvenAfterARestart() {
+  void aWrongLeaderAndItsCopyAreRefilledByTheRightMember() {
     start(3);
     Machine odd = site.leader().orElseThrow();
     Machine copy = follower();
-    Machine right =
-        nodes.stream().filter(node -> !List.of(odd, copy).contains(node)).findAny().orElseThrow();
+    Machine right = third(odd, copy);
     copy.kill();
     copy.disk = new MemoryDisk();
     changeRecord(odd);
+    copy.start();
+    await(() -> alarms(odd).contains("astray") && alarms(copy).contains("astray"));
+    assertAllRight();
+    assertThat(alarms(right)).isEmpty();
+    assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
+  }
+
+  /** A large table's wrong row is compared only after the zones have been confirmed. */
+  @ParameterizedTest
+  @CsvSource({"0", "20000"})
+  void aCopyOfTheLeadersStoreOutvotesNobodyEvenAfterARestart(int rowsBefore) {
+    start(3);
+    Machine odd = site.leader().orElseThrow();
+    Machine copy = follower();
+    Machine right = third(odd, copy);
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    for (int row = 0; row <= rowsBefore; row++) {
+      byte[] key = Keyspace.TICKET.key(200).u32(row).toBytes();
+      state(odd).store().put(key, new byte[row == rowsBefore ? 1 : 0]);
+      state(right).store().put(key, new byte[0]);
+    }
     for (int start = 0; start < 2; start++) {
       copy.start();
-      world.run(2 * PATIENCE_MS);
-      assertThat(shown(copy)).containsExactly(WRONG);
-      assertThat(shown(right)).containsExactly(RIGHT);
+      world.run(5 * PATIENCE_MS);
       assertThat(nodes).allMatch(node -> alarms(node).equals(List.of("members-differ")));
+      assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
       copy.kill();
     }
+  }
+
+  @Test
+  void aWrongMemberIsRefilledWhileAnotherIsStillACopy() {
+    start(3);
+    Machine copy = follower();
+    Machine odd = third(site.leader().orElseThrow(), copy);
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    changeRecord(odd);
+    copy.start();
+    await(() -> alarms(odd).contains("astray"));
+    assertAllRight();
+    assertThat(nodes).filteredOn(node -> alarms(node).contains("astray")).containsExactly(odd);
+  }
+
+  private Machine third(Machine one, Machine other) {
+    return nodes.stream()
+        .filter(node -> !List.of(one, other).contains(node))
+        .findAny()
+        .orElseThrow();
   }
 
   @Test

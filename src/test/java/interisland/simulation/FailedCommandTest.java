@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
@@ -11,6 +12,8 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
+import interisland.ticket.TicketCommand;
+import interisland.ticket.TicketIssuer;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
@@ -18,8 +21,10 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
 
 /** Whole gateways meet an update that throws after it has changed the zone, history and feed. */
 class FailedCommandTest {
@@ -28,9 +33,7 @@ class FailedCommandTest {
 
   private World world;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void itLeavesNoTraceHereOrAtAReplica(int count) {
+  private void start(int count) {
     Zone zone =
         ZoneFiles.parse(
             "earth. 300 IN SOA ns.test. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.test.\n",
@@ -50,6 +53,12 @@ class FailedCommandTest {
                 1)
             .start();
     world.run(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itLeavesNoTraceHereOrAtAReplica(int count) {
+    start(count);
     List<Machine> nodes = world.site("earth").machines();
     Machine first = nodes.getFirst();
     assertThat(world.await(add(first, "before")).count()).isOne();
@@ -75,6 +84,55 @@ class FailedCommandTest {
           .extracting(Alarms.Alarm::kind)
           .isEqualTo(nodes.contains(node) ? List.of("entry-skipped") : List.of());
     }
+  }
+
+  /**
+   * The leader applies an update and the ticket that follows it, and is cut off. The update fails
+   * on the others, who skip it with the rest of the leader's session.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noTicketThatWasShownIsLost(boolean throughTheLog) {
+    start(3);
+    world.space.cutOff("luna", true);
+    Site site = world.site("earth");
+    Machine odd = site.leader().orElseThrow();
+    List<Machine> others = site.machines().stream().filter(node -> !node.equals(odd)).toList();
+    if (throughTheLog) {
+      world.await(odd.gateway().island().state().propose(new TicketCommand.SetLimit(1)));
+    }
+    for (Machine node : others) {
+      node.gateway().island().ledger().listen(new Trap());
+      node.stallState();
+    }
+    var _ = add(odd, "poison");
+    world.run(50);
+    var first = miss(odd);
+    world.run(1500);
+    assertThat(odd.gateway().island().tickets().open()).isOne();
+    for (Machine node : others) {
+      site.lan.cut(odd.member.address(), node.member.address());
+      site.lan.cut(node.member.address(), odd.member.address());
+      node.resume();
+    }
+    world.run(8000);
+    var again = miss(odd);
+    world.run(8000);
+    assertThat(others.getFirst().alarms().active().toString()).contains("entry-skipped");
+    site.lan.heal();
+    world.run(10_000);
+    assertThat(odd.disk.root().resolve("set-aside")).exists();
+    assertThat(first.state()).isEqualTo(throughTheLog ? Future.State.FAILED : Future.State.SUCCESS);
+    for (var asked : List.of(first, again)) {
+      if (asked.state() == Future.State.SUCCESS) {
+        assertThat(world.await(odd.gateway().counter().ticket(asked.join().id())).slips())
+            .hasSize(1);
+      }
+    }
+  }
+
+  private static CompletableFuture<TicketIssuer.Pending> miss(Machine node) {
+    return node.gateway().desk().issue(host(1), Name.of("www.luna."), Type.A, false);
   }
 
   private Zone shown(Machine node) {

@@ -59,6 +59,7 @@ final class Applier {
   private final Proposer proposer;
   private final FailedEntries failures;
   private final Comparer comparer;
+  private final Witnesses witnesses;
   private final EffectLog effects;
   private final Stretches stretches;
   private final Listener listener;
@@ -94,6 +95,7 @@ final class Applier {
       Proposer proposer,
       FailedEntries failures,
       Comparer comparer,
+      Witnesses witnesses,
       Listener listener) {
     this.data = data;
     this.around = around;
@@ -102,6 +104,7 @@ final class Applier {
     this.proposer = proposer;
     this.failures = failures;
     this.comparer = comparer;
+    this.witnesses = witnesses;
     this.listener = listener;
     effects = new EffectLog(data.effects(), around);
     stretches = new Stretches(state, effects);
@@ -145,6 +148,11 @@ final class Applier {
   /** For the calls that a store takes from any thread. */
   Store store() {
     return state.store();
+  }
+
+  /** The state loop owns them. */
+  Witnesses witnesses() {
+    return witnesses;
   }
 
   /** Any thread may read them. */
@@ -213,6 +221,7 @@ final class Applier {
   }
 
   private void restore(Checkpoint checkpoint) {
+    witnesses.restoring();
     state.restore(checkpoint);
     state.store().onDamage(this::damaged);
     applied = checkpoint.position();
@@ -375,6 +384,7 @@ final class Applier {
     stretches.applied(around.state().nanos() - start);
     watchForLull();
     failures.applied(applied, outcome);
+    witnesses.applied();
     if (returned) {
       comparer.applied(state, outcome);
       proposer.applied(outcome, state.mark());

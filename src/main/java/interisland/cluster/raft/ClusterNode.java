@@ -90,6 +90,13 @@ public final class ClusterNode implements ReplicatedLog {
             around,
             this::giveVerdict,
             () -> around.raft().execute(() -> started().overruled()));
+    Witnesses witnesses =
+        new Witnesses(
+            self,
+            around.state(),
+            state,
+            (to, message) -> started().send(to, message),
+            this::hearsMajority);
     Participant created =
         new Participant(
             self,
@@ -99,7 +106,8 @@ public final class ClusterNode implements ReplicatedLog {
             data,
             proposer,
             (comparer, listener) ->
-                new Applier(data, around, policy, state, proposer, failures, comparer, listener),
+                new Applier(
+                    data, around, policy, state, proposer, failures, comparer, witnesses, listener),
             shownVoters,
             sideJournal,
             withholder,
@@ -145,6 +153,21 @@ public final class ClusterNode implements ReplicatedLog {
   @Override
   public CompletableFuture<Long> barrier() {
     return submit(new Item(Item.Kind.BARRIER, new byte[0])).thenApply(Long.class::cast);
+  }
+
+  @Override
+  public CompletableFuture<Void> witnessed(long position) {
+    return started().applier().witnesses().await(position);
+  }
+
+  private boolean hearsMajority() {
+    ClusterStatus now = status();
+    long heard =
+        now.peers().stream()
+            .filter(peer -> peer.reachable() && now.voters().contains(peer.member()))
+            .filter(peer -> peer.condition() == Condition.RUNNING)
+            .count();
+    return heard >= now.voters().size() / 2;
   }
 
   @Override

@@ -4,7 +4,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ final class Comparer {
   /** The others' digests may settle a dispute, so they get this long to come. */
   private static final long DISPUTE_MS = 4000;
 
+  /** Checks of whole zones take at most a tenth of the time. */
+  private static final int REST_PER_CHECK = 9;
+
   private static final int KEPT_COMPARISONS = 8;
   private static final Logger LOG = LoggerFactory.getLogger(Comparer.class);
 
@@ -54,8 +59,11 @@ final class Comparer {
   private long ignoredThrough;
   private long proposedAfter;
   private boolean disputed;
+  private boolean checking;
+  private long nextCheckNanos;
 
   // The state loop writes these.
+  private volatile @Nullable ReplicatedState state;
   private volatile long comparedAt;
   private volatile long comparedNanos;
   private volatile boolean someoneCame;
@@ -74,6 +82,7 @@ final class Comparer {
     this.provenance = provenance;
     this.astray = astray;
     comparedNanos = around.raft().nanos();
+    nextCheckNanos = comparedNanos;
   }
 
   /** The state may have been replaced by a checkpoint at this position. */
@@ -106,6 +115,7 @@ final class Comparer {
     if (outcome instanceof ReplicatedState.Opened) {
       someoneCame = true;
     } else if (outcome instanceof ReplicatedState.Compared(Operation.Compare slice)) {
+      this.state = state;
       Mark at = state.mark();
       someoneCame = false;
       comparedAt = at.position();
@@ -143,7 +153,8 @@ final class Comparer {
     digestNanos = own == null ? 0 : Math.min(own.nanos(), made.nanos());
     own = made;
     PeerMessage.Digest message =
-        new PeerMessage.Digest(position, provenance.isCopy(), made.digest().parts());
+        new PeerMessage.Digest(
+            position, provenance.copied(made.slice(), made.turns()), made.digest().parts());
     made.at().voters().stream()
         .filter(voter -> !voter.equals(self))
         .forEach(voter -> peers.send(voter, message));
@@ -173,7 +184,10 @@ final class Comparer {
             : own.slice();
     String detail = differences + " at log entry " + position;
     switch (finding) {
-      case ASTRAY -> {
+      case ASTRAY, LOST_TIE -> {
+        if (finding == Comparison.Finding.LOST_TIE) {
+          provenance.lostTie();
+        }
         own = null;
         endDispute();
         astray.accept("differs from the other members' in " + detail);
@@ -181,20 +195,49 @@ final class Comparer {
       case AGREES -> {
         boolean confirmed = comparison.confirms(self, own.at().voters());
         if (confirmed) {
-          provenance.confirm(own.slice().turn(), own.turns());
+          provenance.confirm(own.slice(), own.digest().next(), own.turns());
         }
         if (confirmed || late) {
           endDispute();
         }
       }
-      case DISPUTED -> {
+      case DISPUTED, COPIES_DECIDE -> {
         disputed = true;
+        if (finding == Comparison.Finding.COPIES_DECIDE
+            && comparison.differences().contains(StateDigest.MACHINE)) {
+          checkSelf(position);
+        }
         if (late) {
           NodeAlarm.MEMBERS_DIFFER.raise(around.alarms(), self, detail);
         }
       }
       case NONE -> {}
     }
+  }
+
+  /** Where votes cannot say who is wrong, the zones' own hashes may. */
+  private void checkSelf(long position) {
+    ReplicatedState checked = state;
+    long start = around.raft().nanos();
+    if (checked == null || checking || start - nextCheckNanos < 0) {
+      return;
+    }
+    checking = true;
+    var _ =
+        CompletableFuture.supplyAsync(checked::beginSelfCheck, around.state())
+            .thenApplyAsync(BooleanSupplier::getAsBoolean, around.background())
+            .whenCompleteAsync(
+                (sound, _) -> {
+                  long now = around.raft().nanos();
+                  checking = false;
+                  nextCheckNanos = now + (now - start) * REST_PER_CHECK;
+                  if (Boolean.FALSE.equals(sound) && position > ignoredThrough) {
+                    own = null;
+                    endDispute();
+                    astray.accept("does not fit its zones' own hashes after log entry " + position);
+                  }
+                },
+                around.raft());
   }
 
   private void endDispute() {

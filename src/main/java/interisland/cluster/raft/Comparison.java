@@ -1,14 +1,16 @@
 package interisland.cluster.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The voters' digests of one slice at one log position, and what follows from them. */
 final class Comparison {
@@ -19,20 +21,22 @@ final class Comparison {
     AGREES,
     /** This node is to take the others' state. */
     ASTRAY,
+    /** No two stores are alike, and this node is to take another's. */
+    LOST_TIE,
+    /** A majority agrees only with the help of copies, so either side may be right. */
+    COPIES_DECIDE,
     /** Members differ, and nothing says who is right. */
     DISPUTED
   }
 
   private final Map<Member, Map<String, Long>> digests = new HashMap<>();
 
-  /** Those whose state is an unconfirmed copy; see {@link Provenance}. */
-  private final Set<Member> copies = new HashSet<>();
+  /** The parts that each has only as an unconfirmed copy; see {@link Provenance}. */
+  private final Map<Member, Set<String>> copied = new HashMap<>();
 
   void add(Member member, PeerMessage.Digest digest) {
     digests.put(member, digest.parts());
-    if (digest.copy()) {
-      copies.add(member);
-    }
+    copied.put(member, digest.copied());
   }
 
   /** The voters are those at the position, and this node's own digest must have been added. */
@@ -43,35 +47,50 @@ final class Comparison {
       return Finding.NONE;
     } else if (prevails(self, majority)) {
       return Finding.AGREES;
-    } else if (voters.stream().anyMatch(voter -> prevails(voter, majority))
-        || breaksTie(self, voters)) {
+    } else if (voters.stream().anyMatch(voter -> prevails(voter, majority))) {
       return Finding.ASTRAY;
+    } else if (voters.stream().anyMatch(voter -> alike(voter) >= majority)) {
+      return Finding.COPIES_DECIDE;
+    } else if (breaksTie(self, voters)) {
+      return Finding.LOST_TIE;
     }
     return differences().isEmpty() ? Finding.NONE : Finding.DISPUTED;
   }
 
   /**
-   * Whether a majority has this member's digest. Where zones differ, it must outnumber the others
-   * even without its copies, which may all have one source. Stores are judged by numbers alone,
-   * since {@link #breaksTie} builds its majority from copies.
+   * Whether a majority has this member's digest. In one of the parts that differ, it must outnumber
+   * the others even without its copies, which may all have one source.
    */
   private boolean prevails(Member member, int majority) {
     int alike = alike(member);
+    Set<String> parts = differences();
+    // Wrong zones are never excused by a difference in the store.
+    Set<String> deciding =
+        parts.contains(StateDigest.MACHINE) ? Set.of(StateDigest.MACHINE) : parts;
     return alike >= majority
-        && (!differences().contains(StateDigest.MACHINE)
-            || originalsLike(member) > digests.size() - alike);
+        && (parts.isEmpty()
+            || deciding.stream()
+                .anyMatch(
+                    part ->
+                        like(member).filter(each -> isOwn(each, part)).count()
+                            > digests.size() - alike));
   }
 
-  /** Whether every voter, or two that are no copies, have this member's digest. */
+  /** Whether every voter, or two that have no copied part, have this member's digest. */
   boolean confirms(Member member, List<Member> voters) {
-    return alike(member) == voters.size() || originalsLike(member) > 1;
+    return alike(member) == voters.size()
+        || like(member).filter(each -> requireNonNull(copied.get(each)).isEmpty()).count() > 1;
   }
 
-  private long originalsLike(Member member) {
-    return digests.entrySet().stream()
-        .filter(each -> each.getValue().equals(digests.get(member)))
-        .filter(each -> !copies.contains(each.getKey()))
-        .count();
+  private Stream<Member> like(Member member) {
+    return digests.keySet().stream()
+        .filter(each -> Objects.equals(digests.get(each), digests.get(member)));
+  }
+
+  private boolean isOwn(Member member, String part) {
+    Set<String> parts = requireNonNull(copied.get(member));
+    return !parts.contains(part)
+        && (part.equals(StateDigest.MACHINE) || !parts.contains(Provenance.EVERY_TABLE));
   }
 
   /**

@@ -170,9 +170,19 @@ final class DataFolder {
     return Files.exists(copied);
   }
 
-  void markAsCopy() {
-    if (!isMarkedAsCopy()) {
-      Folders.create(copied);
+  boolean isStoreMarkedAsCopy() {
+    return Files.exists(copied.resolve(Checkpoint.STORE));
+  }
+
+  void markAsCopy(boolean storeToo) {
+    if (!isMarkedAsCopy() || storeToo != isStoreMarkedAsCopy()) {
+      Path store = Folders.create(copied).resolve(Checkpoint.STORE);
+      if (storeToo) {
+        Folders.create(store);
+      } else {
+        Folders.delete(store);
+      }
+      disk.sync(copied);
       disk.sync(disk.root());
     }
   }
@@ -305,6 +315,9 @@ final class DataFolder {
       replacement.keepOld(draft, refill);
     }
     replacement.commit(draft);
+    if (!refill) {
+      unmarkAsCopy();
+    }
     return new Checkpoint(Replacement.within(checkpoints, first), sealed.manifest());
   }
 

@@ -46,6 +46,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** How long a folder that was vouched for waits for a peer that knows it to be old. */
   private static final int OBJECTION_TICKS = 10;
 
+  private static final int LEAVE_TICKS = 2;
+
   private static final long MAX_EFFECT_BYTES = 1L << 30;
 
   /** How many entries a majority may have yet to apply while long work goes on. */
@@ -88,6 +90,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private long ticks;
   private long retryTick;
+  private long leaveTick;
   private long objectionsEndTick;
   private boolean closed;
 
@@ -129,7 +132,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
     standing = new StatusReporter(self, around, peers, shelf);
     alarms = around.alarms();
-    provenance = new Provenance(data);
+    provenance = new Provenance(data, format);
     comparer = new Comparer(self, around, peers, provenance, this::outvoted);
     this.applier = applier.apply(comparer, this);
     scrubber = new Scrubber(data, around, this.applier, this::pin);
@@ -276,6 +279,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void outvoted(String why) {
+    if (astray == null) {
+      // Two that left at the same moment would leave no majority to refill either.
+      leaveTick = ticks + (long) LEAVE_TICKS * standing.voters(raft).indexOf(self);
+    }
     astray = why;
     around.state().execute(() -> withholder.accept(Long.MAX_VALUE));
     guarded(this::leaveIfAstray);
@@ -287,8 +294,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       return;
     }
     NodeAlarm.ASTRAY.report(alarms, self, astray);
-    if (condition == Condition.RECOVERING || standing.othersAreAMajority()) {
+    if (condition == Condition.RECOVERING
+        || (ticks >= leaveTick && standing.othersAreAMajority())) {
       leaveAstray("has a state that " + astray);
+      report();
     } else if (raft != null) {
       raft.stepAside();
     }
@@ -587,6 +596,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Offer offer -> catchUp.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
+      case PeerMessage.AskApplied ask ->
+          around.state().execute(() -> applier.witnesses().heard(from, ask));
+      case PeerMessage.HasApplied reply ->
+          around.state().execute(() -> applier.witnesses().heard(from, reply));
       default -> {
         if (driver != null) {
           handleRunning(from, message, driver);
@@ -611,7 +624,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Shortcut(long checkpoint)
           when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
-      case PeerMessage.Fetch request -> sender.fetch(from, request);
+      case PeerMessage.Fetch request when astray == null -> sender.fetch(from, request);
       case PeerMessage.Read read -> sender.read(from, read);
       case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
       case PeerMessage.Digest digest -> comparer.heard(from, digest);

@@ -7,7 +7,11 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A message with its sender, as it crosses the network.
@@ -16,6 +20,7 @@ import java.util.TreeMap;
  */
 record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMessage message) {
   private static final int VERSION = 1;
+  private static final Set<String> ZONES = Set.of(StateDigest.MACHINE);
   private static final List<Condition> CONDITIONS =
       List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
 
@@ -62,7 +67,10 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
               out.u8('N').u64(refused.request()).text(refused.reason());
           case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
           case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
-          case PeerMessage.Digest digest -> write(out.u8('G'), digest);
+          case PeerMessage.Digest digest -> write(out, digest);
+          case PeerMessage.AskApplied ask -> out.u8('a').varint(ask.position());
+          case PeerMessage.HasApplied reply ->
+              out.u8('h').varint(reply.position()).varint(reply.lastSkipped());
         };
     return whole.finish();
   }
@@ -106,7 +114,14 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> new PeerMessage.Present(in.u64());
-      case 'G' -> digest(in);
+      case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);
+      case 'g' ->
+          digest(
+              in.varint(),
+              Stream.generate(in::text).limit(in.count(in.remaining())).collect(Collectors.toSet()),
+              in);
+      case 'a' -> new PeerMessage.AskApplied(in.varint());
+      case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
       default -> throw new MalformedException("an unknown kind of peer message");
     };
   }
@@ -134,13 +149,18 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {
-    out.varint(digest.position()).u8(bit(digest.copy()));
+    if (ZONES.containsAll(digest.copied())) {
+      out.u8('G').varint(digest.position()).u8(digest.copied().size());
+    } else {
+      out.u8('g').varint(digest.position()).varint(digest.copied().size());
+      new TreeSet<>(digest.copied()).forEach(out::text);
+    }
     digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
     return out;
   }
 
-  private static PeerMessage.Digest digest(ByteReader in) {
-    PeerMessage.Digest digest = new PeerMessage.Digest(in.varint(), in.u8() != 0, new TreeMap<>());
+  private static PeerMessage.Digest digest(long position, Set<String> copied, ByteReader in) {
+    PeerMessage.Digest digest = new PeerMessage.Digest(position, copied, new TreeMap<>());
     while (in.remaining() > 0) {
       digest.parts().put(in.text(), in.u64());
     }

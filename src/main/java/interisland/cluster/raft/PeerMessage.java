@@ -4,6 +4,7 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What the nodes of an island say to each other. Any message may be lost, repeated or late. */
 sealed interface PeerMessage {
@@ -72,9 +73,18 @@ sealed interface PeerMessage {
   record Present(long nonce) implements PeerMessage {}
 
   /**
+   * From format 4: asks to be told once the receiver has applied a position; see {@link Witnesses}.
+   */
+  record AskApplied(long position) implements PeerMessage {}
+
+  record HasApplied(long position, long lastSkipped) implements PeerMessage {}
+
+  /**
    * The sender's {@link StateDigest#parts} at an {@link Operation.Compare}.
    *
-   * @param copy see {@link Provenance}
+   * @param copied the parts that are no second opinion; see {@link Provenance}. Before format 4,
+   *     only the zones can be among them
    */
-  record Digest(long position, boolean copy, Map<String, Long> parts) implements PeerMessage {}
+  record Digest(long position, Set<String> copied, Map<String, Long> parts)
+      implements PeerMessage {}
 }

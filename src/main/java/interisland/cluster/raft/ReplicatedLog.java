@@ -24,6 +24,14 @@ public interface ReplicatedLog {
   /** Ends once this node has applied all that was committed anywhere before the call. */
   CompletableFuture<Long> barrier();
 
+  /**
+   * Ends once a majority has applied an entry that this node has, or is applying. Until then it may
+   * fail on the others and be skipped, so promise nothing by it. Only the state loop may call.
+   */
+  default CompletableFuture<Void> witnessed(long position) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   Role role();
 
   /**

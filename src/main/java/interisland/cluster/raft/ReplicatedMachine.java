@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,14 @@ public interface ReplicatedMachine {
    * hashes the part of the state outside the store whose turn it is.
    */
   LongSupplier beginDigest(long turn);
+
+  /**
+   * The supplier, on a background thread, says whether all that is outside the store still fits the
+   * hashes that the machine keeps of it. It may take long.
+   */
+  default BooleanSupplier beginSelfCheck() {
+    return () -> true;
+  }
 
   /** How many turns of {@link #beginDigest} cover all that is outside the store. */
   default int digestTurns() {

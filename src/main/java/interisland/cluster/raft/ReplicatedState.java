@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.cluster.raft.Operation.Batch;
 import interisland.cluster.raft.Operation.Item;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class ReplicatedState {
   private Mark mark = new Mark(0, 0, List.of());
   private @Nullable Path working;
   private long cluster;
+  private long lastSkipped;
 
   /** Where the stretch of entries began whose effects are being noted. */
   private long stretchFrom;
@@ -93,12 +96,26 @@ final class ReplicatedState {
     }
     cluster = checkpoint.manifest().cluster();
     mark = checkpoint.manifest().mark();
+    lastSkipped = 0;
+    Page.walk(
+        store,
+        Keyspace.CONSENSUS.key(TALLIES).toBytes(),
+        row -> {
+          if (Tally.decode(row.value()).ruling() == Tally.Ruling.SKIP) {
+            lastSkipped = ByteBuffer.wrap(row.key()).getLong(Keyspace.TABLE_BYTES);
+          }
+        });
     machine.restore(checkpoint.folder(), mark.position(), mark.voters());
     beginStretch();
   }
 
   long cluster() {
     return cluster;
+  }
+
+  /** The last entry that this state has passed without its commands, or 0. */
+  long lastSkipped() {
+    return lastSkipped;
   }
 
   long stretchFrom() {
@@ -175,6 +192,7 @@ final class ReplicatedState {
       return apply(entry);
     }
     stretchDisputed = true;
+    lastSkipped = entry.position();
     endSession(batch.member());
     store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
     pass(entry, mark.voters());
@@ -233,6 +251,10 @@ final class ReplicatedState {
         throw new UncheckedIOException(e.getMessage(), new IOException(e));
       }
     }
+  }
+
+  BooleanSupplier beginSelfCheck() {
+    return machine.beginSelfCheck();
   }
 
   int digestTurns() {

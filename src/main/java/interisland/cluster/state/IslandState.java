@@ -14,15 +14,19 @@ import interisland.base.time.MissionClock;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.raft.ReplicatedMachine;
+import interisland.zone.Zone;
 import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -276,6 +280,15 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public LongSupplier beginDigest(long turn) {
     flush();
     return zones.digest(turn);
+  }
+
+  @Override
+  public BooleanSupplier beginSelfCheck() {
+    Zones now = zones.snapshot();
+    return () ->
+        now.all().stream()
+            .filter(Zone::whole)
+            .allMatch(zone -> Arrays.equals(Ledger.Copy.of(zone).digest(), zone.head().digest()));
   }
 
   @Override

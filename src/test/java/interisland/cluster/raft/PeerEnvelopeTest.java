@@ -10,6 +10,7 @@ import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -65,7 +66,12 @@ class PeerEnvelopeTest {
           new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
-          new PeerMessage.Digest(9, true, new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
+          new PeerMessage.Digest(
+              9, Set.of("zones"), new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
+          new PeerMessage.Digest(
+              9, Set.of("zones", "TICKET/1"), new TreeMap<>(Map.of("zones", -1L))),
+          new PeerMessage.AskApplied(9),
+          new PeerMessage.HasApplied(9, 3),
           new PeerMessage.RollCall(-7),
           new PeerMessage.Present(-7),
           new PeerMessage.Change(1, List.of(MEMBER), MEMBER, true),
