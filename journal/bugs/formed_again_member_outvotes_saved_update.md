@@ -8,7 +8,7 @@ Script: `formed_again_member_outvotes_saved_update`. Found by the check of other
 
 **Fix.** Both commands note the epoch beside the config, and refuse it a second time unless the folder has never been used. They also refuse an epoch that is over six hours old, which covers a machine that was lost with its config. The message says to start the node empty. An island of one is left as it was.
 
-**Test.** `FormIT.aMemberThatLostItsFolderIsNotFormedAgain`. Without the fix the second `form` succeeds.
+**Test.** `FoundingIT.aMemberThatLostItsFolderIsNotFormedAgain`. Without the fix the second `form` succeeds.
 
 **Cost.** An island's gateways must be formed or restored within six hours of the first. A member whose unused folder was deleted needs a refill, or a new epoch for all.
 

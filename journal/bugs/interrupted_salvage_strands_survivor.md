@@ -9,6 +9,6 @@ Script: `interrupted_salvage_strands_survivor`. Found by the check of the operat
 **Fix.** `Replacement` builds the checkpoint, the log and the stamp in scratch, and renames them to `next/` in one step. Moving them into place can be repeated, and every start and command does that first.
 `form` writes the settings last. A first founding that lacks them and has never run is taken back, so `form` can be repeated. If only the output was lost, its refusal gives the epoch.
 
-**Tests.** `ReplacementTest.aSalvageThatIsInterruptedAtAnyStepIsWholeOrAbsent` and `aFoundingThatIsInterruptedAtAnyStepCanBeRepeated` stop before each sync in turn. Both fail if an interrupted replacement is not finished. `FormIT.onlyAFormingThatDidNotFinishIsRepeated` covers the command.
+**Tests.** `ReplacementTest.aSalvageThatIsInterruptedAtAnyStepIsWholeOrAbsent` and `aFoundingThatIsInterruptedAtAnyStepCanBeRepeated` stop before each sync in turn. Both fail if an interrupted replacement is not finished. `FoundingIT.onlyAFormingThatDidNotFinishIsRepeated` covers the command.
 
 **Cost.** A few more syncs for each replacement.

@@ -18,7 +18,7 @@ enum NodeAlarm {
       "its state %s; it answers nothing until the others have refilled it. This is a bug or bad memory: keep its log and the folder set-aside/ of its data, and report it"),
   MEMBERS_DIFFER(
       "members-differ",
-      "the members' states differ in %s, and no majority agrees. Start any member that is down. If it lasts, find out which gateway is right, and run `interisland salvage` there"),
+      "the members' states differ in %s, and no majority agrees. Start any member that is down. If it lasts, find out which gateway is right. If that is a majority, empty the data folder of the others; otherwise run `interisland salvage` there"),
   CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
   ENTRY_FAILED(
       "entry-failed",

@@ -108,11 +108,11 @@ public final class StoppedNode implements AutoCloseable {
   private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
     long now = config.clock().now();
     long epoch = choices.epoch() == null ? now : choices.epoch();
-    if (epoch < asOf) {
+    if (Math.max(epoch, choices.afterEpoch()) < asOf) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the new epoch would begin at %s, before the state's own time, %s; check the clock"
-              .formatted(Instant.ofEpochMilli(epoch), Instant.ofEpochMilli(asOf)));
+          "the new epoch would begin at %s, before the state's own time, %s; check the clock, and if it is right give --after-epoch %d. The state's age is then unknown, so give --leap too if it is over ten days"
+              .formatted(Instant.ofEpochMilli(epoch), Instant.ofEpochMilli(asOf), asOf));
     }
     // No later epoch could follow one that lies far ahead, and replicas would wait for it.
     if (epoch > now + Duration.ofHours(1).toMillis()) {

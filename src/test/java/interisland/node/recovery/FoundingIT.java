@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.store.Folders;
 import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code form} is given once more. No node runs. */
-class FormIT {
+/** {@code form} and {@code restore} are given once more, or at a wrong time. No node runs. */
+class FoundingIT {
   @TempDir private Path site;
   private long epoch;
 
@@ -43,6 +45,36 @@ class FormIT {
     Shell.interisland("form", config(2), "--epoch", epoch).ok();
     assertThat(Shell.interisland("form", config(1)).err())
         .contains("already holds", "--epoch " + epoch);
+  }
+
+  @Test
+  void aMemberThatLostItsFolderIsNotRestoredAgain() throws Exception {
+    Path backup = backUp(epoch);
+    long next =
+        Shell.interisland("restore", backup, config(2), "--json").json().path("epoch").asLong();
+    Shell.interisland("restore", backup, config(2), "--epoch", next, "--replace").ok();
+    Folders.delete(data(2));
+    assertThat(Shell.interisland("restore", backup, config(2), "--epoch", next).err())
+        .contains("has been given the epoch");
+  }
+
+  @Test
+  void aBackupThatWasTakenUnderAFastClockIsRestored() throws Exception {
+    long ahead = epoch + Duration.ofDays(365).toMillis();
+    Path backup = backUp(ahead);
+    assertThat(Shell.interisland("restore", backup, config(2)).err())
+        .contains("--after-epoch " + ahead);
+    Shell.interisland("restore", backup, config(2), "--after-epoch", ahead).ok();
+  }
+
+  private Path backUp(long takenAt) throws IOException {
+    Path checkpoint = Folders.list(data(1).resolve("checkpoints")).getFirst();
+    Path file = site.resolve("backup");
+    BackupFile.write(
+        BackupFile.label("earth", epoch, 1, takenAt, checkpoint),
+        checkpoint,
+        Files.newOutputStream(file));
+    return file;
   }
 
   private Path config(int node) {

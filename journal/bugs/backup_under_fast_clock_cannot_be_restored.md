@@ -1,0 +1,13 @@
+# A backup taken under a fast clock could not be restored
+
+Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that was judged against every promise.
+
+**How it showed.** A gateway's clock was a year ahead while it took an update and was backed up. With the clock right again, `restore` and `salvage` both refused, and no option helped.
+
+**Cause.** They refuse an epoch before the state's own time, and did so before looking at `--after-epoch`.
+
+**Fix.** That option now counts, and the refusal gives the number for it. A plain command still refuses, because it cannot tell which of the two clocks was wrong.
+
+**Test.** `FoundingIT.aBackupThatWasTakenUnderAFastClockIsRestored`, which fails without the fix.
+
+**Cost.** The state's real age is unknown then, so the leap takes no account of it. The refusal says when to give `--leap`.

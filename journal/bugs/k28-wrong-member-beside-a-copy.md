@@ -1,0 +1,16 @@
+# A wrong member went on answering while another was a copy
+
+K28. Found by reading the journal.
+
+**How it showed.** We reproduced it in the simulation. A follower had a wrong record, and an empty member copied the right leader. All three raised `members-differ`, and the wrong record was served for good.
+
+**Cause.** An original and its copy against another original is one opinion against one. The votes look the same whichever side is wrong, and the disputed slice was repeated, so the copy was never confirmed.
+
+**Fix.** A copy now counts as an original in each slice that has been confirmed, and not only once all have. Where copies would still decide, each member checks its whole zones against the digests in their heads, which needs no vote. One that fails stops answering and is refilled.
+That can be two members at once, a wrong leader and its copy. So a member that is astray serves no checkpoint, and members leave a second apart, each only while the others are a majority.
+
+**Tests.** `AstrayTest.aWrongMemberIsRefilledWhileAnotherIsStillACopy`, and `aWrongLeaderAndItsCopyAreRefilledByTheRightMember`. The second replaces a test that expected the copy to go on serving the wrong record. Both fail without the check.
+
+**Cost.** During such a dispute, up to a tenth of the background thread. A member that is astray leaves up to 2 s later on an island of three, and answers nothing meanwhile.
+
+**Still open.** The heads say nothing of partial replicas or the store, or of a bug that changes a zone and its head alike. Then the members still only raise the alarm.
