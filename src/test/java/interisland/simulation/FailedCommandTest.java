@@ -122,13 +122,13 @@ class FailedCommandTest {
     site.lan.heal();
     world.run(10_000);
     assertThat(odd.disk.root().resolve("set-aside")).exists();
-    assertThat(first.state()).isEqualTo(throughTheLog ? Future.State.FAILED : Future.State.SUCCESS);
     for (var asked : List.of(first, again)) {
       if (asked.state() == Future.State.SUCCESS) {
         assertThat(world.await(odd.gateway().counter().ticket(asked.join().id())).slips())
             .hasSize(1);
       }
     }
+    assertThat(first.state()).isEqualTo(throughTheLog ? Future.State.FAILED : Future.State.SUCCESS);
   }
 
   private static CompletableFuture<TicketIssuer.Pending> miss(Machine node) {
