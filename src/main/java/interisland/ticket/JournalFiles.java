@@ -121,6 +121,9 @@ final class JournalFiles {
     }
     prepared = false;
     disk.forget(markPath);
+    // They may be copies that were never synced.
+    disk.sync(path(0));
+    disk.sync(path(1));
     disk.sync(folder);
     disk.sync(disk.root());
     disk.overwrite(markPath, 0, marking(next - 1));

@@ -203,6 +203,16 @@ class JournalFilesTest {
   }
 
   @Test
+  void copiedFilesAreSyncedBeforeTheyAreCountedOn() {
+    new JournalFiles(disk, 400, (_, _) -> {}).append(batch(1, 100), Long.MAX_VALUE);
+    MemoryDisk moved = disk.unsyncedCopy();
+    Folders.delete(SideJournal.mark(moved));
+    new JournalFiles(moved, 5, (_, _) -> {}).prepare();
+    moved.crash(new Random(1));
+    assertThat(Journal.damage(moved)).isEmpty();
+  }
+
+  @Test
   void aMarkThatWasDeletedIsBackWithTheNextRecord() throws IOException {
     JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
     long first = files.append(batch(1, 100), Long.MAX_VALUE);

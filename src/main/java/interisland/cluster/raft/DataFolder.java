@@ -101,6 +101,21 @@ final class DataFolder {
     }
   }
 
+  /** Makes all that the folder holds durable, which a copy of its files need not be. */
+  void syncAll() {
+    // A file system's own lost+found may be closed to the node's user, and closing the lock's file
+    // would release the lock.
+    Folders.list(disk.root()).stream()
+        .filter(entry -> Files.isReadable(entry) && !entry.endsWith("lock"))
+        .forEach(this::syncAll);
+    disk.sync(disk.root());
+  }
+
+  private void syncAll(Path path) {
+    Folders.list(path).forEach(this::syncAll);
+    disk.sync(path);
+  }
+
   /** Removes what an earlier process left unfinished. */
   void clearScratch() {
     Folders.delete(scratch);

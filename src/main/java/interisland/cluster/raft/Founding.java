@@ -102,6 +102,7 @@ public final class Founding {
                         ? "is known to be old or wrong"
                         : "is the folder of another member than " + member));
       }
+      data.syncAll();
       log.setVouched(true);
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       Folders.delete(SideJournal.mark(disk));

@@ -40,15 +40,17 @@ public final class MemoryDisk implements Disk {
   private long freeBytes = 1L << 40;
 
   /**
-   * Loses some unsynced writes of each store, the contents of a checkpoint's unsynced files, and
-   * what was written to the ticket journal's mark since it was last made durable.
+   * Loses some unsynced writes of each store, the contents of unsynced files of checkpoints and of
+   * the ticket journal, and what was written to the ticket journal's mark since it was last made
+   * durable.
    */
   public void crash(RandomGenerator random) {
     stores.values().forEach(store -> store.crash(random));
     if (Files.exists(root.resolve(MARK))) {
       write(root.resolve(MARK), durableMark);
     }
-    for (Path file : files("checkpoints")) {
+    for (Path file :
+        Stream.concat(files("checkpoints").stream(), files("tickets").stream()).toList()) {
       if (!syncedFiles.contains(key(file))) {
         write(file, new byte[0]);
       }
@@ -59,6 +61,13 @@ public final class MemoryDisk implements Disk {
   public MemoryDisk copy() {
     MemoryDisk copy = snapshot();
     copy.copies++;
+    return copy;
+  }
+
+  /** The same, in the moments before the kernel has written the copy. */
+  public MemoryDisk unsyncedCopy() {
+    MemoryDisk copy = copy();
+    copy.syncedFiles.clear();
     return copy;
   }
 

@@ -138,6 +138,19 @@ class DiskFaultTest {
     assertThat(b.disk.root().resolve("set-aside")).exists();
   }
 
+  @Test
+  void aFolderThatWasVouchedForSurvivesAPowerCut() {
+    SimulatedIsland alone = new SimulatedIsland(1, 1);
+    Node only = alone.leader();
+    only.kill();
+    only.disk = only.disk.unsyncedCopy();
+    vouch(only);
+    only.start();
+    alone.assertConverges();
+    only.restartOn(only.disk);
+    alone.assertConverges();
+  }
+
   private static void vouch(Node node) {
     Founding.trust(node.disk, node.member.name());
   }
