@@ -26,6 +26,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Withdraws patterns that were hidden. Format 2. */
   record Publish(List<ZonePattern> patterns) implements FeedCommand {}
 
+  /** Hides what a sealed note of this island hid, unless it was published since. Format 4. */
+  record Recall(byte[] note) implements FeedCommand {}
+
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}
 
@@ -47,11 +50,17 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tells an origin's upstream whatever is due. */
   record Report(String origin) implements FeedCommand {}
 
+  /** The leader's: removes some of an origin's {@link Remnants}. Format 4. */
+  record ClearRemnants(String origin) implements FeedCommand {}
+
   /** The leader's: applies a parked message. */
   record Resume(String origin, SessionStream lane) implements FeedCommand {}
 
   /** The leader's: tells the subscribers from before a restore that their sessions are gone. */
   record Disown() implements FeedCommand {}
+
+  /** The leader's: notes which zones are still between two origins. Format 4. */
+  record ReviewMoves() implements FeedCommand {}
 
   /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
   record Spool(byte[] message) implements FeedCommand {}

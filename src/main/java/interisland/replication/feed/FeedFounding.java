@@ -73,6 +73,7 @@ final class FeedFounding {
       }
       behind.forEach(
           (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
+      feed.subscribers.values().forEach(each -> each.state.seeded = context.replica().format() > 3);
     }
   }
 
@@ -168,6 +169,9 @@ final class FeedFounding {
     long now = context.replica().time();
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
+    if (context.replica().format() > 3) {
+      Hiding.doubt(registry.own());
+    }
     for (Feed feed : registry.all()) {
       if (!feed.own && context.replica().format() > 2) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

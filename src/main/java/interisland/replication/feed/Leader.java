@@ -70,6 +70,9 @@ final class Leader {
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
+    if (registry.get().successions.isReviewDue()) {
+      propose(new FeedCommand.ReviewMoves(), () -> {});
+    }
     crowding.count(registry.get().feeds.values());
     agenda.changed(context.island());
     for (Feed feed :
@@ -80,6 +83,9 @@ final class Leader {
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
+        }
+        if (feed.state.remnantsDue) {
+          propose(new FeedCommand.ClearRemnants(feed.origin), () -> {});
         }
         if (feed.state.parkedBytes > 0 || feed.state.intake != null) {
           wake(feed);

@@ -37,7 +37,11 @@ final class Replicas {
     List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
     long bound =
         (context.replica().format() > 2 ? feed.catalog.all() : held)
-            .stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
+            .stream()
+                .filter(each -> !each.hasMoved())
+                .mapToLong(each -> each.shape().staleAfterMs())
+                .max()
+                .orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
     context.editor().setConfirmedAt(feed.origin, stale);
     feed.state.unconfirmed = false;
@@ -50,6 +54,13 @@ final class Replicas {
       refresh(feed, listing);
     }
     return stale;
+  }
+
+  /** Withholds the whole replicas until they have caught up with a heartbeat made from now on. */
+  void awaitOrigin(Feed feed) {
+    feed.state.restoredAt = context.replica().time();
+    feed.state.unconfirmed = true;
+    feed.holdings.keys().forEach(id -> refresh(feed, feed.catalog.require(id)));
   }
 
   /** Places every zone again, after the patterns or the suffixes changed. */
@@ -83,7 +94,7 @@ final class Replicas {
     }
   }
 
-  private void makePartial(Feed feed, Listing listing, long sequence) {
+  void makePartial(Feed feed, Listing listing, long sequence) {
     Zone zone = context.zone(listing.apex());
     if (zone != null && zone.whole()) {
       context.ledger().remove(listing.apex());

@@ -24,6 +24,7 @@ final class Sessions implements Transport.Reader {
   private final Replicas replicas;
   private final Inbox inbox;
   private final Handover handover;
+  private final Hiding hiding;
   private final Feeds.Listener listener;
 
   Sessions(
@@ -33,6 +34,7 @@ final class Sessions implements Transport.Reader {
       Replicas replicas,
       Inbox inbox,
       Handover handover,
+      Hiding hiding,
       Feeds.Listener listener) {
     this.context = context;
     this.registry = registry;
@@ -40,6 +42,7 @@ final class Sessions implements Transport.Reader {
     this.replicas = replicas;
     this.inbox = inbox;
     this.handover = handover;
+    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -83,7 +86,9 @@ final class Sessions implements Transport.Reader {
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed != null) {
       feed.state.heardAt = context.replica().time();
-      inbox.receive(feed, lane, envelope, message);
+      if (!feed.state.listRefused) {
+        inbox.receive(feed, lane, envelope, message);
+      }
     }
   }
 
@@ -100,10 +105,13 @@ final class Sessions implements Transport.Reader {
     switch (control.body()) {
       case Control.Open open -> {
         context.spendOnZones(open.positions().size());
-        if (origin.equals(context.island())
-            && open.epoch() != SignedHeartbeat.NO_EPOCH
-            && open.epoch() != context.replica().epoch()) {
-          knewEarlierEpoch(from);
+        if (origin.equals(context.island())) {
+          boolean knew =
+              open.epoch() != SignedHeartbeat.NO_EPOCH && open.epoch() != context.replica().epoch();
+          if (knew) {
+            knewEarlierEpoch(from);
+          }
+          Hiding.opened(registry.get().own(), from, knew);
         }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
@@ -163,6 +171,13 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
+      case Control.Note note when origin.equals(context.island()) -> hiding.recall(note.sealed());
+      case Control.Note note -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          Hiding.hold(feed, note);
+        }
+      }
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
@@ -178,6 +193,7 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
+      feed.state.owesNote |= island.equals(feed.origin) && feed.state.note != null;
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
@@ -203,6 +219,10 @@ final class Sessions implements Transport.Reader {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Endings(context.replica(), context.ledger()).holdBackAll();
+      if (context.replica().format() > 3) {
+        settings.restoredAt = context.replica().time();
+        registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
+      }
       listener.formedAgain();
     }
   }
@@ -239,6 +259,8 @@ final class Sessions implements Transport.Reader {
       if (zone != null && feed.state.forked.add(id)) {
         replicas.stopClock(feed, zone.apex());
         found.add(id);
+      } else if (zone == null && context.replica().format() > 3) {
+        feed.endSession(); // a copy of the upstream's side may be on its way
       }
     }
     for (FeedSubscriber subscriber : feed.served()) {

@@ -26,8 +26,26 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether requests for own zones must wait, as a restore may have lost an order to hide one. */
+  default boolean isHidingInDoubt() {
+    return false;
+  }
+
+  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  default boolean isUnlistedAfter(String origin, Name apex, long time) {
+    return false;
+  }
+
   /** Whether that island has confirmed that it holds an own zone whole. */
   default boolean isHeldWhole(Name apex, String island) {
+    return false;
+  }
+
+  /** Starts to follow the lists that will tell of an awaited name's zone. Only in a command. */
+  default void followFor(Name name) {}
+
+  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
+  default boolean isMoving(Name name) {
     return false;
   }
 
@@ -36,6 +54,16 @@ public interface ZoneLists {
       @Override
       public void follow(String origin) {
         feeds.follow(origin);
+      }
+
+      @Override
+      public void followFor(Name name) {
+        feeds.followFor(name);
+      }
+
+      @Override
+      public boolean isMoving(Name name) {
+        return feeds.isMoving(name);
       }
 
       @Override
@@ -61,6 +89,16 @@ public interface ZoneLists {
       @Override
       public boolean isHidden(Name apex) {
         return feeds.isHidden(apex);
+      }
+
+      @Override
+      public boolean isHidingInDoubt() {
+        return feeds.isHidingInDoubt();
+      }
+
+      @Override
+      public boolean isUnlistedAfter(String origin, Name apex, long time) {
+        return feeds.isUnlistedAfter(origin, apex, time);
       }
 
       @Override

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Jimfs;
@@ -122,6 +123,13 @@ final class Archipelago {
     return new Federation(parties, federation.contacts());
   }
 
+  /** Takes an island that subscribes to nothing back to its founding, in the same epoch. */
+  Island rollBack(String name) {
+    LocalReplica old = islands.remove(name).replica;
+    ((Scheduler.Host) old.state.loop()).kill();
+    return found(name, old.state.format());
+  }
+
   void replan(Federation next) {
     federation = next;
     islands.values().forEach(island -> island.order(new DirectoryCommand.Replace(next)));
@@ -213,7 +221,9 @@ final class Archipelago {
       directory.found(federation, List.of(CheapCurves.key(name)));
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
       post = network.join(replica);
-      feeds = replica.state.add(new Feeds(replica.state, ledger, post, directory));
+      feeds =
+          replica.state.add(
+              new Feeds(replica.state, ledger, post, directory, () -> name.getBytes(UTF_8)));
       replica.state.add(new SerialGuard(replica.state, feeds::released));
     }
 
