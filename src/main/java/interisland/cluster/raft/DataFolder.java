@@ -101,6 +101,21 @@ final class DataFolder {
     }
   }
 
+  /** Makes all that the folder holds durable, which a copy of its files need not be. */
+  void syncAll() {
+    // A file system's own lost+found may be closed to the node's user, and closing the lock's file
+    // would release the lock.
+    Folders.list(disk.root()).stream()
+        .filter(entry -> Files.isReadable(entry) && !entry.endsWith("lock"))
+        .forEach(this::syncAll);
+    disk.sync(disk.root());
+  }
+
+  private void syncAll(Path path) {
+    Folders.list(path).forEach(this::syncAll);
+    disk.sync(path);
+  }
+
   /** Removes what an earlier process left unfinished. */
   void clearScratch() {
     Folders.delete(scratch);
@@ -170,9 +185,19 @@ final class DataFolder {
     return Files.exists(copied);
   }
 
-  void markAsCopy() {
-    if (!isMarkedAsCopy()) {
-      Folders.create(copied);
+  boolean isStoreMarkedAsCopy() {
+    return Files.exists(copied.resolve(Checkpoint.STORE));
+  }
+
+  void markAsCopy(boolean storeToo) {
+    if (!isMarkedAsCopy() || storeToo != isStoreMarkedAsCopy()) {
+      Path store = Folders.create(copied).resolve(Checkpoint.STORE);
+      if (storeToo) {
+        Folders.create(store);
+      } else {
+        Folders.delete(store);
+      }
+      disk.sync(copied);
       disk.sync(disk.root());
     }
   }
@@ -305,6 +330,9 @@ final class DataFolder {
       replacement.keepOld(draft, refill);
     }
     replacement.commit(draft);
+    if (!refill) {
+      unmarkAsCopy();
+    }
     return new Checkpoint(Replacement.within(checkpoints, first), sealed.manifest());
   }
 
