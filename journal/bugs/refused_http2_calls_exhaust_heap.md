@@ -35,4 +35,4 @@ until nothing comes. This was seen in reading, not in a run. A connection now ge
 **A bug that the fix caused.** `idle_connections_cut_off_new_uploads`: an idle connection was charged 24 times the tail of its last body, as if that were headers. About 240 of them filled the budget, and new calls were cut off.
 The charge now comes from the count of header bytes in Jetty's own parser (`FloodTest.anIdleConnectionIsNotChargedForABodyThatWasRead`).
 
-**A variant that the first fix missed.** `unfinished_trailers_exhaust_heap`: Jetty parses trailers as they come, and an admitted call was not charged for them. The same count covers them (`FloodTest.soAreUnfinishedTrailers`).
+**A variant that the first fix missed.** `unfinished_trailers_exhaust_heap`: Jetty parses trailers as they come, and an admitted call was not charged for them. Charging them by the same count passed a unit test, and the script still killed the gateway. The likely reason is that a call whose connection is closed frees its memory only when its thread next runs, behind thousands that parse first. No call reads a trailer, so they are now discarded as they are parsed (`Http1Test`).

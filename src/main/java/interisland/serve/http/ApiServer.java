@@ -118,7 +118,7 @@ public final class ApiServer implements AutoCloseable {
     config.setHeaderCacheSize(0);
     // Clients reach a gateway by its address, or a floating one, whatever its certificate says.
     config.addCustomizer(new SecureRequestCustomizer(false));
-    HttpConnectionFactory http1 = new HttpConnectionFactory(config);
+    HttpConnectionFactory http1 = new Http1(config);
     AbstractHTTP2ServerConnectionFactory http2 =
         tls.isEmpty() ? new PlainHttp2(config) : new HTTP2ServerConnectionFactory(config);
     http2.setInitialSessionRecvWindow(WINDOW_BYTES);

@@ -43,9 +43,6 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   /** What may be an unfinished block of HTTP/2 headers, which Jetty keeps unparsed. */
   private int beforeCall;
 
-  /** The size of the HTTP/1.1 headers that the admitted call was charged for. */
-  private int admittedHeaderBytes;
-
   /** The refused calls whose size is known, and the sum of it. */
   private int measured;
 
@@ -78,7 +75,6 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
     synchronized (lock) {
       calls += change;
       beforeCall = Math.min(lastRead, ApiServer.MAX_HEADER_BYTES);
-      admittedHeaderBytes = change > 0 ? parsedHeaderBytes() : 0;
       return calls;
     }
   }
@@ -137,14 +133,13 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
     }
     synchronized (lock) {
       bytes += (long) STREAM_BYTES * Math.max(0, streams - calls - measured) + measuredBytes;
-      bytes +=
-          HELD_A_BYTE * (whileStalled + Math.max(0, parsedHeaderBytes() - admittedHeaderBytes));
-      bytes += calls == 0 ? IDLE_BYTES + beforeCall : 0;
+      bytes += HELD_A_BYTE * whileStalled;
+      bytes += calls == 0 ? IDLE_BYTES + beforeCall + (long) HELD_A_BYTE * parsedHeaderBytes() : 0;
     }
     account.set(bytes);
   }
 
-  /** The headers and trailers of the present HTTP/1.1 request, which are parsed as they come. */
+  /** The headers of the present HTTP/1.1 request, which are parsed as they come. */
   private int parsedHeaderBytes() {
     return protocol() instanceof HttpConnection http1 ? http1.getParser().getHeaderLength() : 0;
   }

@@ -243,25 +243,6 @@ class FloodTest {
   }
 
   @Test
-  void soAreUnfinishedTrailers() throws IOException {
-    byte[] head =
-        "POST /open HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n"
-            .getBytes(US_ASCII);
-    byte[] trailers = ("0\r\n" + "a:\r\n".repeat(3900)).getBytes(US_ASCII);
-    List<Socket> flood = new ArrayList<>();
-    while (flood.size() < 40) {
-      flood.add(connect(OUTSIDER));
-      flood.getLast().getOutputStream().write(head);
-      assertThat(flood.getLast().getInputStream().read()).isEqualTo('H');
-    }
-    for (int i = 0; i < flood.size(); i++) {
-      flood.get(i).getOutputStream().write(trailers, 0, trailers.length - (i == 0 ? 0 : 1000));
-    }
-    assertThat(new String(flood.getFirst().getInputStream().readAllBytes(), US_ASCII))
-        .startsWith("TTP/1.1 4");
-  }
-
-  @Test
   void anIdleConnectionIsNotChargedForABodyThatWasRead() throws IOException {
     String request =
         "POST /open HTTP/1.1\r\nHost: h\r\nContent-Length: 7000\r\n\r\n" + "a".repeat(7000);
