@@ -1,0 +1,81 @@
+package interisland.tools.cli;
+
+
+
+import java.io.Writer;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.PrintWriter;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import interisland.KnownBug;
+import java.nio.file.Files;
+import interisland.cluster.peer.PeerCredentials;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.attribute.PosixFilePermissions;
+/** Open bugs in what {@code check} takes and refuses. Each test asserts what is right. */
+class KnownBugsTest {
+  @TempDir private Path folder;
+  private Path config;
+
+  @BeforeEach
+  void makeASite() {
+    assertThat(run("init", "earth", "--dir", folder + "", "--number", "1", "--host", "127.0.0.1"))
+        .isZero();
+    config = folder.resolve("earth-1.toml");
+    assertThat(check(config)).isZero();
+  }
+
+  @Test
+  @KnownBug("K58")
+  void anHttpKeyThatDoesNotMatchItsCertificateIsRefused() throws IOException {
+    PeerCredentials own = PeerCredentials.generate("earth");
+    Files.writeString(folder.resolve("http.crt"), own.certificate());
+    Path key = Files.writeString(folder.resolve("http.key"), own.privateKey());
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
+    Files.writeString(
+        config,
+        Files.readString(config) + "\n[http_tls]\ncertificate = 'http.crt'\nkey = 'http.key'\n");
+    assertThat(check(config)).isZero();
+
+    Files.writeString(key, PeerCredentials.generate("earth").privateKey());
+    assertThat(check(config)).as("K58").isNotZero();
+  }
+
+  /** With no interface named, no machine can listen there. */
+  @Test
+  @KnownBug("K115")
+  void aLinkLocalDnsAddressThatCannotWorkIsRefused() throws IOException {
+    String text = Files.readString(config).replaceFirst("(?m)^dns = .*", "dns = '[fe80::1]:5353'");
+    assertThat(text).contains("fe80");
+    Files.writeString(config, text);
+    assertThat(check(config)).as("K115").isNotZero();
+  }
+
+  @Test
+  @KnownBug("K115")
+  void anIonPlanMayDeleteAContactAtTimeZero() throws IOException {
+    String text =
+        """
+        a contact 2031/05/04-09:00:00 2031/05/04-10:00:00 1 2 1000
+        a range 2031/05/04-09:00:00 2031/05/04-10:00:00 1 2 1
+        a contact 0 0 1 3 0
+        """;
+    Path plan = Files.writeString(folder.resolve("plan.ionrc"), text);
+    assertThat(check(plan)).isZero();
+
+    Files.writeString(plan, text + "d contact 0 1 3\n");
+    assertThat(check(plan)).as("K115").isZero();
+  }
+
+  private static int check(Path file) {
+    return run("check", file.toString());
+  }
+
+  private static int run(String... words) {
+    return Commands.commandLine(words[0])
+        .setOut(new PrintWriter(Writer.nullWriter()))
+        .execute(words);
+  }
+}
