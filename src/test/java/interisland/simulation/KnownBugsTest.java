@@ -1,51 +1,50 @@
 package interisland.simulation;
 
 
-import interisland.federation.Party;
-import interisland.dtn.directory.DirectoryCommand;
-import java.util.ArrayList;
-import interisland.federation.Federation;
-import java.util.Random;
-import interisland.base.store.Folders;
-import java.util.stream.IntStream;
-import interisland.zone.ZoneEditor;
-import org.junit.jupiter.api.Test;
-import interisland.zone.lookup.Answer;
-import interisland.zone.Zone;
-import interisland.zone.file.ZoneFiles;
-import interisland.dns.ZonePattern;
-import java.util.List;
-import interisland.base.store.MemoryDisk;
-import interisland.zone.ZoneTables;
-import interisland.federation.plan.Contact;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.util.HashMap;
-import interisland.ticket.Question;
-import interisland.origin.update.Applied;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import interisland.KnownBug;
-import interisland.node.config.Scenario.Noise;
 import interisland.base.health.Alarms;
-import java.nio.file.Files;
-import org.xbill.DNS.Type;
-import interisland.node.gateway.Genesis;
-import interisland.zone.Zones;
-import java.util.Map;
-import interisland.base.store.Keyspace;
-import interisland.node.gateway.Gateway;
-import interisland.dns.Rr;
-import interisland.dns.Name;
-import interisland.federation.trust.CheapCurves;
-import interisland.base.store.DamagedException;
-import interisland.node.gateway.Restoration;
-import interisland.dns.Serials;
-import interisland.origin.update.Transaction;
-import interisland.node.gateway.Genesis.OwnZone;
 import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
+import interisland.base.store.Folders;
+import interisland.base.store.MemoryDisk;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Gateway;
+import interisland.node.gateway.Genesis;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.node.gateway.Restoration;
+import interisland.origin.update.Applied;
+import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
+import interisland.ticket.Question;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneTables;
+import interisland.zone.Zones;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 /** Open bugs that show in whole gateways. Each test asserts what is right. */
 class KnownBugsTest {
@@ -278,14 +277,13 @@ class KnownBugsTest {
       parties.add(new Party(old.name(), old.number(), old.kind(), now, old.keys()));
     }
     var move = new DirectoryCommand.Replace(new Federation(parties, world.federation().contacts()));
-    world.await(gateway("mars").island().state().propose(move));
+    world.machines().forEach(each -> world.await(each.gateway().island().state().propose(move)));
     world.run(30_000);
     assertThat(machine("mars").alarms().active())
         .extracting(Alarms.Alarm::kind)
         .as("K103")
         .doesNotContain("foreign-zone");
   }
-
 
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();

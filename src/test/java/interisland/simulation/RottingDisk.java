@@ -1,19 +1,18 @@
 package interisland.simulation;
 
 
-
-import java.util.function.Consumer;
-import interisland.base.store.Store;
 import interisland.base.store.DamagedException;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.InvocationTargetException;
+import interisland.base.store.Disk;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
-import interisland.base.store.Keyspace;
-import interisland.base.store.Disk;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Method;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A disk whose running store meets a damaged table once, and reports it as RocksDB's does. */
 final class RottingDisk {

@@ -1,13 +1,14 @@
 package interisland.zone;
 
 
-
-import interisland.dns.Name;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
+
 import interisland.KnownBug;
-import org.junit.jupiter.api.Test;
+import interisland.dns.Name;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Open bugs in the zones' tables. Each test asserts what is right. */
 class KnownBugsTest {
   private static final Name APEX = Name.of("earth.");

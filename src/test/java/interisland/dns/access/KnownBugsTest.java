@@ -1,14 +1,15 @@
 package interisland.dns.access;
 
 
-
-import static org.assertj.core.api.Assertions.catchThrowable;
-import interisland.dns.Name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import interisland.KnownBug;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
+import interisland.dns.Name;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 /** Open bugs in reading keys. Each test asserts what is right. */
 class KnownBugsTest {
   private static final String KEY =

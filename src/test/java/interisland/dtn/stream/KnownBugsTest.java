@@ -1,20 +1,20 @@
 package interisland.dtn.stream;
 
 
-
-import static org.assertj.core.api.Assertions.assertThat;
-import interisland.KnownBug;
-import org.junit.jupiter.api.Test;
-import interisland.node.config.Scenario.Noise;
-import interisland.base.health.Alarms;
-import java.util.List;
-import java.util.ArrayList;
 import static interisland.dtn.stream.Space.HOUR;
 import static interisland.dtn.stream.Space.Hours.ALWAYS;
 import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.base.health.Alarms;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.admin.LinkHealth;
+import interisland.node.config.Scenario.Noise;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Open bugs on links. Each test asserts what is right. */
 class KnownBugsTest {

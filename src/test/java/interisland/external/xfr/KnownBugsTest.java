@@ -1,23 +1,24 @@
 package interisland.external.xfr;
 
 
-
-import org.junit.jupiter.api.Test;
-import org.xbill.DNS.Message;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.io.IOException;
-import org.xbill.DNS.Rcode;
-import interisland.KnownBug;
-import org.xbill.DNS.Type;
-import java.util.stream.Gatherers;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
 import java.util.OptionalInt;
-import interisland.dns.Rr;
-import interisland.dns.Name;
-import interisland.base.health.Refusal;
+import java.util.stream.Gatherers;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
 /** Open bugs in following a primary. Each test asserts what is right. */
 class KnownBugsTest {
   private static final int OUT_OF_MEMORY = 3;

@@ -1,25 +1,26 @@
 package interisland.origin.update;
 
 
-import interisland.base.store.Store;
-import interisland.KnownBug;
-import java.util.List;
-import interisland.base.codec.ByteWriter;
-import interisland.zone.journal.Pieces;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.MemoryStore;
+import interisland.base.store.Store;
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.ticket.Island;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
-import java.lang.reflect.Proxy;
-import interisland.dns.Rr;
-import interisland.base.store.MemoryStore;
-import java.util.stream.IntStream;
-import interisland.base.time.Scheduler;
+import interisland.zone.journal.Pieces;
 import interisland.zone.journal.StoredLedger;
-import interisland.dns.Name;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import interisland.cluster.state.LocalReplica;
-import interisland.cluster.state.Command;
-import interisland.ticket.Island;
 
 /** Open bugs in updates. Each test asserts what is right. */
 class KnownBugsTest {

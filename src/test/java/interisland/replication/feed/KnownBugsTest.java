@@ -1,19 +1,19 @@
 package interisland.replication.feed;
 
 
-
-import interisland.dns.Name;
 import static org.assertj.core.api.Assertions.assertThat;
-import interisland.zone.journal.Draft;
-import interisland.zone.Zone;
+
 import interisland.KnownBug;
-import org.junit.jupiter.api.Test;
-import interisland.dns.Serials;
-import java.util.List;
-import java.nio.ByteBuffer;
 import interisland.dns.Delta;
+import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.zone.Zone;
+import interisland.zone.journal.Draft;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Open bugs in feeds. Each test asserts what is right. */
 class KnownBugsTest {

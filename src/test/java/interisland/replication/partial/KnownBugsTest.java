@@ -1,19 +1,19 @@
 package interisland.replication.partial;
 
 
-
-import interisland.dns.Name;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import interisland.zone.Claim;
+
 import interisland.KnownBug;
-import interisland.dns.Serials;
-import interisland.base.health.Alarms;
-import org.xbill.DNS.Type;
-import java.util.List;
+import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.ticket.Island;
 import interisland.zone.lookup.Answer.Status;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 /** Open bugs in partial replicas. Each test asserts what is right. */
 class KnownBugsTest {
@@ -81,7 +81,6 @@ class KnownBugsTest {
     assertThat(mars.isAnswered(ticket)).isTrue();
     assertThat(mars.partials.requestsSent() - before).as("K96").isOne();
   }
-
 
   private static String wildcard(String apex, int version) {
     return "*." + apex + " 60 IN A 10.0.0." + version;

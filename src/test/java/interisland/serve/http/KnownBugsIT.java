@@ -1,18 +1,20 @@
 package interisland.serve.http;
 
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import interisland.KnownBug;
 import interisland.tools.lab.Shell;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.junit.jupiter.api.Test;
 import java.io.File;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeOptions;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
 /** Open bugs of the dashboard, in Chromium. Each test asserts what is right. */
 class KnownBugsIT {
   /**

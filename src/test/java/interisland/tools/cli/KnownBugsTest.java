@@ -1,19 +1,20 @@
 package interisland.tools.cli;
 
 
-
-import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.PrintWriter;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
+
 import interisland.KnownBug;
-import java.nio.file.Files;
 import interisland.cluster.peer.PeerCredentials;
 import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Open bugs in what {@code check} takes and refuses. Each test asserts what is right. */
 class KnownBugsTest {
   @TempDir private Path folder;
