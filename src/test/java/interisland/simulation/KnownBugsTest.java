@@ -1,6 +1,5 @@
 package interisland.simulation;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 

@@ -1,6 +1,5 @@
 package interisland.simulation;
 
-
 import interisland.base.store.DamagedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Keyspace;

@@ -1,6 +1,5 @@
 package interisland.zone;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;

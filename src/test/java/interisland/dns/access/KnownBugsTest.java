@@ -1,6 +1,5 @@
 package interisland.dns.access;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 

@@ -1,6 +1,5 @@
 package interisland.dtn.stream;
 
-
 import static interisland.dtn.stream.Space.HOUR;
 import static interisland.dtn.stream.Space.Hours.ALWAYS;
 import static interisland.dtn.stream.Space.MINUTE;

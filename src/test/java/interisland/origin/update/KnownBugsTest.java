@@ -1,6 +1,5 @@
 package interisland.origin.update;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;

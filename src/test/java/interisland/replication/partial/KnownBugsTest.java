@@ -1,6 +1,5 @@
 package interisland.replication.partial;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
