@@ -17,3 +17,7 @@ A new update can have the same bytes as an earlier one. The first version acknow
 **Cost.** A row of about 40 bytes for each signed update, for 15 minutes at the usual fudge. One gateway that shared four cores with its client took 400,000 pipelined updates
 at 33,000, 38,700 and 35,900 a second in 0.3.0. With receipts it took 23,600 and 24,600, and then 24,800 and 32,000 once the store's key filter was used for the search.
 An island with a gateway of 0.3 keeps the bug until that is upgraded.
+
+**A bug that the fix caused.** `starting_gateway_stops_earlier_gateways`: a gateway took its format for the newest until it had opened its checkpoint. A signed update that came in that moment was logged in the form of format 4, and stopped every gateway of 0.3, in the first step of a plain upgrade.
+Older code had the same mistake in the orders that look at the format. A client's request now reads `Replica.knownFormat`, which refuses until the state is open (`UpdaterTest.nothingIsProposedBeforeTheIslandsFormatIsKnown`), and `ArchitectureTest` keeps the routes from reading any other.
+Starting at the lowest format would have needed no refusal, but format 1 folds the case of pointers, so such an update would have been stored wrongly.

@@ -12,3 +12,5 @@ Script: `zone_moved_alarm_while_updates_go_on`. Found by the check of the operat
 and now proposes those updates itself, as a gateway of 0.2 does.
 
 **Cost.** None.
+
+**A variant that the first fix missed.** `large_transaction_outlasts_move`: below format 3, a large transaction was checked only before its first piece. It is now checked before each (`UpdaterTest.norALargeOneThatWasUnderWayInFormat2`). An update that is already queued or proposed when the move applies can still be taken in those formats.

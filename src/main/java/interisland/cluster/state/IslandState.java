@@ -63,6 +63,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   private final LeaderTask upgrading = new LeaderTask(this, this::dueUpgrade);
   private final Quarantine quarantine;
   private volatile int format = NEWEST_FORMAT;
+  private volatile boolean opened;
   private final Timekeeper timekeeper = new Timekeeper(this);
   private volatile long epoch;
   private long position;
@@ -141,6 +142,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
     time = missionTime;
     position = 0;
     raiseFormat(NEWEST_FORMAT);
+    opened = true;
     view = new View(0, List.of(), zones.snapshot());
   }
 
@@ -338,6 +340,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   public void redone(long entry, List<Member> voters) {
     Marks marks = readMarks();
     format = marks.format();
+    opened = true;
     epoch = marks.epoch();
     position = entry;
     reloads.forEach(Runnable::run);
@@ -373,6 +376,14 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   @Override
   public int format() {
+    return format;
+  }
+
+  @Override
+  public int knownFormat() {
+    if (!opened) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this gateway has yet to open its state");
+    }
     return format;
   }
 

@@ -22,6 +22,12 @@ public interface Replica {
    */
   int format();
 
+  /**
+   * The same for a client's request, which may come before the node has opened its state. It
+   * refuses until then, as a command in too new a format would stop the island's older members.
+   */
+  int knownFormat();
+
   /** The replicated store. It needs no sync, as the log and checkpoints make it durable. */
   Store store();
 

@@ -76,7 +76,7 @@ public final class FeedRoutes implements RouteGroup {
   }
 
   private FeedCommand inFormat(int format, FeedCommand command) {
-    if (island.state().format() < format) {
+    if (island.state().knownFormat() < format) {
       throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
     }
     return command;

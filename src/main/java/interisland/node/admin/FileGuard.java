@@ -61,7 +61,10 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
   private Optional<String> heirWithoutLastVersion(Name apex) {
     Zones zones = orders.replica().zones().snapshot();
     Zone zone = zones.get(apex);
-    if (orders.replica().format() < 4 || zone == null || !isOwn(zone) || filed.isInAFile(zone)) {
+    if (orders.replica().knownFormat() < 4
+        || zone == null
+        || !isOwn(zone)
+        || filed.isInAFile(zone)) {
       return Optional.empty();
     }
     return Optional.ofNullable(zones.claim(apex))
@@ -86,7 +89,7 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
 
   /** Whether the island keeps track of this zone's files. */
   boolean notes(Zone zone) {
-    return orders.replica().format() > 3 && isOwn(zone);
+    return orders.replica().knownFormat() > 3 && isOwn(zone);
   }
 
   private boolean isOwn(Zone zone) {

@@ -71,7 +71,7 @@ public final class NameRoutes implements RouteGroup {
   private void drop(Call call) throws IOException {
     HeldNames choice = choice(call);
     requireFormat2();
-    if (island.state().format() > 2) {
+    if (island.state().knownFormat() > 2) {
       var _ = orders.give(new TicketCommand.Unpin());
     }
     long dropped = 0;
@@ -110,7 +110,7 @@ public final class NameRoutes implements RouteGroup {
   }
 
   private void requireFormat2() {
-    if (island.state().format() < 2) {
+    if (island.state().knownFormat() < 2) {
       throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
     }
   }

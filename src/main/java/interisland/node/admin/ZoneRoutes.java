@@ -132,7 +132,7 @@ public final class ZoneRoutes implements RouteGroup {
 
   /** Hides a zone that is about to be added. One that is here already is left as it is. */
   private void hideNew(Name apex) {
-    if (island.state().format() < 2) {
+    if (island.state().knownFormat() < 2) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "to hide it, first upgrade every gateway of this island");
     }
@@ -155,7 +155,7 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = zone.apex();
     long upload = random.nextLong();
     Iterator<byte[]> parts = CopyCodec.encode(zone);
-    boolean inBackground = island.state().format() > 1;
+    boolean inBackground = island.state().knownFormat() > 1;
     for (int index = 0; ; index++) {
       byte[] part = parts.next();
       boolean last = !parts.hasNext();

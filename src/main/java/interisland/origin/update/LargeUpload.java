@@ -3,6 +3,7 @@ package interisland.origin.update;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.Refusal;
 import interisland.cluster.state.Replica;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
@@ -21,13 +22,18 @@ final class LargeUpload {
   private static final long POLL_MS = 50;
 
   private final Replica replica;
+
+  /** Runs before each command, and may refuse the rest. */
+  private final Runnable check;
+
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
   /** Transactions that share no name. The last has only the SOAs. */
   private final List<Transaction> parts = new ArrayList<>();
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
-  LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent) {
+  LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent, Runnable check) {
+    this.check = check;
     this.replica = replica;
     Map<Boolean, List<Rr>> soas =
         whole.adds().stream()
@@ -74,6 +80,12 @@ final class LargeUpload {
   private void propose(UpdateCommand command, Consumer<List<Object>> next) {
     if (replica.log().diskNearlyFull()) {
       result.completeExceptionally(RequestQueue.diskFull());
+      return;
+    }
+    try {
+      check.run();
+    } catch (Refusal refusal) {
+      result.completeExceptionally(refusal);
       return;
     }
     var _ =

@@ -68,7 +68,7 @@ public final class Updater {
     for (Transaction given : transactions) {
       Transaction transaction;
       try {
-        transaction = given.admitted(replica.format());
+        transaction = given.admitted(replica.knownFormat());
         checkNotMoved(given.zone());
       } catch (Refusal refusal) {
         stop = refusal;
@@ -119,7 +119,7 @@ public final class Updater {
    * updates do, or no update could name them.
    */
   public Zone admitted(Zone zone) {
-    if (replica.format() >= 2) {
+    if (replica.knownFormat() >= 2) {
       return zone;
     }
     ZoneBuilder builder = new ZoneBuilder(zone.apex());
@@ -146,7 +146,12 @@ public final class Updater {
     try {
       requireRoom(
           (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
-      return new LargeUpload(replica, transaction, recent(transaction.zone()))::start;
+      return new LargeUpload(
+              replica,
+              transaction,
+              recent(transaction.zone()),
+              () -> checkNotMoved(transaction.zone()))
+          ::start;
     } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
@@ -166,7 +171,7 @@ public final class Updater {
     }
     DynamicUpdate update;
     try {
-      update = DynamicUpdate.of(message).admitted(replica.format());
+      update = DynamicUpdate.of(message).admitted(replica.knownFormat());
       checkNotMoved(update.zone());
     } catch (Refusal refusal) {
       return CompletableFuture.failedFuture(refusal);
@@ -176,7 +181,7 @@ public final class Updater {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
     ByteWriter out = new ByteWriter();
-    if (message.getTSIG() != null && replica.format() > 3) {
+    if (message.getTSIG() != null && replica.knownFormat() > 3) {
       Receipts.Stub.of(message.getTSIG(), connection, replica.clock())
           .write(out.u8(Requests.SIGNED));
     } else {
@@ -231,7 +236,7 @@ public final class Updater {
 
   /** Before format 3 the log would take the update, so it must not get there. */
   private void checkNotMoved(Name apex) {
-    if (replica.format() < 3) {
+    if (replica.knownFormat() < 3) {
       UpdateSubject.checkNotMoved(views.latest().zones(), apex, replica.island());
     }
   }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.Alarms;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
+import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
+import interisland.cluster.state.IslandState;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -257,6 +260,32 @@ class UpdaterTest {
           .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
     }
     assertThat(Serials.of(zone().soa())).isOne();
+  }
+
+  @Test
+  void norALargeOneThatWasUnderWayInFormat2() {
+    replica.useFormat(2);
+    CompletableFuture<Applied> underWay = updater.apply(List.of(large("a")));
+    replica.entry(() -> tables.setClaims(List.of(new Claim(EARTH, "luna", false))));
+    assertThat(replica.await(underWay).refusal()).hasMessageContaining("moved to the island luna");
+    assertThat(Serials.of(zone().soa())).isOne();
+  }
+
+  @Test
+  void nothingIsProposedBeforeTheIslandsFormatIsKnown() {
+    var node =
+        new IslandState.Surroundings(replica.state.loop(), Runnable::run, () -> 5, new Alarms());
+    var starting =
+        new IslandState("earth", new MemoryStore(), new ZoneTables(), replica, node, _ -> {});
+    Updater early =
+        new Updater(starting.add(new UpdateSubject(starting, ledger, _ -> false)), replica);
+    Update update = new Update(EARTH.toDnsjava());
+    update.add(record(SECOND));
+
+    assertThatThrownBy(() -> replica.await(early.update(update, Updater.NO_CONNECTION)))
+        .satisfies(refusedAs(Refusal.Reason.UNAVAILABLE));
+    assertThat(replica.await(early.apply(List.of(add(SECOND)))).count()).isZero();
+    assertThat(at("www.earth.")).containsExactly(WWW);
   }
 
   @Test
