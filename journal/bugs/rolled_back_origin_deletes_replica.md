@@ -6,10 +6,10 @@ Script: `rolled_back_origin_deletes_replica`. Found by the independent check of 
 
 **Cause.** The origin looked for a fork only in zones that it held, and the subscriber took any signed list with a later heartbeat.
 
-**Fix.** In format 4 a position in a zone whose number the origin has never given out is a fork. A subscriber refuses a list that drops a forked zone, until an operator adopts. The list could overtake the news of the fork, so the origin ends the session with that news, and sends the list only in one whose opening names the fork.
+**Fix.** In format 4 a position in a zone whose number the origin has never given out is a fork. A subscriber keeps a forked zone that leaves the list, until an operator adopts. The first version [refused the whole list](refused_list_keeps_hidden_zone.md). The list could overtake the news of the fork, so the upstream ends the session with that news, and sends the list only in one whose opening names the fork.
 
 **Test.** `RollbackTest.aZoneThatItsOriginHasForgottenStaysUntilTheAdoption`, also with the number given to another zone, and with the news held up. Without the fix the zone was gone.
 
-**Cost.** A fork takes one more round trip before the other zones go on. While a list is refused, all that origin's zones age.
+**Cost.** A fork takes one more round trip before the other zones go on.  A zone that has forked stays until the adoption even if its origin hides it.
 
 **Not covered.** A partial replica of the forgotten zone is dropped, as it gives no position. So is a whole one whose number the origin has given out again and then removed, all before the subscriber is heard.

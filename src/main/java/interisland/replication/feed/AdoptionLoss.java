@@ -75,6 +75,14 @@ public record AdoptionLoss(String origin, int removed, int replaced, int intact,
                 null));
       }
     }
+    for (Name apex : feed.state.forkedPartials) {
+      if (feed.isSetAside(apex) && feed.catalog.get(apex) == null) {
+        Zone zone = requireNonNull(context.zone(apex));
+        items.add(
+            new Item(
+                apex, serial(requireNonNull(zone.soa())), zone.size(), true, true, null, null));
+      }
+    }
     items.sort(
         Comparator.comparing((Item item) -> !item.removed()).thenComparing(item -> !item.whole()));
     int removed = (int) items.stream().filter(Item::removed).count();

@@ -199,8 +199,7 @@ final class BulletinReceiver {
       if (!Arrays.equals(root, state.beat.root())) {
         throw new MalformedException("one heartbeat has two zone lists");
       }
-    } else if (sameEpoch && context.replica().format() > 3 && dropsFork(feed, list)) {
-      state.listRefused = true;
+
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
       return beat;
@@ -215,12 +214,6 @@ final class BulletinReceiver {
       }
     }
     return null;
-  }
-
-  /** A forked zone may be the only copy of its changes, so only an adoption lets it go. */
-  private static boolean dropsFork(Feed feed, ToldList list) {
-    return feed.state.forked.stream()
-        .anyMatch(id -> !feed.state.refills.contains(id) && !list.keeps(feed.catalog.require(id)));
   }
 
   private static void taken(Feed feed) {

@@ -122,7 +122,10 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean narrowed;
 
-    /** Partial replicas whose history is not the origin's. */
+    /**
+     * Partial replicas whose history is not the origin's, and from format 4 whole ones that have
+     * forked and then left the list.
+     */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> forkedPartials = new TreeSet<>();
 
@@ -133,13 +136,6 @@ final class Feed {
     /** Whether many of them wait to be removed. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean remnantsDue;
-
-    /**
-     * Whether this session has brought a list that lacks a forked zone, and so waits for an
-     * adoption.
-     */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean listRefused;
 
     /** The origin's latest note of what it hides. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -259,6 +255,12 @@ final class Feed {
     return state.intake != null
         && state.intake.beat != null
         && state.intake.beat.epoch() != epoch();
+  }
+
+  /** Whether a whole replica that has forked and left the list is kept until an adoption. */
+  boolean isSetAside(Name apex) {
+    Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
+    return zone != null && zone.whole() && context.replica().format() > 3;
   }
 
   boolean isForked() {

@@ -158,6 +158,14 @@ final class Heartbeats {
     }
     List<FeedSubscriber> served = feed.served();
     for (Listing old : sorted.gone) {
+      if (!newEpoch
+          && context.replica().format() > 3
+          && feed.state.forked.contains(old.id())
+          && !feed.state.refills.contains(old.id())) {
+        // It may be the only copy of its changes, so only an adoption lets it go.
+        feed.state.forkedPartials.add(old.apex());
+        feed.endSession(); // the upstream sends nothing under its number, which may be in use again
+      }
       replicas.letGo(feed, old);
       served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
     }
@@ -171,6 +179,9 @@ final class Heartbeats {
   private boolean remove(Feed feed, Listing old, @Nullable Listing successor, boolean newEpoch) {
     Name apex = old.apex();
     Zone zone = context.zone(apex);
+    if (feed.isSetAside(apex)) {
+      return false;
+    }
     if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
       replicas.remove(feed, apex);
     }

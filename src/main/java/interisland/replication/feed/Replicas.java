@@ -83,7 +83,9 @@ final class Replicas {
       remove(feed, apex);
     } else if (zone == null || !zone.info().origin().equals(feed.origin)) {
       makePartial(feed, listing, 0);
-    } else if (zone.whole() && !(listing.shape().whole() && feed.wants(apex))) {
+    } else if (zone.whole()
+        && !feed.isSetAside(apex)
+        && !(listing.shape().whole() && feed.wants(apex))) {
       boolean sameHistory = feed.holdings.get(listing.id()) != null;
       letGo(feed, listing);
       makePartial(feed, listing, sameHistory ? zone.head().sequence() : 0);
@@ -113,6 +115,13 @@ final class Replicas {
 
   /** Empties a forked partial replica, so that it fills from the origin's side of the fork. */
   void adopt(Feed feed, Name apex) {
+    if (feed.isSetAside(apex)) {
+      remove(feed, apex);
+      Listing successor = feed.catalog.get(apex);
+      if (successor != null) {
+        place(feed, successor);
+      }
+    }
     feed.state.forkedPartials.remove(apex);
     Zone zone = context.zone(apex);
     if (zone != null && !zone.whole() && zone.info().origin().equals(feed.origin)) {

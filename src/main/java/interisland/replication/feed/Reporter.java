@@ -164,7 +164,7 @@ final class Reporter {
     state.open = true;
     state.beating = false;
     state.question = null;
-    state.listRefused = false;
+
     state.owesNote |= state.note != null && upstream.equals(feed.origin);
     state.widened = false;
     state.openedAt = context.replica().time();

@@ -67,12 +67,7 @@ final class Serving {
         news |= position.mode() != Control.Mode.FORKED;
       }
     }
-    fork(feed, subscriber, forked);
-    if (news && feed.own && context.post().format(island) > 3) {
-      // Our list may lack these zones, and could overtake this news. So it waits for a new session.
-      subscriber.state.suspended = true;
-      context.send(island, new Control(feed.origin, session, new Control.Unknown()));
-    }
+    fork(feed, subscriber, forked, news);
     subscriber.state.opening = open.more() && subscriber.cursors.rows().size() < Catalog.MAX_ZONES;
     if (!subscriber.state.opening) {
       for (long id : subscriber.cursors.keys()) {
@@ -169,7 +164,7 @@ final class Serving {
   }
 
   /** Stops sending these zones, and tells the subscriber that its history is not the origin's. */
-  void fork(Feed feed, FeedSubscriber subscriber, List<Long> ids) {
+  void fork(Feed feed, FeedSubscriber subscriber, List<Long> ids, boolean news) {
     if (!ids.isEmpty()) {
       ids.forEach(
           id ->
@@ -186,6 +181,14 @@ final class Serving {
                 "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
       }
       context.send(subscriber.island, control);
+      if (news && context.post().format(subscriber.island) > 3) {
+        // Our list may lack these zones, and could overtake this news. So it waits for a new
+        // session.
+        subscriber.state.suspended = true;
+        context.send(
+            subscriber.island,
+            new Control(feed.origin, subscriber.state.session, new Control.Unknown()));
+      }
     }
   }
 

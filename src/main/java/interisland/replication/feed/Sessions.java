@@ -86,9 +86,7 @@ final class Sessions implements Transport.Reader {
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed != null) {
       feed.state.heardAt = context.replica().time();
-      if (!feed.state.listRefused) {
-        inbox.receive(feed, lane, envelope, message);
-      }
+      inbox.receive(feed, lane, envelope, message);
     }
   }
 
@@ -273,7 +271,8 @@ final class Sessions implements Transport.Reader {
       serving.fork(
           feed,
           subscriber,
-          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList());
+          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList(),
+          true);
     }
   }
 

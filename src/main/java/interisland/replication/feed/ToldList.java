@@ -96,8 +96,7 @@ final class ToldList {
     }
   }
 
-  /** Whether a listing that is held stays in the list. */
-  boolean keeps(Listing held) {
+  private boolean keeps(Listing held) {
     FeedMessage.Entry entry = entries.get(held.id());
     if (entry == null) {
       return !bulletin.complete() && !delisted.contains(held.id());

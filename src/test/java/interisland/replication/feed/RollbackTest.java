@@ -55,6 +55,49 @@ class RollbackTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOtherZonesGoOnBesideAForgottenOne(boolean addedAgain) {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.", "*.earth.");
+    earth.add("late.earth", 3);
+    sea.awaitEqual("late.earth", earth, hub, ceres);
+    Head held = ceres.zone("late.earth").head();
+    Island back = sea.rollBack("earth");
+    sea.run(130_000);
+
+    back.add("other.earth", 4);
+    if (addedAgain) {
+      back.add("late.earth", 5);
+    }
+    back.edit("earth");
+    sea.awaitEqual("earth", back, hub, ceres);
+    sea.awaitEqual("other.earth", back, hub, ceres);
+    back.order(new FeedCommand.Hide(Archipelago.patterns("other.earth.")));
+    sea.run(70_000);
+
+    for (Island island : List.of(hub, ceres)) {
+      assertThat(island.zone("other.earth")).isNull();
+      assertThat(island.shows("late.earth", held)).isTrue();
+      assertThat(island.ageMs("late.earth")).isGreaterThan(200_000);
+      assertThat(island.alarms())
+          .singleElement()
+          .asString()
+          .contains("forked-history", "late.earth");
+      assertThat(island.feeds.adoptionLoss("earth").zones()).hasSize(1);
+      island.order(new FeedCommand.Adopt("earth"));
+    }
+    sea.run(70_000);
+    if (addedAgain) {
+      back.edit("late.earth");
+      sea.awaitEqual("late.earth", back, hub, ceres);
+    } else {
+      assertThat(ceres.zone("late.earth")).isNull();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {3, 4})
   void aHubGivesANewSubscriberNoCopyOfAForkedZone(int format) {
     Archipelago sea = new Archipelago("earth-hub", "hub-vesta", "hub-ceres");
