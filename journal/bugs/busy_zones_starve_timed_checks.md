@@ -13,3 +13,5 @@ Script: `busy_zones_starve_timed_checks`. Found by the independent check of the 
 **Cost.** While timers are overdue, as after a change of leader, NOTIFYs get three quarters of the checks.
 
 **Way not taken.** Queueing a NOTIFY by its time of arrival is fair too. But a new leader makes every zone due, and a NOTIFY would then wait behind up to a million checks.
+
+**A bug that the fix caused.** `dead_new_names_slow_sound_misses`: the resolver's agenda of new names got the share too, and gave every fourth place to a retry that hangs. Only a primary's agenda has the share now (`OutsideTest.newNamesGoBeforeTheRetriesOfThoseThatFail`).

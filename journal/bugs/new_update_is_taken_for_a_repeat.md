@@ -17,3 +17,5 @@ The script wants no error at all, so it still exits with 1, now for the SERVFAIL
 **Test.** `ResentUpdateTest.bytesThatMayBeANewUpdateAreNeitherAppliedNorFalselyAcknowledged`, which got NOERROR before.
 
 **Cost.** Such a client must send the update again. A true repeat that comes within 2 seconds, after another client has undone its edits, gets SERVFAIL and not its first reply.
+
+**A variant that the repair missed.** `refused_twin_is_acknowledged_when_resent`: the refused twin was sent again after 3 s, and then got the first update's NOERROR. Once bytes have been refused as doubtful, every later copy is judged in the same way (`ResentUpdateTest`).

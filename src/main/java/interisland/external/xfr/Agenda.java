@@ -13,13 +13,13 @@ import java.util.concurrent.CompletableFuture;
  * replicated. The state loop owns it.
  */
 public final class Agenda {
-  /** Goes before what a timer made due, apart from the timers' share. */
+  /** Goes before what a timer made due, apart from any share of theirs. */
   public static final long AT_ONCE = 0;
 
   /** Times up to this are long past, and only rank what is due at once. */
   private static final long LAST_RANK = Integer.MAX_VALUE;
 
-  /** One job in so many is a timer's, if one is due, so that no flood starves the timers. */
+  /** With a share, one job in so many is a timer's, if one is due. */
   private static final int TIMERS_TURN = 4;
 
   public static final long FIRST_RETRY_MS = 1000;
@@ -59,12 +59,19 @@ public final class Agenda {
   private long latest;
   private long order;
   private long started;
+  private boolean sharing;
   private boolean closed;
 
   public Agenda(Replica replica, int atOnce, Job job) {
     this.replica = replica;
     this.atOnce = atOnce;
     this.job = job;
+  }
+
+  /** Keeps a share of the jobs for the timers, however much is due at once. */
+  public Agenda sharingWithTimers() {
+    sharing = true;
+    return this;
   }
 
   /** Makes a name due at a mission time, unless it is due sooner. */
@@ -96,7 +103,8 @@ public final class Agenda {
     long now = now();
     while (!closed && running.size() < atOnce && !queue.isEmpty() && queue.first().at <= now) {
       Slot timed = queue.higher(new Slot(LAST_RANK, Long.MAX_VALUE, Name.ROOT, 0));
-      boolean timersTurn = ++started % TIMERS_TURN == 0 && timed != null && timed.at <= now;
+      boolean timersTurn =
+          sharing && ++started % TIMERS_TURN == 0 && timed != null && timed.at <= now;
       Slot slot = timersTurn ? timed : queue.first();
       queue.remove(slot);
       waiting.remove(slot.name);

@@ -184,7 +184,9 @@ public final class Refresher implements Notifications {
       agendas
           .computeIfAbsent(
               source.primary().toString(),
-              primary -> new Agenda(replica, CHECKS_A_PRIMARY, (apex, _) -> check(primary, apex)))
+              primary ->
+                  new Agenda(replica, CHECKS_A_PRIMARY, (apex, _) -> check(primary, apex))
+                      .sharingWithTimers())
           .add(source.apex(), at);
     }
   }

@@ -8,6 +8,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.time.MissionClock;
 import interisland.cluster.state.Replica;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -111,11 +112,16 @@ final class Receipts {
         in.remaining() == 0
             ? Rcode.NOERROR
             : Cbor.decode(in.raw(in.remaining()), Outcome.class).result();
-    return mayBeNew && first instanceof Integer rcode && !stillTrue.test(rcode)
-        ? new Refusal(
-            Refusal.Reason.UNAVAILABLE,
-            "the same signed bytes came a moment ago, and were not applied again; if this is a new update, give it another message ID")
-        : first;
+    if (!mayBeNew || !(first instanceof Integer rcode) || stillTrue.test(rcode)) {
+      return first;
+    }
+    // Whatever repeats these bytes from now on may be repeating the update that is refused here.
+    byte[] doubted = row.clone();
+    ByteBuffer.wrap(doubted).putLong(Long.BYTES, Long.MAX_VALUE);
+    replica.store().put(key, doubted);
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE,
+        "the same signed bytes came before, and were not applied again; if this is a new update, give it another message ID");
   }
 
   private Object keep(byte[] key, Stub stub, Object result) {

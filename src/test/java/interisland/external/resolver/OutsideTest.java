@@ -535,6 +535,21 @@ class OutsideTest {
   }
 
   @Test
+  void newNamesGoBeforeTheRetriesOfThoseThatFail() {
+    IntStream.range(0, 60).forEach(i -> broken.add("dead" + i + ".earth."));
+    IntStream.range(0, 60).forEach(i -> want("dead" + i + ".earth.", 0));
+    world.scheduler.runFor(15_000);
+    dialer.hangs = request -> request.getQuestion().getName().toString().startsWith("dead");
+    world.scheduler.runFor(65_000);
+    List<String> tickets =
+        IntStream.range(0, 20).mapToObj(i -> mars.ask("new" + i + ".earth.")).toList();
+    world.scheduler.runFor(15_000);
+    dialer.timeOut(1);
+    world.scheduler.runFor(15_000);
+    assertThat(tickets).allMatch(mars::isAnswered);
+  }
+
+  @Test
   void aShorterBoundBringsMoreFrequentLooks() {
     open(APEX, 100, 20 * BOUND_MS);
     fetch(mars, "slow.earth.");
@@ -585,7 +600,7 @@ class OutsideTest {
     world.scheduler.runFor(65_000);
     dialer.hangs = _ -> false;
     broken.addAll(late);
-    dialer.timeOut();
+    dialer.timeOut(Integer.MAX_VALUE);
     world.scheduler.runFor(15_000);
     assertThat(mars.records("www.earth.")).hasSize(1);
     assertThat(mars.isAnswered(ticket)).isFalse();

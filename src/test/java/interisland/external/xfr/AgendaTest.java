@@ -49,12 +49,13 @@ class AgendaTest {
     List<Name> started = new ArrayList<>();
     Agenda agenda =
         new Agenda(
-            replica.state,
-            1,
-            (name, _) -> {
-              started.add(name);
-              return CompletableFuture.completedFuture(Agenda.Next.NEVER);
-            });
+                replica.state,
+                1,
+                (name, _) -> {
+                  started.add(name);
+                  return CompletableFuture.completedFuture(Agenda.Next.NEVER);
+                })
+            .sharingWithTimers();
     agenda.add(Name.of("quiet."), now);
     IntStream.range(0, 100).forEach(i -> agenda.add(Name.of("busy" + i), Agenda.AT_ONCE));
     pass(agenda, 1);

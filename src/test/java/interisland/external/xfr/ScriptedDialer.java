@@ -23,8 +23,12 @@ public final class ScriptedDialer implements Dialer {
 
   private final List<CompletableFuture<?>> hanging = new ArrayList<>();
 
-  public void timeOut() {
-    List.copyOf(hanging)
+  /** Ends up to so many of them, oldest first. */
+  public void timeOut(int most) {
+    hanging.stream()
+        .filter(each -> !each.isDone())
+        .limit(most)
+        .toList()
         .forEach(each -> each.completeExceptionally(new SocketTimeoutException("no reply")));
   }
 

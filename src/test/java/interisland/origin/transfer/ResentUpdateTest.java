@@ -97,6 +97,8 @@ class ResentUpdateTest {
     assertThat(printer()).containsExactly(address(2));
     send(signed(update -> update.add(record(PRINTER + " 1 TXT x"))), udp());
     assertThat(send(guarded, udp())).isEqualTo(Rcode.SERVFAIL);
+    rig.now += 3000;
+    assertThat(send(first, udp())).as("the refused one, sent again").isEqualTo(Rcode.SERVFAIL);
     assertThat(serial()).isEqualTo(4);
   }
 
