@@ -6,7 +6,7 @@ Script: `cloned_disk_outvotes_saved_update`. Found by the check of the cluster's
 
 **Cause.** Nothing in a folder said whose it was. An image keeps the stamp's inode, and A's counts were not below those that B had last shown.
 
-**Fix.** The log notes its member's name at each start, and another member takes it for an untrusted folder. A log of an earlier version has no name, but it lists the peers that it has heard, and no node lists itself. So those clones show too. `vouch` refuses such a folder.
+**Fix.** The log notes its member's name, and another member takes it for an untrusted folder. A log of an earlier version has no name, but it lists the peers that it has heard, and no node lists itself. So those clones show too. `vouch` refuses such a folder.
 The key is written in every format: it is no replicated state, and an earlier version passes over it.
 
 **Tests.** `DiskFaultTest.anImageOfAnotherMembersDiskCannotOutvoteAWrite` and `aLogThatNamesNoOwnerIsNotThatOfAPeerWhichItRemembers`. The first fails without the check at the start.

@@ -6,7 +6,7 @@ K9. Found by reading the manual.
 
 **Cause.** `vouch` never changed what peers remember, so A would have objected, but nothing waited for it. There were two more gaps. A peer whose own folder was untrusted said nothing of what it remembered. And a folder that a peer had exposed could be vouched for again, as its own alarm advised.
 
-**Fix.** A vouched node takes no part in the log until each other member has accepted its start, or for 5 s. Peers tell what their logs remember even if those are untrusted copies, since an old memory is still true. A folder that peers have shown to be old or wrong is marked, and `vouch` refuses it and points to `salvage`. A lone gateway has no peers, and works as before.
+**Fix.** A vouched node takes no part in the log until each other member has accepted its start, or for 5 s with a majority running. Peers tell what their logs remember even if those are untrusted copies, since an old memory is still true. A folder that peers have shown to be old or wrong is marked, and `vouch` refuses it and points to `salvage`. A lone gateway has no peers, and works as before.
 
 **Test.** `DiskFaultTest.anOldFolderIsRefilledThoughItWasVouchedFor`, with A intact and with A moved too. Both fail without the wait.
 

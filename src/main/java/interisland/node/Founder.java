@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,18 +41,19 @@ public final class Founder {
   public static long form(NodeConfig config, OptionalLong epoch, int leap) {
     Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now), leap);
     try (RocksDisk disk = disk(config)) {
-      Optional<String> noted = FoundingNote.read(config);
+      List<String> noted = FoundingNote.read(config);
       // The settings are written last, so a founding without them was interrupted.
       if (!Founding.holdsState(disk) || SettingsFile.read(config.data()) == null) {
         epoch.ifPresent(given -> FoundingNote.requireFirstTime(config, disk, given));
         Founding.retract(disk);
-      } else if (noted.isPresent()) {
+      } else if (!noted.isEmpty()) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
             "%s already holds a node's state, begun with --epoch %s; start the node, or move it away first"
-                .formatted(config.data(), noted.get()));
+                .formatted(config.data(), noted.getLast()));
       }
       genesis.found(disk, Curves.REAL, List.of());
+      Founding.assign(disk, config.node());
       FoundingNote.write(config, genesis.epoch());
       SettingsFile.formed(config);
     }
@@ -89,6 +89,7 @@ public final class Founder {
                   } else {
                     Founding.foundLike(disk, first);
                   }
+                  Founding.assign(disk, config.node());
                 }
                 SettingsFile.formed(config);
               }

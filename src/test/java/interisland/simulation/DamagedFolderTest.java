@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** A whole gateway on RocksDB and real files, in virtual time, one of whose files goes bad. */
@@ -155,6 +156,25 @@ class DamagedFolderTest {
     assertThat(struck).isTrue();
     start();
     assertThat(servesAfterReadingAll()).isFalse();
+    assertThat(salvage().logDamaged()).isTrue();
+    assertHoldsAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneGatewayIsSalvagedWithoutAnOldTableOfItsLog(boolean deleted) throws IOException {
+    found(1);
+    stop();
+    Path table =
+        filesUnder("log").stream()
+            .filter(file -> Disk.isTable(file.toString()))
+            .findFirst()
+            .orElseThrow();
+    if (deleted) {
+      Files.delete(table);
+    } else {
+      Harm.CUT_SHORT.strike(table);
+    }
     assertThat(salvage().logDamaged()).isTrue();
     assertHoldsAll();
   }

@@ -108,7 +108,10 @@ final class RocksSettings {
 
   /** For reading what is left of either kind. */
   static Options remains() {
-    return scratch().setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords);
+    return scratch()
+        .setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords)
+        // A table that cannot be opened then fails only the reads that need it.
+        .setParanoidChecks(false);
   }
 
   private static BlockBasedTableConfig tables() {

@@ -104,7 +104,7 @@ final class CheckpointStore {
    * checkpoint, and some times more while a peer needs the entries after {@code needed}.
    */
   long droppable(long keptBytes, long needed) {
-    while (stretches.size() > 1) {
+    while (stretches.size() > 1 + spares()) {
       List<Stretch> kept = stretches.stream().skip(1).toList();
       long limit = kept.getFirst().end() > needed ? keptBytes * SLOW_PEER_FACTOR : keptBytes;
       if (kept.stream().mapToLong(Stretch::logBytes).sum() <= limit) {
@@ -131,16 +131,19 @@ final class CheckpointStore {
                     }));
   }
 
+  private int spares() {
+    return spareAllowed && newest != null && newest.manifest().mark().voters().size() < 3 ? 1 : 0;
+  }
+
   private void sweep() {
     Checkpoint kept = newest;
     if (kept == null) {
       return;
     }
-    int spares = spareAllowed && kept.manifest().mark().voters().size() < 3 ? 1 : 0;
     try {
       List<Path> older =
           data.checkpoints().stream().filter(each -> each.compareTo(kept.folder()) < 0).toList();
-      for (Path folder : older.subList(0, Math.max(0, older.size() - spares))) {
+      for (Path folder : older.subList(0, Math.max(0, older.size() - spares()))) {
         if (pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
           Path bin = data.newScratch("old");
           Folders.move(folder, bin.resolve("checkpoint"));

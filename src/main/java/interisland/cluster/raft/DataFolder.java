@@ -21,6 +21,9 @@ final class DataFolder {
   /** A log and the checkpoint that it follows. */
   record Contents(LogStore log, Checkpoint checkpoint) {}
 
+  /** The name of the stamp until the first start. */
+  static final long FOUNDING_STAMP = 0;
+
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
   private final Disk disk;
@@ -239,14 +242,7 @@ final class DataFolder {
 
   /** The log as far as it can be read, however damaged. */
   LogStore remainsOfLog() {
-    LogStore remains = new LogStore(disk.openRemains(log));
-    try {
-      remains.loadOrders();
-      return remains;
-    } catch (RuntimeException e) {
-      remains.close();
-      throw e;
-    }
+    return new LogStore(disk.openRemains(log));
   }
 
   /**
@@ -309,7 +305,7 @@ final class DataFolder {
 
   /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
   Checkpoint begin(Checkpoint sealed) {
-    return replace(sealed, 0, false);
+    return replace(sealed, FOUNDING_STAMP, false);
   }
 
   /** The same, from a checkpoint of its peers' that holds all that it ever acknowledged. */

@@ -89,7 +89,7 @@ public final class Founding {
    * Takes the operator's word that a stopped node's folder, though copied, is its latest, and that
    * what is left of its {@link SideJournal} will do. That counts for nothing against evidence.
    */
-  public static void trust(Disk disk, String member) {
+  public static void trust(Disk disk, Member member) {
     DataFolder data = DataFolder.ofStopped(disk);
     try (LogStore log = open(data).log()) {
       if (data.isRefuted() || !log.mayBelongTo(member)) {
@@ -100,7 +100,7 @@ public final class Founding {
                     disk.root(),
                     data.isRefuted()
                         ? "is known to be old or wrong"
-                        : "is the folder of another member than " + member));
+                        : "is the folder of another member than " + member.name()));
       }
       data.syncAll();
       log.setVouched(true);
@@ -115,13 +115,22 @@ public final class Founding {
     return !DataFolder.ofStopped(disk).isEmpty();
   }
 
+  /** Says whose a folder is that has just been founded, so that no other member takes its image. */
+  public static void assign(Disk disk, String member) {
+    DataFolder data = DataFolder.ofStopped(disk);
+    try (LogStore log = data.open(data.newestCheckpoint()).log()) {
+      log.setOwner(member);
+      log.sync();
+    }
+  }
+
   /** Whether the folder holds a founding that no node has ever started on. */
   public static boolean isUnused(Disk disk) {
     if (!holdsState(disk)) {
       return false;
     }
     try (LogStore log = DataFolder.ofStopped(disk).open().log()) {
-      return log.isUnused();
+      return log.stamp().name() == DataFolder.FOUNDING_STAMP;
     } catch (MalformedException | UncheckedIOException _) {
       return false;
     }

@@ -81,13 +81,13 @@ final class LogStore implements AutoCloseable {
     if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
       throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
     }
-    loadOrders();
+    orderedSkip = storedSkip();
   }
 
-  /** All that a damaged log needs before its entries are read. */
-  void loadOrders() {
+  /** As {@link #orderedSkip}, of a log that was not loaded. */
+  long storedSkip() {
     byte[] skip = store.get(SKIP);
-    orderedSkip = skip == null ? 0 : new ByteReader(skip).u64();
+    return skip == null ? 0 : new ByteReader(skip).u64();
   }
 
   /** The last entry that {@link #load} found. */
@@ -241,19 +241,15 @@ final class LogStore implements AutoCloseable {
   }
 
   /** An earlier version noted no owner, but no node has ever counted itself among its peers. */
-  boolean mayBelongTo(String member) {
+  boolean mayBelongTo(Member member) {
     byte[] owner = store.get(OWNER);
-    return (owner == null || new ByteReader(owner).text().equals(member))
-        && peers().keySet().stream().noneMatch(peer -> peer.name().equals(member));
+    return owner == null
+        ? !peers().containsKey(member)
+        : new ByteReader(owner).text().equals(member.name());
   }
 
   void setOwner(String member) {
     promise(OWNER, new ByteWriter().text(member));
-  }
-
-  /** Whether no node has run on it. */
-  boolean isUnused() {
-    return store.get(OWNER) == null && vote().term() == 0 && peers().isEmpty();
   }
 
   /** Whether it counts on an operator's word, which the peers have yet to hear of. */

@@ -466,7 +466,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     LogStore opened = contents.log();
     log = opened;
     peers.recall(opened);
-    if (!opened.mayBelongTo(self.name())) {
+    if (!opened.mayBelongTo(self)) {
       awaitCheckpoint("is another member's");
       return;
     }
@@ -501,7 +501,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       return;
     }
     if (log.isVouched()) {
-      if (ticks < objectionsEndTick && !peers.allAccept(log.horizon().voters())) {
+      List<Member> voters = log.horizon().voters();
+      // The wait is for the last of them, so it begins once there are enough to elect a leader.
+      if (voters.stream().filter(peers.running()::containsKey).count() < voters.size() / 2) {
+        objectionsEndTick = ticks + OBJECTION_TICKS;
+      }
+      if (ticks < objectionsEndTick && !peers.allAccept(voters)) {
         return;
       }
       log.setVouched(false);

@@ -129,7 +129,7 @@ public final class Salvage {
   }
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
-    Set<Long> failed = new TreeSet<>(Set.of(log.orderedSkip()));
+    Set<Long> failed = new TreeSet<>(Set.of(orderedSkip(log)));
     for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
       try {
         var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
@@ -143,12 +143,20 @@ public final class Salvage {
     failed.stream().filter(each -> each > checkpoint.position()).forEach(owner::skipped);
   }
 
+  private static long orderedSkip(LogStore log) {
+    try {
+      return log.storedSkip();
+    } catch (UncheckedIOException _) {
+      return 0;
+    }
+  }
+
   /** A damaged log may have lost the write that dropped an earlier leader's entries. */
   private @Nullable LogRecord following(LogStore log, Mark mark) {
     try {
       LogRecord entry = log.entry(mark.position() + 1);
       return entry == null || entry.term() < mark.term() ? null : entry;
-    } catch (DamagedException _) {
+    } catch (UncheckedIOException _) {
       owner.logDamaged();
       return null;
     }

@@ -10,8 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +32,12 @@ public final class FoundingNote {
     if (config.gateway().orElseThrow().members().size() == 1) {
       return;
     }
-    boolean noted = read(config).filter(Long.toString(epoch)::equals).isPresent();
+    List<String> epochs = read(config);
+    boolean noted = epochs.contains(Long.toString(epoch));
+    boolean unused =
+        noted && epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk);
     boolean old = config.clock().now() - epoch > config.clock().during(LONGEST_FOUNDING.toMillis());
-    if (old || (noted && !Founding.isUnused(disk))) {
+    if (old || (noted && !unused)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "%s, and may have saved updates since. Start it with an empty data folder, and the others will refill it. If no gateway of this epoch has been started yet, empty all their folders and begin again without --epoch"
@@ -45,12 +49,12 @@ public final class FoundingNote {
     }
   }
 
-  /** The epoch that this member was last founded in. */
-  public static Optional<String> read(NodeConfig config) {
+  /** The epochs that this member has been founded in, in order. */
+  public static List<String> read(NodeConfig config) {
     try {
       return Files.exists(file(config))
-          ? Optional.of(Files.readString(file(config), StandardCharsets.ISO_8859_1).strip())
-          : Optional.empty();
+          ? Files.readAllLines(file(config), StandardCharsets.ISO_8859_1)
+          : List.of();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -59,7 +63,9 @@ public final class FoundingNote {
   /** A config may lie where nothing can be written, and the founding stands all the same. */
   public static void write(NodeConfig config, long epoch) {
     try {
-      Folders.sync(Files.writeString(file(config), epoch + "\n"));
+      Folders.sync(
+          Files.writeString(
+              file(config), epoch + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND));
       Folders.sync(file(config).resolveSibling("."));
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("the epoch could not be noted in {}: {}", file(config), e.toString());

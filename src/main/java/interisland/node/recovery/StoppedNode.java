@@ -59,14 +59,19 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Takes the operator's word that the folder, though moved or copied, is the node's latest. */
   public void vouch(boolean acceptLoss) {
-    Optional<String> damage = acceptLoss ? Optional.empty() : Journal.damage(disk);
+    Optional<String> damage = acceptLoss ? Optional.empty() : ticketDamage();
     if (damage.isPresent()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the ticket journal is damaged (%s), so tickets shown in the node's last seconds may be lost, and their hosts must ask again. Put tickets/ back as it was, or add --accept-loss"
               .formatted(damage.get()));
     }
-    Founding.trust(disk, config.node());
+    Founding.trust(disk, self());
+  }
+
+  /** What is wrong with the ticket journal, if anything. */
+  public Optional<String> ticketDamage() {
+    return Journal.damage(disk);
   }
 
   /** Has the node give up one entry of its log. */
@@ -101,8 +106,14 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    List<Member> self = members.stream().filter(each -> each.name().equals(config.node())).toList();
-    return renew(salvaged.checkpoint(), salvaged.time(), self, choices);
+    return renew(salvaged.checkpoint(), salvaged.time(), List.of(self()), choices);
+  }
+
+  private Member self() {
+    return members.stream()
+        .filter(each -> each.name().equals(config.node()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
@@ -124,7 +135,9 @@ public final class StoppedNode implements AutoCloseable {
     long later = Math.max(epoch, choices.afterEpoch() + 1);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
-    return new Renewal(later, restoration.found(disk, checkpoint, Curves.REAL));
+    Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL);
+    Founding.assign(disk, config.node());
+    return new Renewal(later, outcome);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,6 +58,13 @@ final class SalvageCommand implements Callable<Integer> {
             "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged."
                 .formatted(salvaged.position()));
       }
+      Optional<String> tickets = node.ticketDamage();
+      result.put("tickets_damaged", tickets.isPresent());
+      tickets.ifPresent(
+          damage ->
+              output.note(
+                  "The ticket journal is damaged (%s). Tickets of the node's last seconds may be lost, and their hosts must ask again."
+                      .formatted(damage)));
       result.put("lost_history", salvaged.lostHistory().stream().map(Name::toString).toList());
       if (!salvaged.lostHistory().isEmpty()) {
         output.note(

@@ -101,10 +101,13 @@ class DiskFaultTest {
   void aLogThatNamesNoOwnerIsNotThatOfAPeerWhichItRemembers() {
     LogStore log = new LogStore(new MemoryStore());
     log.remember(b.member, new Incarnation(1, 1, 1));
-    assertThat(log.mayBelongTo(a.member.name())).isTrue();
-    assertThat(log.mayBelongTo(b.member.name())).isFalse();
-    log.setOwner(a.member.name());
-    assertThat(log.mayBelongTo(c.member.name())).isFalse();
+    assertThat(log.mayBelongTo(a.member)).isTrue();
+    assertThat(log.mayBelongTo(b.member)).isFalse();
+    Member moved = new Member(b.member.name(), "elsewhere:1");
+    assertThat(log.mayBelongTo(moved)).as("has heard its own earlier address").isTrue();
+    log.setOwner(moved.name());
+    assertThat(log.mayBelongTo(moved)).isTrue();
+    assertThat(log.mayBelongTo(c.member)).isFalse();
   }
 
   /** A is the only one to know, and is slow to say so, or is itself waiting for the operator. */
@@ -122,6 +125,7 @@ class DiskFaultTest {
     b.disk = old;
     vouch(b);
     b.start();
+    island.run(10_000);
     c.start();
     island.run(3000);
     a.restartOn(knowerWasMoved ? a.disk.copy() : a.disk);
@@ -152,7 +156,7 @@ class DiskFaultTest {
   }
 
   private static void vouch(Node node) {
-    Founding.trust(node.disk, node.member.name());
+    Founding.trust(node.disk, node.member);
   }
 
   @Test

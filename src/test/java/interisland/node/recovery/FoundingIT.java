@@ -39,6 +39,27 @@ class FoundingIT {
   }
 
   @Test
+  void aStrayFormingDoesNotWipeTheNoteOfTheEpoch() throws Exception {
+    Folders.delete(data(1));
+    Shell.interisland("form", config(1)).ok();
+    Folders.delete(data(1).resolve("settings.json"));
+    assertThat(Shell.interisland("form", config(1), "--epoch", epoch).err())
+        .contains("has been given the epoch");
+  }
+
+  @Test
+  void aFolderIsItsMembersBeforeItHasRun() throws Exception {
+    Folders.copy(data(1), data(2));
+    assertThat(Shell.interisland("vouch", config(2)).err()).contains("another member");
+  }
+
+  @Test
+  void aSalvageSaysThatTheTicketJournalIsDamaged() throws Exception {
+    Files.write(data(1).resolve("journaled"), new byte[0]);
+    assertThat(Shell.interisland("salvage", config(1)).err()).contains("ticket journal is damaged");
+  }
+
+  @Test
   void onlyAFormingThatDidNotFinishIsRepeated() throws Exception {
     Shell.interisland("form", config(2), "--epoch", epoch).ok();
     Folders.delete(data(2).resolve("settings.json"));

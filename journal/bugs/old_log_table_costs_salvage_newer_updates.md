@@ -1,0 +1,13 @@
+# An old table of the log cost a salvage all newer updates
+
+Script: `old_log_table_costs_salvage_newer_updates`. Found by the independent check of the fixes to storage.
+
+**How it showed.** The footer of a table that the checkpoint covered went bad. `salvage` dropped the whole log, though the later entries were whole in other files.
+
+**Cause.** RocksDB opens every table when it opens a store, and gave up at that one.
+
+**Fix.** The remains are opened without those checks, so such a table fails only the reads that need it. A damaged `CURRENT` or `MANIFEST` of the log still costs all since the checkpoint: RocksDB's repair cannot be called from Java.
+
+**Test.** `DamagedFolderTest.aLoneGatewayIsSalvagedWithoutAnOldTableOfItsLog`, with the table cut short and deleted. Both fail without the fix.
+
+**Cost.** None.

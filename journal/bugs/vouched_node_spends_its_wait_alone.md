@@ -1,0 +1,13 @@
+# A vouched node spent its wait alone
+
+Script: `vouched_node_spends_its_wait_alone`. Found by the independent check of the fixes to storage.
+
+**How it showed.** An old folder was vouched for and started 10 s before any peer. It elected a leader with the first to come, before the one that knew better, and a saved name was denied.
+
+**Cause.** [Its 5 s](k09-vouch-for-an-old-folder.md) ran from its own start.
+
+**Fix.** They run only while enough members are there to elect a leader.
+
+**Test.** `DiskFaultTest.anOldFolderIsRefilledThoughItWasVouchedFor` now starts the node 10 s early, and fails without the fix.
+
+**Cost.** None, since a node without a majority could do nothing anyway.
