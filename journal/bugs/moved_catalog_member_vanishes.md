@@ -17,4 +17,4 @@ The leader goes round the other rows, 1,000 a second, and has a catalog read aga
 
 **A variant that the first fix missed.** `member_vanishes_if_new_catalog_is_unread`: the old catalog happened to be checked first. A removal now waits until every other catalog has been checked once more, successfully or not, and that catalog's additions go ahead meanwhile, so two catalogs that swap members do not wait for each other (`CatalogRounds`; `CatalogTest.aMemberPassesToACatalogThatHasYetToBeReadAgain`). With several catalogs, a removal costs a second transfer of its own, and comes about a second later.
 
-**A variant that the second fix missed.** `members_moved_in_turn_vanish`: the wait was counted for the catalog, so a member that left during it went with the first. It is now counted for each member (`CatalogTest.soDoesOneThatLeavesWhileAnEarlierRemovalWaits`).
+**A variant that the second fix missed.** `member_moved_after_a_removal_vanishes`: the wait was counted for the catalog, so a member that left during it went with the first. It is now counted for each member (`CatalogTest.soDoesOneThatLeavesWhileAnEarlierRemovalWaits`).
