@@ -15,3 +15,7 @@ Script: `additions_release_held_catalog_removal`. Found by the check of existing
 **Ways not taken.** The rule about the example is not enough alone: a catalog that gets one real member back would lose the other eight. Holding every removal while a hold stands would make a mended catalog need a confirmation, to drop the wrong names.
 
 **A variant that the first fix missed.** `catalog_added_again_releases_held_removal`: `primary remove` and `primary add` of the catalog forgot who the newcomers were. They are now kept until a version of the catalog is taken with no hold (`CatalogTest.aHeldRemovalIsHeldAgainWhenItsCatalogIsFollowedAgain`).
+
+## What the independent checks tried
+
+The independent check held a removal that came with an addition in a half-upgraded island, and the hold outlasted restarts, a gateway's going back and the upgrade. Removing the catalog and adding it again, while it was still wrong, released the removal (`catalog_added_again_releases_held_removal`).

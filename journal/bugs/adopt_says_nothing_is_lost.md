@@ -13,3 +13,7 @@ Script: `adopt_says_nothing_is_lost`. Found by the check of the operator's tools
 **Cost.** There is a new table and a new message. The forecast says "any change" more often: for a backup of format 3, for a replica that stopped between the noted heads, and for one that no longer keeps the history at the backup's head.
 
 **Rejected.** The last head alone cannot vouch for a replica that is behind it, which is usual in a blackout. A check for every sequence would mean replaying all the history at a restore.
+
+## What the independent checks tried
+
+The independent check restored an origin whose replicas were level, behind, ahead, and on another history of the same length. The forecast was right for each zone, both at a hub and at the island behind it.

@@ -11,3 +11,7 @@ Script: `adopt_without_terminal_discards` (K7). Found by trying the list of know
 **Test.** `RestoreIT` now runs the plain command first, and requires the refusal and that the update is still served. Before the fix, that same command was how the test adopted.
 
 **Cost.** Scripts that mean to accept a loss need the option. Four integration tests were given it. A partial replica always counts as one that may lose changes.
+
+## What the independent checks tried
+
+The independent check ran `adopt` without a terminal at a hub and behind it. It exited with 1 where changes would be lost, and went ahead with `--accept-loss` or where nothing would be lost.

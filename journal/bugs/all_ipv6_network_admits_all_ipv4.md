@@ -11,3 +11,7 @@ Script: `all_ipv6_network_admits_all_ipv4`. Found by the check of other checks' 
 **Test.** `AccessTest.aNetworkHoldsOnlyAddressesOfItsOwnFamily`. Without the fix, `::/0` held 198.51.100.7. The script now gets `REFUSED` and 403.
 
 **Cost.** One more comparison for a lookup. A site that relied on `::/0` for IPv4 must list `0.0.0.0/0` too.
+
+## What the independent checks tried
+
+The independent check tried `::/0`, `::/1`, `0/0` and mapped networks on a DNS port that took both families. No network admitted an address of the other family.

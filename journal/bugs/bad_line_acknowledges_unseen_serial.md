@@ -26,3 +26,7 @@ reply with the fence down. About a third of the simulation's batches now go on w
 With the old `Updater`, seed 10 of the first 40 broke P3.
 
 **Cost.** After a failure of the fence, `applied` can be short by a whole batch of about 10,000 edits. An operator's reading takes one more round of the fence, and is refused while that is down.
+
+## What the independent checks tried
+
+The independent check sent 478 batches with a bad line to three gateways through 10 kills and 4 pauses, and asked every gateway after each reply. No lookup had an older serial than a reply had stated. With the fence down, the original script's 200 replies were all 503.

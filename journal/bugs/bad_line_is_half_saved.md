@@ -13,3 +13,7 @@ A parser for each line was considered and not built: it would have refused prett
 **Test.** `TransactionLinesTest`. With the old reader, all nine kinds of trailing text and the spread transaction failed.
 
 **Cost.** Two transactions on one line are now a bad line. A line is taken only once the next has begun or the body has ended.
+
+## What the independent checks tried
+
+The independent check posted 1,088 bodies, with 34 kinds of stray bytes on a good line or the next, and with each kind of line end. Every reply named the right line, and nothing of a bad line was saved.

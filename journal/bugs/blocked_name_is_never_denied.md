@@ -11,3 +11,7 @@ Script: `blocked_name_is_never_denied`. Found by the trials of public bug report
 **Test.** `OutsideTest.aFilteringResolversDenialCounts`. Without the fix the ticket was not answered.
 
 **Cost.** None was found.
+
+## What the independent checks tried
+
+The independent check ran the script again, and both blocked names were denied. By reading, referrals and refusals still counted as failures.

@@ -11,3 +11,7 @@ Script: `changed_override_leaks_by_resolver`. Found by the check of existing DNS
 **Test.** `OutsideTest.anOverrideThatHasChangedStaysOnItsIslandWhileACacheMayHaveIt`, for a change and a removal. Without the fix Mars's ticket was answered with the override.
 
 **Cost.** If a delegated name's real address equals its former override, the name fails for a day after the override has gone. Remembering for ever would shut out any cache, and would make that failure permanent.
+
+## What the independent checks tried
+
+The independent check changed an override that Unbound had cached, removed it, and killed and restarted the gateway. The other island never got an override's address.

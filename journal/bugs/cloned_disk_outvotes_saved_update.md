@@ -12,3 +12,7 @@ The key is written in every format: it is no replicated state, and an earlier ve
 **Tests.** `DiskFaultTest.anImageOfAnotherMembersDiskCannotOutvoteAWrite` and `aLogThatNamesNoOwnerIsNotThatOfAPeerWhichItRemembers`. The first fails without the check at the start.
 
 **Cost.** A folder can no longer be handed to a member of another name. That member is refilled instead.
+
+## What the independent checks tried
+
+The independent check found that the image of a disk that was formed but never started still outvoted an update (`clone_of_unused_disk_outvotes_saved_update`). It also found that the fix made a member that had kept its name at a new address refuse its own folder (`member_at_new_address_disowns_its_folder`). A folder with the new keys ran under 0.3 again.

@@ -13,3 +13,7 @@ Script: `damaged_blob_file_enters_checkpoints`. Found by the check of the cluste
 **Cost.** One more read of each new file.
 
 **Ways not taken.** An iterator can be limited to the new tables, and would then read their large values through RocksDB alone. But a compaction writes new tables that point at old files, so a long blackout's history would be read again and again. RocksDB can also keep a checksum of each whole file, but Java cannot read that of a `.blob`.
+
+## What the independent checks tried
+
+The independent check flipped a bit in a checkpoint's file of large values, zeroed a page of it, and deleted it. Each time `salvage` gave every update.

@@ -7,3 +7,7 @@ Script: `damaged_manifest_spoils_backup`. Found by the check of other checks' su
 **Cause.** RocksDB only appends to that file while it runs, and a checkpoint copied it unread.
 
 **Fix, test and cost.** Those of [the flipped bit](flipped_bit_loses_tickets_in_silence.md): the copy is opened before it counts. A manifest that lost its end would open as an earlier state, so the copy must also list the same tables as its source.
+
+## What the independent checks tried
+
+The independent check flipped, zeroed and deleted the store's manifest and `CURRENT` in a lone gateway's newest checkpoint. A start or a salvage gave every update each time.

@@ -12,3 +12,7 @@ The HTTP call stays as it is, since there an empty body is the way to ask for no
 **Test.** `KeyedOrderTest`. Without the fix nothing was refused. In the script the command now exits with 1, and the key stays.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check gave `secondary add` eleven files with no usable key, such as comments, NUL bytes, Unicode spaces and an empty secret, and gave `primary add` an empty file and an empty name. All were refused.

@@ -16,3 +16,7 @@ If everything fails, no name is marked and the zone ages, so an outage sends not
 **Way not taken.** Letting the zone age with its worst name needs no new data. But among 100,000 real names one is always broken, so every outside answer would be stale for good.
 
 **A bug that the fix caused.** `older_island_shows_age_mark_as_record`: an island of 0.3 gave the mark to clients as a record, in an HTTP lookup of ANY for an alias. No name is marked now while such an island subscribes (`OutsideTest.noNameGetsATimeOfItsOwnWhileAnIslandOfFormat3HoldsNames`). One that first subscribes after a name was marked can still show it.
+
+## What the independent checks tried
+
+The independent check failed an address, an alias, a denial and one type, with a subscriber of version 0.3 that came before or after the marks, restarted, and was upgraded. Nothing was dropped or wrongly fresh, and after the upgrade each went stale alone. The older island showed the mark as a record in an HTTP lookup of ANY (`older_island_shows_age_mark_as_record`).

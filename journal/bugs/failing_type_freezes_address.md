@@ -16,3 +16,7 @@ Script: `failing_type_freezes_address`. Found by the trials of public bug report
 
 **A variant that the first fix missed.** `expired_type_freezes_address`: BIND with `stale-answer-enable` gives the failing type as an expired answer, and that still spoilt the whole look. For a held name it now counts as that type's failure (`OutsideTest.anExpiredReplyForOneTypeDoesNotFreezeTheOthers`).
 A second reading also found that, in format 3, storing the sound part made the whole name fresh. So the types are judged apart only from format 4.
+
+## What the independent checks tried
+
+The independent check failed AAAA while A changed, in formats 3 and 4, and the new address was served. Where BIND served the failing type as an expired answer, the new address was still thrown away (`expired_type_freezes_address`). By reading, in format 3 each change of A started the failing type's age again.

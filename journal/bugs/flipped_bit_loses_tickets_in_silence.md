@@ -17,3 +17,7 @@ Two more places had the same mistake. The zones' files were listed unread, and n
 **Cost.** Each checkpoint replays the write-ahead files once in the background, usually under 8 MiB, and reads its new files a second time. We did not time it. Checkpoints still take at most a tenth of a busy time, so slower ones come less often.
 
 **Ways not taken.** The last sequence number alone is not enough: RocksDB passes over zeros in the middle of a write-ahead file, and if the next block begins with a whole record it says nothing. Hence the count of writes. Comparing every row with a snapshot of the source would be exact, but would read the whole store at each checkpoint.
+
+## What the independent checks tried
+
+The independent check looked for sound checkpoints that the reading back would refuse. It took 24 backups of a lone gateway under 8,000 updates of large records, with 8 kills between them, and about 100 of an idle one. None was refused and no update was lost.

@@ -13,3 +13,7 @@ Script: `followed_zone_forgets_its_bound`. Found by the check of existing DNS se
 **Cost.** One SOA query for each `zone set`.
 
 **Way not taken.** Writing the new bound into the `Source` fails for a catalog's member: it would then differ from what the catalog gives, and the catalog's next version would put it back.
+
+## What the independent checks tried
+
+The independent check ran the script again, and the bound stayed. It found the same need in a resolver's zone, where a shorter bound from `zone set` left the old timers and so made a sound zone stale (`shorter_bound_makes_sound_resolver_stale`).

@@ -11,3 +11,7 @@ Script: `forked_hub_gives_dead_history_as_fresh`. Found by the independent check
 **Test.** `RollbackTest.aHubGivesANewSubscriberNoCopyOfAForkedZone`, in both formats. Without the fix the new subscriber held the zone whole.
 
 **Cost.** The new subscriber has only a partial replica until the hub's operator adopts.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script again, and the new subscriber did not deny the name. It tried no variant.

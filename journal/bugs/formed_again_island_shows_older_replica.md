@@ -11,3 +11,7 @@ Script: `formed_again_island_shows_older_replica`. Found by the independent chec
 **Test.** `RollbackTest.anIslandThatWasFormedAgainWithholdsAKeptCopyUntilItIsCurrent`. Without the fix the first sequence shown was the copy's.
 
 **Cost.** Those replicas miss until their origin is heard, or until `serve-stale`.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script again, and no host got an older serial. It tried no variant.

@@ -15,3 +15,7 @@ Script: `formed_again_member_outvotes_saved_update`. Found by the check of other
 **What no evidence reaches.** A machine that is lost whole and formed again within six hours, while the only peer that has heard it is down. Two new folders and a silent third member are exactly what a first start looks like, and that must work. If the config's folder cannot be written, only the age is checked.
 
 **Ways not taken.** Having the first election wait for every member would close this, but an island could then not begin while one machine is missing.
+
+## What the independent checks tried
+
+The independent check saw a second `form --epoch` refused, and the update kept. It found that one plain `form` in between replaced the note, after which the old epoch was accepted and the update outvoted (`stray_form_wipes_note_of_epoch`).

@@ -12,3 +12,7 @@ The ticket had just begun to wait for that name, and took this for its answer.
 **Test.** `OutsideTest.anAliasesTicketWaitsForItsTargetThoughTheZoneIsFull`. Without the fix the ticket is refused.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script again, and all ten tickets were answered. It tried no variant.

@@ -16,3 +16,7 @@ The three places that turn any runtime exception into a replicated result catch 
 **Tests.** `PreparationTest` and `ZoneAssemblyTest` failed on the old code. `CompressionTest` gives zstd's two exceptions to the new class; no real allocation fails in it.
 
 **Cost.** Such a gateway stops, and stops again at each start until it has the memory.
+
+## What the independent checks tried
+
+The independent check put the limit on the leader, and tried margins of 5 and 110 MiB on a follower. Each time the gateway logged the lack of memory, and no serial went back. It made no allocation of zstd fail.

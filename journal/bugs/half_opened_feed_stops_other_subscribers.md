@@ -11,3 +11,7 @@ Script: `half_opened_feed_stops_other_subscribers`. Found by the check of links,
 **Test.** `HandoverTest.anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory`, in both formats. Without the fix the other subscriber never caught up.
 
 **Cost.** None was seen.
+
+## What the independent checks tried
+
+The independent check ran the script, which passed, and then upgraded an origin from 0.3 while an opening was cut short. The subscriber skipped 300 serials, which it did not on 0.3 (`upgrade_during_opening_skips_serials`).

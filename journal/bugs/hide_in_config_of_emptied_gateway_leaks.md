@@ -11,3 +11,7 @@ Script: `hide_in_config_of_emptied_gateway_leaks` (K43). Found by trying the lis
 **Test.** `ConfigEditsIT.aGatewayWithNoRecordOfItsSettingsHidesANewPattern`. Without the fix the other island kept the zone. The older test beside it still shows that a published pattern stays published.
 
 **Cost.** A pattern that was published before format 4, and is still in a config, is hidden again when that gateway gets a new folder.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script again, and nothing leaked. It tried no variant.

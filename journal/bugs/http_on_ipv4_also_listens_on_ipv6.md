@@ -13,3 +13,7 @@ The link's and the station's sockets are left as they were. They also send, and 
 **Tests.** `theIpv4WildcardTakesNoIpv6`, in `ApiServerTest` and in `TlsNetworkTest`. Without the fix, the connection to `::1` was taken. In the script it is now refused.
 
 **Cost.** A site whose clients reached `0.0.0.0` over IPv6 must write `[::]`.
+
+## What the independent checks tried
+
+The independent check listed a gateway's sockets with `http` and `peer` on `0.0.0.0`, and both ports were on IPv4 alone. The TCP workers' probe sockets, on ephemeral UDP ports, still took both families.

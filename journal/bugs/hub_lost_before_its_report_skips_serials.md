@@ -16,3 +16,7 @@ Script: `hub_lost_before_its_report_skips_serials` (K13). Found by trying the li
 - Having the hub wait for the origin before it hands out a copy would leave new subscribers without the zone for a whole blackout.
 - Having the subscriber refuse the copy and raise an alarm would still lose the serials.
 - Keeping history for every island of the federation would cost a million stand-ins at a hub of 1,000 feeds and 1,000 islands.
+
+## What the independent checks tried
+
+The independent check restored a hub in six random handovers, and nothing was skipped. It did find that an island skipped 300 serials when its close of the old session arrived after the hub's restore (`late_close_after_hub_restore_skips_serials`). It also found that the fix made an origin keep history for good for an island of 0.3 that had never subscribed (`restored_hub_holds_history_for_old_bystander`).

@@ -12,3 +12,7 @@ Script: `interrupted_salvage_strands_survivor`. Found by the check of the operat
 **Tests.** `ReplacementTest.aSalvageThatIsInterruptedAtAnyStepIsWholeOrAbsent` and `aFoundingThatIsInterruptedAtAnyStepCanBeRepeated` stop before each sync in turn. Both fail if an interrupted replacement is not finished. `FoundingIT.onlyAFormingThatDidNotFinishIsRepeated` covers the command.
 
 **Cost.** A few more syncs for each replacement.
+
+## What the independent checks tried
+
+The independent check killed 20 runs of `restore --replace` and 24 of `form` at varied moments, on two of three gateways. Each folder could then be restored again or was already whole, and the island started. It did not kill `salvage` itself.

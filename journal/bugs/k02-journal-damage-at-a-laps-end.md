@@ -11,3 +11,7 @@ K2. Found by reading the manual.
 **Tests.** `JournalFilesTest.theOlderFileIsMissedEvenWhenTheLapIsFull` fails without the fix. The existing `noTornWriteLooksLikeDamageWhicheverSectorsItReached` holds the writer to the new rule.
 
 **Cost.** A lap may be one record longer. If the power cut an earlier version's very first write of a lap, and the next start is already this version's, it reports damage that is none.
+
+## What the independent checks tried
+
+The independent check read the writer's and the reader's new rule, and found no fault. It did not damage a real journal at the end of a lap.

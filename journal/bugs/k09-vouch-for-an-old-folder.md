@@ -13,3 +13,7 @@ K9. Found by reading the manual.
 **Cost.** The first start after `vouch` takes 5 s more while a member is down.
 
 **What no evidence reaches.** If every member that knows better stays down, the operator's word stands. That is what the command is for.
+
+## What the independent checks tried
+
+The independent check vouched for an old folder among running peers of 0.3, and it was refilled. It found that a vouched node which was started ten seconds before the others used up its wait alone, and then denied an acknowledged name (`vouched_node_spends_its_wait_alone`).

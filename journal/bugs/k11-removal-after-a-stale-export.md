@@ -16,3 +16,7 @@ The check needs no word from the new origin. It is made before the command is pr
 **What is left.** The gateway cannot know whether the last export is the file that was loaded at the new origin.
 
 **A variant that the first fix missed.** `failed_export_allows_removal`: an export to a full disk exited with 1, and still counted. The command now asks for a receipt, and gives it back once it has written the last byte. A plain HTTP call counts when its reply has been sent. The test above has this case too.
+
+## What the independent checks tried
+
+The independent check moved three zones that had taken updates since their exports. The removal was refused, and went ahead after a fresh export or with `--force`. An export that failed on the client's full disk counted too (`failed_export_allows_removal`).

@@ -23,3 +23,7 @@ A request without a valid key whose records are malformed within now gets its re
 **Considered and dropped.** Mending the buffer alone would have passed the script, but a stranger could still have had thousands of compressed
 names expanded for each datagram. Hiding the records from dnsjava behind one long opaque record would have kept its check of the MAC, but that
 check signs the parsed header, whose counts would then be wrong.
+
+## What the independent checks tried
+
+The independent check ran updates, transfers and signed queries with all five algorithms through `nsupdate`, `knsupdate`, `dig` and `kdig`, and tried wrong times, short MACs, a changed ID and flipped bits in each byte. Every result matched the last release's. 150,000 damaged signed datagrams left no error in the log, and BIND's signed NOTIFYs still prompted transfers at once.

@@ -19,3 +19,7 @@ when the first reply is handed to the transport, which has its own limit on what
 
 **Considered and dropped.** A share for each address, or a second budget for unchecked requests. A key works from any address and a UDP source
 can be forged, so whatever waits before the check is shared with strangers.
+
+## What the independent checks tried
+
+The independent check sent 2,000 pipelined signed queries for a large answer, a signed update of 63 KB by TCP and by UDP, and signed updates after a flood of damaged requests. None was refused. It did not repeat the slow reader itself.

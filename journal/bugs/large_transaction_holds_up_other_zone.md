@@ -11,3 +11,7 @@ Script: `large_transaction_holds_up_other_zone`. Found by the check of clients a
 **Test.** `UpdaterTest.anUpdateWaitsForThoseBeforeItOnItsConnectionAndForNoOther` has such a call. In the script, the longest wait is now 0.3 s.
 
 **Cost.** None is known.
+
+## What the independent checks tried
+
+The independent check read the queue's new rule and found no fault. It ran updates of other zones beside large transactions and kills, and they were all served, but it did not time their waits.

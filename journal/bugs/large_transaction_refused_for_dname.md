@@ -16,3 +16,7 @@ where a signed zone with a DNAME at its apex may rightly have NSEC3 names.
 **Tests.** In `LargeVerdictTest`, `aDnameMayReplaceALargeSubtree`, `aDnameAtTheApexNeedsAnEmptyZone` and the random comparison. Each failed with format 3's rules, which the first two also pin.
 
 **Cost.** The last step reads one row for each DNAME that was in doubt.
+
+## What the independent checks tried
+
+The independent check swapped 8,000 hosts for a DNAME and back under kills, and in a half-upgraded island, where both versions kept format 3's verdict and equal zones. It found that the new rule for the apex refused a new target for the DNAME of a zone signed with NSEC3, which 0.3.0 took (`signed_apex_dname_cannot_change`). That passed once it was mended.

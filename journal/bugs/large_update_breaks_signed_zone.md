@@ -14,3 +14,7 @@ This changes a command's result, so it holds from format 4. An upload that is un
 It also has this case at full size in formats 3 and 4, a restart, and an upgrade in mid-upload. With the notes turned off, all of its tests failed.
 
 **Cost.** A piece with signed names is sorted once more. An island with a gateway of 0.3 keeps the bug until that is upgraded.
+
+## What the independent checks tried
+
+The independent check gave 2,271 random transactions with signatures, SOAs, CNAMEs and DNAMEs to a running gateway, once small and once padded into pieces. Both forms were always taken or refused alike, and left equal zones. In 61 cases both were refused, but the small one with 403 and the large one with 400.

@@ -16,3 +16,7 @@ Where the history no longer reaches the last load, as after a restore, the gatew
 **Ways not taken.** Marking each record that an update made would be exact without history, but costs a row for every update. Refusing every load after any update is simple, but then the safe habit, editing an export, would need `--force`, and so lose the guard.
 
 **A variant that the first fix missed.** `load_with_new_ttl_undoes_deletion`: a file with another `$TTL` brought back a record that an update had deleted, since records were matched with their TTLs (`UndoneUpdatesTest.aDeletedRecordDoesNotReturnUnderAnotherTtl`).
+
+## What the independent checks tried
+
+The independent check loaded files with older, equal and newer serials over an update, across a kill, in a half-upgraded island and after its upgrade, and each was refused. A file with another TTL still brought back a record that an update had deleted (`load_with_new_ttl_undoes_deletion`).

@@ -13,3 +13,7 @@ Script: `mended_config_is_never_read`. Found by the check of the operator's tool
 **Cost.** A node with a bad config parses its files every three seconds.
 
 **Considered and dropped.** Watching the files that the bad config names. The fault may be in a plan file that the federation file names, in a folder's mode, or in a read that failed once.
+
+## What the independent checks tried
+
+The independent check pointed a config at a secrets file that was in turn missing, malformed, open to others and right. The alarm followed each state within four seconds and then cleared, and the retries added nothing to the log.

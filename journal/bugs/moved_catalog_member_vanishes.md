@@ -18,3 +18,7 @@ The leader goes round the other rows, 1,000 a second, and has a catalog read aga
 **A variant that the first fix missed.** `member_vanishes_if_new_catalog_is_unread`: the old catalog happened to be checked first. A removal now waits until every other catalog has been checked once more, successfully or not, and that catalog's additions go ahead meanwhile, so two catalogs that swap members do not wait for each other (`CatalogRounds`; `CatalogTest.aMemberPassesToACatalogThatHasYetToBeReadAgain`). With several catalogs, a removal costs a second transfer of its own, and comes about a second later.
 
 **A variant that the second fix missed.** `member_moved_after_a_removal_vanishes`: the wait was counted for the catalog, so a member that left during it went with the first. It is now counted for each member (`CatalogTest.soDoesOneThatLeavesWhileAnEarlierRemovalWaits`).
+
+## What the independent checks tried
+
+The independent check had a second catalog list a member in a half-upgraded island, finished the upgrade, and dropped it from the first; the member passed over and was served. When the old catalog was checked before the new one had been read, the zone was still removed and denied (`member_vanishes_if_new_catalog_is_unread`).

@@ -12,3 +12,7 @@ We thought of starting from the clock or with a leap. Both guess at the old seri
 **Test.** `MovingZoneTest.aResolversZoneGoesOnFromTheSerialThatAnyIslandHasShown`. Without the fix the name still misses.
 
 **Cost.** One more round trip for the first names after the move, and a new message on the `REQUEST` channel.
+
+## What the independent checks tried
+
+The independent check ran the script again, and saw by reading that the new message is sent and taken only in format 4. When it took a resolver's suffix from a dead island, so that a resolver for the root would take over, the names stayed pending with no alarm.

@@ -11,3 +11,7 @@ Script: `moving_zone_is_refused_elsewhere`, and K83. Found by trying the list of
 **Test.** `MoveTest.everyOrderOfTheStepsEndsWithLunasZoneEverywhere` in format 4. Without the fix its first order of steps meets REFUSED.
 
 **Cost.** Hosts get a ticket and not the old answer, also for the length of a blackout that begins in the midst of a move.
+
+## What the independent checks tried
+
+The independent check moved a zone with a hub of 0.3 and a new island behind it, both before and after they heard of the suffix. Each lookup that it sampled got the record or a ticket.

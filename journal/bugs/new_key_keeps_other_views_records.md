@@ -13,3 +13,7 @@ Script: `new_key_keeps_other_views_records`. Found by the check of existing DNS 
 **Cost.** Each rotation of a key costs one AXFR for each zone that uses it. Comparing only the key's name would spare that, but a secret can be moved between views under one name on two servers behind one address, so the whole key counts.
 
 **What is left.** A key that is changed while the island is still in format 3 leads to no comparison.
+
+## What the independent checks tried
+
+The independent check ran the script again with BIND's two views, and the zone was compared and ended right. By reading, a catalog's new key reached its members, and the change took effect only in format 4.

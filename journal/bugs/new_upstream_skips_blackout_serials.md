@@ -18,3 +18,7 @@ Script: `new_upstream_skips_blackout_serials`. Found by the check of links, feed
 - Asking the origin directly is not enough either. If the old way and the new share a hub, the origin cannot tell which of them a report came by.
 - A hub that asked again for each new asker could trade questions for ever with another, while two plans disagree about which is upstream. So a session has one open question.
 - The first tests passed without the fix. They added 500 zones to shrink each zone's share of history, but only zones that have history share it.
+
+## What the independent checks tried
+
+The independent check changed the plan twelve times among four islands, with up to two hubs in a row, and cut the subscriber off 0.3 to 5 s after each change while the origin made 160 large transactions. In six of those rounds one hub was half upgraded. No serial was skipped, and no old session was left.

@@ -13,3 +13,7 @@ Script: `older_tickets_folder_after_power_cut_goes_unseen` (K1). Found when the 
 **Cost.** Each group of new tickets waits for two syncs in a row, where it waited for one. We did not time it.
 
 **Ways not taken.** Syncing both at once would save the wait. But the note could then be one record ahead after a power cut, and a copy that lacks just the newest record would have to pass.
+
+## What the independent checks tried
+
+The independent check read the change and found no fault in it. With a bit flipped in the journal's newest record, it found that `salvage` lost 50 of 2,000 tickets without a word (`salvage_is_silent_on_damaged_tickets`).

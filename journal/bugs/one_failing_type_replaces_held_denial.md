@@ -11,3 +11,7 @@ Script: `one_failing_type_replaces_held_denial`. Found by the check of existing 
 **Test.** `OutsideTest.typesThatFailDoNotReplaceAHeldDenial`, which fails without the fix.
 
 **Cost.** None was found.
+
+## What the independent checks tried
+
+The independent check ran the script again, and failed a held denial on islands of both versions. It stayed NXDOMAIN, went stale, and became fresh when the resolver was mended.

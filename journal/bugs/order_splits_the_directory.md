@@ -13,3 +13,7 @@ We thought of moving that statement to the end instead. The order would then be 
 **Test.** `OrdersTest.anOrderThatWouldEndItsIssuersAuthorityMidwayIsRefused`. Without the fix the order is taken.
 
 **Cost.** An authority that resigns and hands over a suffix needs two orders. A directory that is already split is mended by giving the order again at an authority.
+
+## What the independent checks tried
+
+The independent check ran the script, whose order was refused, and read the other orders for the same mistake without finding it. By that reading, an authority that was still in format 3 would take the order as before.

@@ -20,3 +20,7 @@ The routes were read one by one. The list of primaries joined a snapshot with ro
 needs no race: with the check and the old route, its one order got 500.
 
 **Cost.** One comparison of threads for each such call, which was not measured. Setting an override takes one more barrier and round of the fence.
+
+## What the independent checks tried
+
+The independent check made about 1,500 calls, with nearly every route, at leaders and followers of two islands under a stream of updates, and added transfers, NOTIFY and a zone's move. None got a 5xx, and no log showed a touch from outside the loop. `adopt`, `serve-stale`, `rewind` and `refill --retry` were tried only as far as their refusals, no followed zone was copied, and no member was added.

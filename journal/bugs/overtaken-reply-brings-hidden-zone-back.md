@@ -9,3 +9,7 @@ A suspicion about hiding in the list of known bugs, which nobody had tried.
 **Fix.** In format 4, a reply about a zone that is not here counts as its removal if the list is later than the reply and lacks the zone. Both times are the origin's. Tickets for its names ask again.
 
 **Cost.** None was seen.
+
+## What the independent checks tried
+
+The independent check read the change, and hid a zone during a drain while a host kept asking for a name in it. The record did not come back, but the check did not force a reply to be overtaken.

@@ -13,3 +13,7 @@ Script: `party_export_to_full_disk_exits_0`. Found by the check of other checks'
 **Cost.** A command whose reader leaves early, as `head` may, exits with 1 and says so. An order whose result could not be printed has still been carried out, and the message says that.
 
 **Considered and dropped.** `checkError` in `Output.result` gives no cause, and misses help texts and the commands that print directly.
+
+## What the independent checks tried
+
+The independent check sent nine commands' output to a full device, and ran one with its output closed. Each printed the cause and exited with 1.

@@ -13,3 +13,7 @@ Script: `paused_leader_brings_back_old_address`. Found by the check of existing 
 **Cost.** One more log entry before a new leader's first look.
 
 **Way not taken.** Naming the replaced verdict is not enough. A new leader that finds the held verdict still right writes nothing, so the old finding would fit.
+
+## What the independent checks tried
+
+The independent check ran the script again, and paused each gateway of a newly upgraded island in turn while an address changed. The old address never came back.

@@ -12,3 +12,7 @@ if the asking island did not know of the move. Both now end the request with an 
 **Test.** `MovingZoneTest.aPendingTicketOutlastsARemovalThatComesBeforeTheAddition`, which meets REFUSED without the fix. The simulation's moves now keep their tickets, and check that none is refused.
 
 **Cost.** An island that has not heard of the move asks for such a name once a round trip until it does.
+
+## What the independent checks tried
+
+The independent check kept tickets pending at an island of 0.3 and at a new one, neither of which had heard of the move, through the removal and a restore of the old origin. They stayed pending, and the name was answered when the zone came back.

@@ -25,3 +25,7 @@ The limit on lookups passed to a peer has no test of its own. In the script, all
 only 16 requests. A node that is behind refuses TCP lookups past 4,096 a worker. Requests that a closed connection had not yet begun are dropped. Speed was not measured.
 
 **Considered and dropped.** Putting off every request of a connection with a backlog would have let a later update overtake an earlier one, so only lookups wait.
+
+## What the independent checks tried
+
+The independent check pipelined queries for a 53 KB answer on up to 200 connections, with a heap of 256 MiB, and every answer came. It then pipelined over a million lookups at three gateways while each was paused in turn, and none was lost, refused or answered twice. Large answers came about a quarter more slowly than from the last release, in one run on a busy machine.

@@ -13,3 +13,7 @@ so now only the busy zone is held. That also mends `large_transaction_holds_up_o
 **Test.** `UpdaterTest.anUpdateWaitsForThoseBeforeItOnItsConnectionAndForNoOther`, which failed when connections were not held.
 
 **Cost.** A connection's updates of other zones wait with its first held one.
+
+## What the independent checks tried
+
+The independent check pipelined about 6,700 updates that alternated between two zones, beside large transactions, kills and pauses, and saw none overtake. In a half-upgraded island the same load showed overtaking only at gateways that ran 0.3.0 for all or part of the time.

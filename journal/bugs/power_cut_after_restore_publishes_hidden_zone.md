@@ -9,3 +9,7 @@ Script: `power_cut_after_restore_publishes_hidden_zone`. It was a suspicion in t
 **Test.** `ConfigEditsIT.aGatewayWithNoRecordOfItsSettingsHidesANewPattern` deletes the file, and failed without the fix. No test shows the sync itself.
 
 **Cost.** Two syncs on the state loop for each edit of a config.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script again, and nothing leaked. It tried no variant.

@@ -11,3 +11,7 @@ Script: `recovering_resolver_drops_held_names`. Found by the check of existing D
 **Test.** `OutsideTest.aResolverThatReturnsCostsNoNameAndNoTicket`, which fails without the fix.
 
 **Cost.** A new name that is really broken is given up one retry later.
+
+## What the independent checks tried
+
+The independent check ran the script again, and none of 60 held names was dropped. It read the new rule for new names, and found no fault in it.

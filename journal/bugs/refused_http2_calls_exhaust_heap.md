@@ -36,3 +36,7 @@ until nothing comes. This was seen in reading, not in a run. A connection now ge
 The charge now comes from the count of header bytes in Jetty's own parser (`FloodTest.anIdleConnectionIsNotChargedForABodyThatWasRead`).
 
 **A variant that the first fix missed.** `unfinished_trailers_exhaust_heap`: Jetty parses trailers as they come, and an admitted call was not charged for them. Charging them by the same count passed a unit test, and the script still killed the gateway. The likely reason is that a call whose connection is closed frees its memory only when its thread next runs, behind thousands that parse first. No call reads a trailer, so they are now discarded as they are parsed (`Http1Test`).
+
+## What the independent checks tried
+
+The independent check sent seven kinds of unfinished or unread calls over TLS to a gateway with a heap of 256 MiB, a few hundred connections each, and it went on answering lookups and calls with a token. It then found a variant that the fix missed: 4,000 HTTP/1.1 calls with unfinished trailers exhausted a heap of 1 GiB (`unfinished_trailers_exhaust_heap`). Honest uploads of 200,000 transactions passed by HTTP/1.1, HTTP/2 and TLS, but about 240 idle connections that had each posted 7 KB made the gateway cut off new calls, which was new with the fix (`idle_connections_cut_off_new_uploads`).

@@ -21,3 +21,7 @@ An island with a gateway of 0.3 keeps the bug until that is upgraded.
 **A bug that the fix caused.** `starting_gateway_stops_earlier_gateways`: a gateway took its format for the newest until it had opened its checkpoint. A signed update that came in that moment was logged in the form of format 4, and stopped every gateway of 0.3, in the first step of a plain upgrade.
 Older code had the same mistake in the orders that look at the format. A client's request now reads `Replica.knownFormat`, which refuses until the state is open (`UpdaterTest.nothingIsProposedBeforeTheIslandsFormatIsKnown`), and `ArchitectureTest` keeps the routes from reading any other.
 Starting at the lowest format would have needed no refusal, but format 1 folds the case of pointers, so such an update would have been stored wrongly.
+
+## What the independent checks tried
+
+The independent check resent and replayed guarded updates at random gateways, through kills, restarts of each gateway, a forwarding BIND and over six minutes, and none applied twice. It found that equal changes with equal IDs were acknowledged and dropped: about 10 to 20 of 8,000 from `nsupdate`, and every time over HTTP with the ID 0 (`new_update_is_taken_for_a_repeat`); once mended, they got SERVFAIL. It also found that a starting gateway proposed the new command in an island of format 3, which stopped its gateways of 0.3.0 (`starting_gateway_stops_earlier_gateways`).

@@ -16,3 +16,7 @@ A name is now looked up at least four times in the bound. Otherwise one with a l
 **Way not taken.** Counting a name as current for its whole TTL keeps a sound zone's age at nil. But an island that was cut off would then give, as fresh, records that are up to a day past the bound.
 
 **A bug that the fix caused.** `shorter_bound_makes_sound_resolver_stale`: after `zone set` shortened the bound, the names kept their old timers, and a sound zone went stale. The same mistake had just been mended for primaries. A new bound now starts the lookups afresh (`OutsideTest.aShorterBoundBringsMoreFrequentLooks`).
+
+## What the independent checks tried
+
+The independent check ran the script again, and restarted and upgraded gateways while names were failing; no stale name became fresh. It found that a bound shortened by `zone set` now made a sound zone stale until the old timers ran out (`shorter_bound_makes_sound_resolver_stale`).

@@ -9,3 +9,7 @@ Script: `returning_hub_makes_island_skip_serials`. Found by the check of other c
 **Fix and cost.** The same. The session at the origin lasts until the origin has heard of the island by way of the hub.
 
 **Test.** `HandoverTest.aHubThatHasGivenUpAZoneDoesNotMakeAReturningIslandSkip`, in which a plan takes the island away and brings it back. Without the fix a copy was installed.
+
+## What the independent checks tried
+
+In the independent check's twelve changes of plan, the subscriber came back to hubs that it had left, and skipped nothing. A return after going round a silent hub was only read, not run.

@@ -12,3 +12,7 @@ A restore or salvage now also copies `tickets/` there. It used to be left in pla
 **Test.** `ReplacementTest.onlyWhatARefillSetAsideIsEverDeleted`. It fails if the earlier folder is deleted.
 
 **Cost.** Each restore or salvage keeps one copy of the state until the operator deletes it.
+
+## What the independent checks tried
+
+The independent check repeated `restore --replace` eleven times on each of two folders, killing ten of the runs. The earlier folders stayed as `set-aside-N/`, and the island started.

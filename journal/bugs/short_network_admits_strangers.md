@@ -17,3 +17,7 @@ which was ignored.
 (nothing was refused). The script now has 3 of 3 hosts answered, and 0 of 2 strangers.
 
 **Cost.** A config with a network such as `192.168.1.7/24`, or an address such as `127.1:53`, is now refused with its line, and must be put right before an upgrade.
+
+## What the independent checks tried
+
+The independent check put 17 lists of networks into a running gateway's config, short, mapped and malformed ones among them, and asked from six addresses. Each list admitted just the addresses that it named, or was refused with its line while the last good one stayed in force. `primary add` refused the address `127.5`.

@@ -15,3 +15,7 @@ Script: `slow_misses_stop_refreshing`. Found by the check of existing DNS server
 **Way not taken.** A share of the places for timers is not enough. The dead names' retries are timers too, and would fill that share.
 
 **A bug that the fix caused.** `hanging_held_names_delay_the_others`: held names that time out were now kept, and their retries filled the places of the sound ones. Failing names got a third agenda, so a resolver may be asked about 96 names at once (`OutsideTest.heldNamesThatHangDoNotHoldUpTheSoundOnes`).
+
+## What the independent checks tried
+
+The independent check found that slow new names no longer held up a refresh. Three hundred held names that timed out did, and went on doing so, since they were no longer dropped (`hanging_held_names_delay_the_others`).

@@ -11,3 +11,7 @@ Script: `suffix_moved_in_two_orders_is_denied`, and K20. Found by trying the lis
 **Test.** `MovingZoneTest.noIslandDeniesItWhileItsSuffixIsNobodysOrItsNewOriginLacksIt`. Without the fix Earth answers NXDOMAIN at once.
 
 **Cost.** A published or hidden zone that is left under no suffix now takes no updates, like any other that has moved.
+
+## What the independent checks tried
+
+The independent check ran the script again, and none of 336 lookups was denied. It then took a suffix away in order to merge its zone into the zone above, and a third island denied the name during a drain (`zone_merged_across_islands_is_denied`).

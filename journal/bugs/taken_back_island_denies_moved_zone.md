@@ -17,3 +17,7 @@ A copy is now shown at once if it replaces names that have come since the restor
 **Test.** `OrdersTest.anIslandThatIsTakenBackTakesAllThatIsNewerInTheExport` and `theAlarmLastsUntilWhatWasRejectedIsKnown`. Without the fix the island keeps its old entries and plan, and the alarm goes.
 
 **Cost.** After a forged statement the alarm stays until a `--local` order, a restart, or a later statement on that subject.
+
+## What the independent checks tried
+
+The independent check took an island back after a new plan and a party's removal, and the directories were then equal. When that party was added again, the island lacked its contacts for good, which did not happen on 0.3 (`taken_back_island_keeps_another_plan`). The order was also refused whole if a party had since been added again under another number.

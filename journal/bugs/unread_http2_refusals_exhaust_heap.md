@@ -19,3 +19,7 @@ connections stayed open in each. In the script the gateway now answers.
 would have got resets in place of 429.
 
 **A bug that the fix caused.** `burst_of_http2_updates_loses_replies`: each refused POST counted as 64 KiB until its body had come, so an honest burst lost its connections, and got neither 200 nor 429. A refused call that has a token now counts as its real size (`FloodTest.aBurstOfCallsWithATokenIsRefusedAndNotCutOff`). One without a token still counts as the largest.
+
+## What the independent checks tried
+
+The independent check left refusals and large answers unread behind a window of zero, from inside and outside the lookup networks, and the gateway stayed up. Bursts of 10,000 HTTP/2 lookups all got replies at a heap of 1 GiB, but not at 256 MiB. A burst of 3,000 updates from a client that read every reply lost connections where the last release gave 429 (`burst_of_http2_updates_loses_replies`).

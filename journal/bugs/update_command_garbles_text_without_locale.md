@@ -12,3 +12,7 @@ That covers `override set` and file names too.
 **Test.** `CommandsTest.anArgumentThatTheLocaleGarbledIsRefused`, which failed without the check. Only the script tries the launcher's line.
 
 **Cost.** A real U+FFFD in a record must be written as `\239\191\189` on the command line.
+
+## What the independent checks tried
+
+The independent check ran `update` with accented text and an emoji under eight settings of the locale, among them none, `C`, `POSIX` and locales that were not installed. Each saved the exact bytes, or exited with 2 and saved nothing.

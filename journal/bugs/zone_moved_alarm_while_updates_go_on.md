@@ -14,3 +14,7 @@ and now proposes those updates itself, as a gateway of 0.2 does.
 **Cost.** None.
 
 **A variant that the first fix missed.** `large_transaction_outlasts_move`: below format 3, a large transaction was checked only before its first piece. It is now checked before each (`UpdaterTest.norALargeOneThatWasUnderWayInFormat2`). An update that is already queued or proposed when the move applies can still be taken in those formats.
+
+## What the independent checks tried
+
+In an island with a gateway of 0.2, the independent check tried RFC 2136, a large transaction and `zone load --force` at both upgraded gateways after the alarm, and all were refused. A large transaction that was already under way was acknowledged after the export, and lost with the move (`large_transaction_outlasts_move`).

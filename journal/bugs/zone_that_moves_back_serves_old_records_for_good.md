@@ -23,3 +23,7 @@ With that check off too, 1 of seeds 0 to 119 left a ticket pending for good, and
 Only 1 of 200 further seeds left staged sections, since the change to 450 names had nearly always crossed before the suffix did. With 1,200 names, and a change made together with the order, 10 of 160 left staged sections and 8 more a repair row.
 
 **Cost.** A replica that is under repair at the upgrade misses until its origin has sent it again. Adding a zone that was held here name by name deletes one row for each such name, in that one command.
+
+## What the independent checks tried
+
+The independent check moved a zone to and fro twelve times, with large updates, thin links, cuts and brief subscriptions. For six of the moves the asking island had gateways of both versions, and it entered format 4 afterwards. All 2,959 answers matched their serials, every name ended current, and no alarm remained.

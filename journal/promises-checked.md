@@ -1,0 +1,50 @@
+# What has checked each promise
+
+The ids are those of the list of promises that was drawn from the brief and the manual of 0.3.0. Their first letter gives the subject: B the brief, A answers, U updates, F feeds and links, T tickets, S staleness, N nodes and disks,
+R recovery, O orders, X other DNS servers, D protocols, G access, H health, L limits. All checks were made by models that had not written the code.
+
+## A record of version 0.3.0
+
+Three islands and a relay ran as real processes, in 17 judged records: 3.7 million answers, 128,000 more in zones with delegations and DNAME, 134,000 saved updates and 105,000 tickets. Five records had five members.
+The faults were 42 spells of power cuts on loop devices, 18 clock steps, 23 spells of upgrades from 0.2, 4 salvages, 7 restores, 36 changes of keys, 9 double faults, and kills, cuts, outages, empty and old disks, with some 130 orders about zones.
+Of two faults that were forged to test the new judge of delegations, it named only one. The other was not traced.
+
+| promises | how | result |
+|---|---|---|
+| A1 A2 B9-B11 D1 X4 | each answer and transfer against the zone at its stated serial | held; 15,848 answers had a serial that no transfer gave, and were not compared |
+| A3 A4 B12 | real-time order of serials on each island | broke twice, by known `bad_line_acknowledges_unseen_serial`; otherwise held |
+| A5 H1 | 163 calls to a cut-off node | no answer given; timing not judged |
+| A7 A8 D2-D4 | reference lookup (cuts, glue, DS, DNAME, wildcards, RD); 389 rounds of nested zones compared between islands | held, but for K35/K83 in moves. No loops or resolver |
+| A9 O1 O2 O11 G13 | orders under load | held |
+| U1-U6 B13 N12 | each step replayed against what was sent | held in records; **script: `power_cut_after_vouch_loses_saved_update`** |
+| U8 | CNAME rule only | held |
+| F1 F2 F4 F6 F7 F12 B4 B5 B14 | IXFR histories, final agreement | held. One further run was stopped unjudged, stuck on known `wiped_relay_deaf_after_rotation` |
+| T1-T3 T6 B6 B16 B17 R5 R11 | tickets and inboxes | held |
+| T4 T8 O4 | the same, with orders | K30, K83 and known `pending_ticket_refused_in_a_move` |
+| T5 B8 B18 | the product's own count, one record | held at mars and luna; earth's 140 requests were not judged, as the judge does not count the tree zones' names |
+| S1 S2 S5 B19 | stale marks against known replacement times | held in records; **script: `fast_origin_clock_freshens_what_a_relay_held`** |
+| S3 | clock steps | no ticket or name lost; **scripts: `one_slow_clock_sets_island_back`, `backup_under_fast_clock_cannot_be_restored`** |
+| N1 N4 N11 R1 | node and member faults, three and five members | held |
+| N3 | majority returns after a power cut | **broke once: `refilled_member_fails_after_power_cut`** |
+| R2 R4 R6, salvage | restored contents and serials | held (the judge's R2 flags were gaps in the transfers read, checked by writers' marks); see the S3 script. R7's dry run was run, not compared |
+| R9 R10 | rolling upgrade under load; relay left at 0.2 | held |
+| O7 | rotation with early `keys retire` | nothing lost; `bad-bundles` and `feed-rejected` are raised for a while |
+| G14 | script only | **`power_cut_after_restore_publishes_hidden_zone`** |
+| H3 | unexpected or lasting alarms only | a false `wrong-clock` stayed after a slow clock was corrected (one record, no script) |
+
+**Not reached:** all times and sizes (A6 A10 B2 B3 B7 B15 N2 N13 U7 T10 T11), B20-B22, F3 F5 F8-F11 F13 F14, T7 T9 T12 T13, S4, N5-N10, R3 R8 R12 R13,
+O3 O5 O6 O8-O10 O12, X1-X3 X5-X10, D5-D10, G1-G12 G15 G16, H2 H4-H6, L1-L12.
+
+## Other checks of version 0.3.0
+
+| promises | how | result |
+|---|---|---|
+| A3 A7 T3 T7 T8 | eight random runs on three islands of one gateway, with 17,000 comparisons between them | held, but for `merged_zone_is_denied_in_a_drain` and `full_resolver_refuses_ticket_for_alias` |
+| D2 D3 D5 | 2,548 comparisons of an origin with whole and partial replicas | held, but for `own_ds_record_is_a_miss` |
+| X1 X2 X4 X5 | Knot as an IPv6 primary, NSD as primary and secondary | 24 transfers matched; `refused_transfers_leave_nsd_behind`, `busy_zones_starve_timed_checks`, `ignored_catalog_member_is_never_taken` |
+| R1 R2 R4 R9 R10 O7 O11 | restores, a salvage, changes of members, and half-upgraded islands of 0.1 and 0.2 | no loss outside the stated windows; ten other scripts, in [the table](README.md#bugs) |
+
+## Checks of the fixes
+
+Each group of fixes went to a check of its own, and each file in `bugs/` ends with what that tried. Every one of these checks found something, and about half of the finds were caused by the fixes.
+Most of those lay between versions, or in what a fix newly kept or waited for. The unit tests and the simulation had passed on all of them.
