@@ -15,6 +15,7 @@ public interface Zones {
 
   /**
    * The zone with the longest apex at or above the name, unless a longer claim lies between them.
+   * An {@linkplain Claim#awaited awaited} one lets through the names that have records there.
    */
   default @Nullable Zone enclosing(Name name) {
     return enclosing(name.wire(), 0, name.length());

@@ -14,11 +14,13 @@ import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Answer.Status;
@@ -106,6 +108,29 @@ class MovingZoneTest {
       assertThat(lookUp(island, WWW).status()).as(island).isEqualTo(Status.NXDOMAIN);
       assertThat(gateway(island).island().tickets().open()).as(island).isZero();
     }
+  }
+
+  @Test
+  void aRecordInTheZoneAboveIsShownThoughTheOldOriginIsCutOff() {
+    world.space.cutOff("luna", true);
+    setSuffixes("luna", NET);
+    world.run(2000);
+    List.of("earth", "vesta").forEach(island -> ask(island, WWW));
+    var record = RecordText.parse(WWW + " 60 IN A 10.0.0.2");
+    world.await(
+        gateway("earth")
+            .updater()
+            .apply(List.of(new Transaction(EARTH, List.of(), List.of(record)))));
+    world.run(2000);
+
+    for (String island : List.of("earth", "vesta")) {
+      assertThat(lookUp(island, WWW).records()).containsExactly(record);
+      assertThat(gateway(island).island().tickets().open()).isZero();
+      assertThat(lookUp(island, Name.of("other." + DEPOT)).status()).isEqualTo(Status.MISS);
+    }
+    world.run(400_000);
+    assertThat(world.site("earth").machines().getFirst().alarms().active().toString())
+        .contains("zone-awaited");
   }
 
   @Test

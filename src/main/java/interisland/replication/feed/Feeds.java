@@ -129,6 +129,7 @@ public final class Feeds implements StateModule<FeedCommand> {
           @Override
           public void committed(Name apex, Head before, Ledger.Owners owners) {
             infoChanged(apex);
+            registry().successions.committed(apex, owners);
           }
 
           @Override

@@ -240,6 +240,7 @@ final class Inspector {
       }
     }
     checkCeded(registry, now);
+    checkAwaited(registry, now);
     Alarms alarms = context.replica().alarms();
     raised.keySet().stream()
         .filter(key -> !now.containsKey(key))
@@ -272,6 +273,17 @@ final class Inspector {
                   stopped.size(),
                   feed.catalog.require(stopped.getFirst()).apex(),
                   feed.state.failure));
+    }
+  }
+
+  private static void checkAwaited(Registry registry, Map<Key, String> alarms) {
+    Successions.Loss loss = registry.successions.overdue();
+    if (loss != null) {
+      alarms.put(
+          new Key("zone-awaited", loss.island()),
+          ("names under %s miss, as %s may still have a zone there. Add that zone here, or remove it there."
+                  + " If that island is gone for good, run `interisland party remove %2$s`")
+              .formatted(loss.suffix(), loss.island()));
     }
   }
 

@@ -3,7 +3,6 @@ package interisland.replication.feed;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
-import interisland.origin.zones.OwnZones;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 
@@ -16,6 +15,9 @@ import interisland.zone.ZoneInfo;
 record Listing(long id, Shape shape, long sequence, long confirmedAt) {
   /** No zone gets this far. */
   private static final long MOVED = 1L << 62;
+
+  /** A shorter bound would go on hurrying heartbeats for a zone that has gone. */
+  private static final long MARKS_LEAST_BOUND_MS = 3_600_000;
 
   /**
    * What seldom changes, and is sent only when it does.
@@ -46,7 +48,8 @@ record Listing(long id, Shape shape, long sequence, long confirmedAt) {
    * removal's.
    */
   Listing mark(long newId, long epoch, long now) {
-    Shape empty = new Shape(apex(), epoch, OwnZones.MAX_STALE_AFTER_MS, false);
+    Shape empty =
+        new Shape(apex(), epoch, Math.max(shape.staleAfterMs(), MARKS_LEAST_BOUND_MS), false);
     return new Listing(newId, empty, MOVED, hasMoved() ? confirmedAt : now);
   }
 

@@ -30,7 +30,8 @@ record Remnants(Context context, Replicas replicas) {
         || !replicas.isEntitled(feed, apex)) {
       return;
     }
-    Heir heir = feed.state.intake == null ? awaited(feed, apex, Heir.UNKNOWN) : Heir.UNKNOWN;
+    Heir heir =
+        feed.state.intake == null ? awaited(context, feed, apex, Heir.UNKNOWN) : Heir.UNKNOWN;
     if (heir != null) {
       feed.state.remnants.put(apex.toString(), heir);
       replicas.makePartial(feed, gone, 0);
@@ -62,7 +63,7 @@ record Remnants(Context context, Replicas replicas) {
     feed.state.remnants.keySet().removeIf(key -> feed.catalog.get(Name.of(key)) != null);
     for (var remnant : feed.state.remnants.entrySet()) {
       Name apex = Name.of(remnant.getKey());
-      Heir heir = awaited(feed, apex, remnant.getValue());
+      Heir heir = awaited(context, feed, apex, remnant.getValue());
       if (heir == null) {
         spent.add(apex);
       } else {
@@ -80,7 +81,7 @@ record Remnants(Context context, Replicas replicas) {
   /**
    * What must still come, or null. A partial replica asks for the names, and so is never behind.
    */
-  private @Nullable Heir awaited(Feed feed, Name apex, Heir known) {
+  static @Nullable Heir awaited(Context context, Feed feed, Name apex, Heir known) {
     Listing above = null;
     for (Name name = apex; above == null && !name.isRoot(); ) {
       name = name.parent();

@@ -37,11 +37,7 @@ final class Replicas {
     List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
     long bound =
         (context.replica().format() > 2 ? feed.catalog.all() : held)
-            .stream()
-                .filter(each -> !each.hasMoved())
-                .mapToLong(each -> each.shape().staleAfterMs())
-                .max()
-                .orElse(0);
+            .stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
     context.editor().setConfirmedAt(feed.origin, stale);
     feed.state.unconfirmed = false;

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ final class Successions {
   static final long GRACE_MS = 600_000;
 
   private static final long STILL_THERE = -1;
+  private static final long OVERDUE_MS = 3_600_000;
+  private static final int MANY_NAMES = 1000;
   private static final long PAUSE_MS = 1000;
   private static final int LISTINGS_A_MS = 10;
 
@@ -108,6 +111,41 @@ final class Successions {
     return spentMarks();
   }
 
+  /** A zone has changed. The names that it now has below an awaited one no longer miss. */
+  void committed(Name apex, Ledger.Owners owners) {
+    if (registry.settings.successions == null) {
+      return;
+    }
+    SortedSet<Name> changed = new TreeSet<>(owners.upTo(MANY_NAMES + 1));
+    for (Name name : changed.size() > MANY_NAMES ? awaited() : changed) {
+      Claim claim = awaitedAt(name);
+      if (claim != null && name.isWithin(apex) && !apex.isWithin(claim.suffix())) {
+        listener.zoneChanged(name);
+      }
+    }
+  }
+
+  private @Nullable Claim awaitedAt(Name name) {
+    Claim claim = context.editor().snapshot().claim(name);
+    return claim != null && claim.awaited() ? claim : null;
+  }
+
+  /** A suffix that has come to this island long ago, and under which a zone is still awaited. */
+  @Nullable Loss overdue() {
+    if (registry.settings.successions == null) {
+      return null;
+    }
+    List<Name> missing =
+        awaited().stream()
+            .filter(apex -> context.zone(apex) == null && owner(apex).equals(context.island()))
+            .toList();
+    return state().losses.stream()
+        .filter(loss -> context.since(loss.at) > OVERDUE_MS)
+        .filter(loss -> missing.stream().anyMatch(apex -> apex.isWithin(loss.suffix)))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Follows the lists that can tell where a name's zone is. */
   void followFor(Name name) {
     follow(owner(name));
@@ -121,8 +159,8 @@ final class Successions {
    * heard of the new suffix would otherwise answer from the zone above.
    */
   boolean needsMark(Name apex) {
-    Claim claim = context.editor().snapshot().claim(apex);
-    boolean awaited = claim != null && claim.awaited() && claim.suffix().equals(apex);
+    Claim claim = awaitedAt(apex);
+    boolean awaited = claim != null && claim.suffix().equals(apex);
     Listing listing = listing(context.island(), apex);
     return context.replica().format() > 3
         && !registry.isHidden(apex)
@@ -199,12 +237,22 @@ final class Successions {
           boolean mayCome =
               time == STILL_THERE
                   || heardAt(owner, now) < time + GRACE_MS
+                  || awaitsZoneAbove(owner, apex)
                   || unheard.stream().anyMatch(loss -> apex.isWithin(loss.suffix));
           if (mayCome && !has(owner, apex)) {
             gaps.add(new Gap(apex, time));
           }
         });
     return gaps;
+  }
+
+  /** The zone may have been merged into the one above, whose list travels ahead of its changes. */
+  private boolean awaitsZoneAbove(String owner, Name apex) {
+    Feed feed = registry.feeds.get(owner);
+    return awaitedAt(apex) != null
+        && feed != null
+        && !feed.own
+        && Remnants.awaited(context, feed, apex, Remnants.Heir.UNKNOWN) != null;
   }
 
   private static long later(long one, long other) {

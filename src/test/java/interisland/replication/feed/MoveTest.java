@@ -162,6 +162,43 @@ class MoveTest {
   }
 
   @Test
+  void theWaitLastsUntilTheZoneAboveHasCaughtUp() {
+    Archipelago sea = new Archipelago("earth-luna", "earth-mars");
+    Federation merged = sea.federation;
+    sea.federation = sea.giving(FARM, "luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna");
+    Island mars = sea.found("mars", ALL);
+    luna.add(FARM, 3);
+    sea.awaitEqual(FARM, luna, mars);
+    sea.replan(merged);
+    luna.replica.entry(() -> luna.remove(Name.of(FARM)));
+    sea.run(5000);
+    sea.network.bytesPerSecond = 4000;
+    earth.edit("earth.", 1500, 20, 200);
+
+    sea.run(900_000);
+    assertThat(mars.zone("earth.").head()).isNotEqualTo(earth.zone("earth.").head());
+    assertThat(Lookup.answer(mars.zones(), HOST, Type.A, sea.now()).status())
+        .isEqualTo(Answer.Status.MISS);
+    sea.network.bytesPerSecond = 0;
+    sea.run(120_000);
+    assertThat(Lookup.answer(mars.zones(), HOST, Type.A, sea.now()).status())
+        .isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  void aMarkKeepsItsZonesBound() {
+    Move move = new Move(THROUGH_HUB, 4, 3);
+    move.take(List.of(Step.EARTH_HEARS, Step.OUTPOSTS_HEAR, Step.HUB_HEARS, Step.EARTH_REMOVES));
+    move.mars.restart();
+    Catalog list = new Catalog(move.mars.replica.state.store(), "earth");
+
+    assertThat(list.get(Name.of(FARM)).hasMoved()).isTrue();
+    assertThat(list.get(Name.of(FARM)).shape().staleAfterMs()).isEqualTo(Archipelago.BOUND_MS);
+  }
+
+  @Test
   void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
     Move move = new Move(THROUGH_HUB, 3, 3);
     move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
