@@ -63,7 +63,7 @@ public final class TicketReader {
     return catchUp()
         .thenComposeAsync(
             _ ->
-                (tickets.book().find(id) == null ? await(id) : show(id))
+                (book().find(id) == null ? await(id) : show(id))
                     .exceptionallyComposeAsync(failure -> withoutLog(id, failure), replica.loop()),
             replica.loop());
   }
@@ -78,7 +78,7 @@ public final class TicketReader {
         .journaled()
         .thenComposeAsync(
             batches -> {
-              Ticket stored = tickets.book().find(id);
+              Ticket stored = book().find(id);
               return withZones(
                   List.of(stored == null ? journaled(id, batches, refusal) : slip(stored)));
             },
@@ -86,7 +86,7 @@ public final class TicketReader {
   }
 
   private Slip journaled(String id, List<JournalBatch> batches, Refusal why) {
-    TicketIds ids = tickets.book().ids;
+    TicketIds ids = book().ids;
     Era era = tickets.terms().era();
     for (JournalBatch batch : ids.mayBeOf(era, id) ? batches : List.<JournalBatch>of()) {
       for (ByteReader in = new ByteReader(batch.applications()); in.remaining() > 0; ) {
@@ -108,11 +108,22 @@ public final class TicketReader {
         .catchUp()
         .thenComposeAsync(
             _ ->
-                tickets.book().find(id) == null
-                        && tickets.book().ids.mayBeOf(tickets.terms().era(), id)
+                book().find(id) == null && book().ids.mayBeOf(tickets.terms().era(), id)
                     ? tickets.turnover.drain().thenComposeAsync(_ -> show(id), replica.loop())
                     : show(id),
             replica.loop());
+  }
+
+  /**
+   * The stored tickets. A node that has gone back to its checkpoint keeps its later views, so the
+   * fence lets reads pass while the store is still being brought up to them.
+   */
+  private TicketStore book() {
+    if (replica.position() < views.latest().position()) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE, "this gateway is rebuilding its tickets from its log");
+    }
+    return tickets.book();
   }
 
   /** Only from format 2 does every answer make a view. */
@@ -130,7 +141,7 @@ public final class TicketReader {
   }
 
   private Ticket find(String id) {
-    Ticket ticket = tickets.book().find(id);
+    Ticket ticket = book().find(id);
     if (ticket == null) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
@@ -147,15 +158,14 @@ public final class TicketReader {
   }
 
   private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {
-    Counts counts = tickets.book().counts;
+    Counts counts = book().counts;
     InboxNumbers.Start start = counts.numbers.start(inbox, counts.inboxSize(inbox), after);
-    if (start.resumes()) {
+    List<Ticket> page = book().inbox(inbox, start.after(), start.through(), MAX_PAGE);
+    if (page.isEmpty() && start.resume().isPresent()) {
       return replica
-          .propose(new TicketCommand.Resume(inbox, after))
+          .propose(new TicketCommand.Resume(inbox, start.resume().getAsLong()))
           .thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
     }
-    int limit = (int) Math.min(MAX_PAGE, start.through() - start.after());
-    List<Ticket> page = tickets.book().inbox(inbox, start.after(), limit);
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
     return page.isEmpty() && leftMs > 0
         ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
@@ -167,7 +177,7 @@ public final class TicketReader {
   }
 
   private Slip slip(Ticket ticket) {
-    TicketStore book = tickets.book();
+    TicketStore book = book();
     long seq =
         ticket.answered()
             ? book.counts

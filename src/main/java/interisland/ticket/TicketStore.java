@@ -157,13 +157,13 @@ final class TicketStore {
     }
   }
 
-  /** The answered tickets of an inbox that follow a place. */
-  List<Ticket> inbox(byte[] inbox, long after, int limit) {
-    if (limit == 0) {
+  /** The answered tickets of an inbox that follow one place, up to and including another. */
+  List<Ticket> inbox(byte[] inbox, long after, long through, int limit) {
+    if (after >= through) {
       return List.of();
     }
     byte[] from = inbox(inbox).u64(after + 1).toBytes();
-    return Page.read(store, from, Store.after(inbox(inbox).toBytes()), limit).rows().stream()
+    return Page.read(store, from, inbox(inbox).u64(through + 1).toBytes(), limit).rows().stream()
         .map(row -> requireNonNull(get(new ByteReader(row.value()).varint())))
         .toList();
   }

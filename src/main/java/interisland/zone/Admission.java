@@ -108,9 +108,14 @@ public final class Admission {
     return record.type() == Type.RRSIG && record.data().length > 1 ? Wire.u16(record.data(), 0) : 0;
   }
 
+  /** Whether the zone's SOA is signed. */
+  public static boolean isSigned(Zone zone) {
+    return zone.at(zone.apex()).stream().anyMatch(record -> covered(record) == Type.SOA);
+  }
+
   /** Refuses to give a zone another serial than its own if its SOA is signed. */
   public static void checkUnsigned(Zone zone, String remedy) {
-    if (zone.at(zone.apex()).stream().anyMatch(record -> covered(record) == Type.SOA)) {
+    if (isSigned(zone)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the zone %s is signed, and a new serial would break its SOA's signature; %s"

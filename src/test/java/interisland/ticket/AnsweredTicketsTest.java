@@ -4,11 +4,14 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.replication.partial.HeldNames;
 import interisland.replication.partial.PartialCommand;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,23 +160,87 @@ class AnsweredTicketsTest {
     answer(4);
     mars.replica.restart(folder);
     assertThat(read(3))
-        .containsExactly("4 n11.earth.", "5 n12.earth.", "6 n13.earth.", "7 n14.earth.");
-    assertThat(read(6)).containsExactly("7 n14.earth.");
+        .containsExactly("201 n11.earth.", "202 n12.earth.", "203 n13.earth.", "204 n14.earth.");
+    assertThat(read(203)).containsExactly("204 n14.earth.");
     assertThat(read(0)).hasSize(backedUp + 4);
 
     restore(3);
-    assertThat(read(9)).isEmpty();
+    assertThat(read(206)).isEmpty();
     answer(1);
-    assertThat(read(9)).containsExactly("10 n15.earth.");
+    assertThat(read(206)).containsExactly("301 n15.earth.");
   }
 
   @Test
-  void aReaderFromTheStartSeesNoGapAndOneThatWasFurtherIsToldOfTheRestore() {
+  void everyReaderGetsTheAnswersAfterARestoreWhoeverReadsFirst() {
     answer(2);
     restore(2);
     answer(1);
     assertThat(read(0)).containsExactly("1 n1.earth.", "2 n2.earth.");
-    assertThat(read(2)).containsExactly("3 n3.earth.");
-    assertThatThrownBy(() -> read(20)).hasMessageContaining("restored");
+    assertThat(read(2)).containsExactly("201 n3.earth.");
+    assertThat(read(20)).containsExactly("201 n3.earth.");
+    assertThatThrownBy(() -> read(220)).hasMessageContaining("restored");
+  }
+
+  @Test
+  void aReaderFromTheStartGetsPastAnswersThatExpiredBeforeARestore() {
+    answer(2);
+    mars.replica.entry(
+        () -> {
+          mars.tickets.book().discardOldestAnswer();
+          mars.tickets.book().discardOldestAnswer();
+        });
+    restore(2);
+    answer(3);
+    assertThat(read(0)).containsExactly("201 n3.earth.", "202 n4.earth.", "203 n5.earth.");
+  }
+
+  @Test
+  void aStoreThatIsBehindTheNewestViewIsNotRead() {
+    world.link(false);
+    String id = mars.ask("a.earth.");
+    View later = new View(mars.replica.state.position() + 100, List.of(), mars.zones.snapshot());
+    TicketReader reader =
+        new TicketReader(
+            mars.tickets,
+            new Views() {
+              @Override
+              public CompletableFuture<View> readAtLeast(long position) {
+                return CompletableFuture.completedFuture(later);
+              }
+
+              @Override
+              public View latest() {
+                return later;
+              }
+
+              @Override
+              public boolean mayAnswer() {
+                return true;
+              }
+            });
+    assertThatThrownBy(() -> mars.replica.await(reader.ticket(id)))
+        .hasMessageContaining("rebuilding");
+    assertThatThrownBy(() -> mars.replica.await(reader.inbox(host(1), 0, 0)))
+        .hasMessageContaining("rebuilding");
+  }
+
+  @Test
+  void aRestoreWithholdsAReplicaThatHasNoNamesLeft() {
+    mars.ask("a.earth.");
+    world.settle();
+    world.link(false);
+    mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));
+    var held = new HeldNames(mars.replica.state, Name.ROOT, false).read(null).names();
+    mars.replica.await(
+        mars.replica.state.propose(
+            new PartialCommand.Drop(held.stream().map(HeldNames.Held::name).toList())));
+    assertThat(mars.zone("earth.").size()).isZero();
+    mars.replica.entry(mars.partials::restored);
+    assertThat(mars.zone("earth.").info().withheld()).isTrue();
+
+    world.link(true);
+    mars.ask("b.earth.");
+    world.settle();
+    assertThat(mars.records("b.earth.")).hasSize(1);
   }
 }

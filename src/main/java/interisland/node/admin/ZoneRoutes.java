@@ -104,7 +104,11 @@ public final class ZoneRoutes implements RouteGroup {
         keepSerial
             ? own
             : orders.read(
-                () -> new Endings(island.state(), island.ledger()).firstSerial(apex, own));
+                () -> {
+                  Endings endings = new Endings(island.state(), island.ledger());
+                  endings.requireNewerSerial(apex);
+                  return endings.firstSerial(apex, own);
+                });
     if (first != own) {
       Admission.checkUnsigned(
           zone,

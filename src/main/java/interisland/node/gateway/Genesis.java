@@ -119,6 +119,7 @@ public record Genesis(
           }
           if (leap != 0) {
             made.feeds().restored();
+            made.tickets().restored();
             new Endings(made.state(), made.ledger()).leap(leap);
           }
           orders.forEach(made.state()::applyAtFounding);

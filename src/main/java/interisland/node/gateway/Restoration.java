@@ -13,12 +13,15 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.SerialGuard;
+import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
+import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,7 +62,8 @@ public record Restoration(
    * What a restore made.
    *
    * @param checkpoint the new cluster's first
-   * @param withheld the number of zones that miss until their origin or primary confirms them
+   * @param withheld the number of zones that miss until their origin, primary or signer confirms
+   *     them
    */
   public record Outcome(Path checkpoint, List<Renewed> zones, int withheld) {}
 
@@ -132,6 +136,7 @@ public record Restoration(
               made.partials().restored();
               made.tickets().restored();
               made.outside().leap(leap);
+              Overrides.advance(state.zones(), time, leap);
               new Endings(state, made.ledger()).leap(leap);
               state.finishEntry();
               state.checkpoint(folder).run();
@@ -166,8 +171,12 @@ public record Restoration(
     if (next != serial(zone)) {
       Admission.checkUnsigned(
           zone,
-          "give --serial %s=%s, and then `zone load` it signed with a serial above any that was served. Until then clients may see its serial go back"
+          "give --serial %s=%s, and then `zone load` it signed with a serial above any that was served. Until then its names miss"
               .formatted(zone.apex(), Integer.toUnsignedString(serial(zone))));
+    }
+    if (SerialGuard.isNumberedBy(island, zone) && Admission.isSigned(zone)) {
+      SignerWaits.begin(made.state().store(), zone.apex());
+      waits = true;
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
     return new Renewed(zone.apex(), serial(zone), next);

@@ -34,11 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class SerialGuard implements StateModule<Rewind> {
   private static final String ALARM = "older-serial";
   private static final String HELD_BACK_ALARM = "formed-again";
+  private static final String SIGNER_ALARM = "awaits-signer";
 
   private final Replica replica;
   private final Consumer<Name> released;
   private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
   private final NavigableSet<Name> heldBack = new TreeSet<>();
+  private final NavigableSet<Name> awaitingSigner = new TreeSet<>();
   private final Set<String> alarmsDue = new TreeSet<>();
   private Set<Name> changed = new HashSet<>();
 
@@ -60,7 +62,7 @@ public final class SerialGuard implements StateModule<Rewind> {
         && zone.info().confirmedAt() == ZoneInfo.WITH_ORIGIN;
   }
 
-  /** Whether it is an own zone that is withheld because the island was formed again. */
+  /** Whether it is an own zone that is withheld because the island has forgotten its serial. */
   public static boolean isHeldBack(String island, Zone zone) {
     return zone.info().behind() && isNumberedBy(island, zone);
   }
@@ -78,7 +80,8 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public Object apply(Rewind rewind) {
     List<Name> freed =
-        Stream.concat(barredByOrigin.values().stream().flatMap(Set::stream), heldBack.stream())
+        Stream.concat(barredByOrigin.values().stream(), Stream.of(heldBack, awaitingSigner))
+            .flatMap(Set::stream)
             .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))
             .toList();
     freed.forEach(apex -> LastShown.forget(replica.store(), apex));
@@ -99,12 +102,14 @@ public final class SerialGuard implements StateModule<Rewind> {
     alarmsDue.addAll(barredByOrigin.keySet());
     barredByOrigin.clear();
     heldBack.clear();
+    awaitingSigner.clear();
     before.all().forEach(zone -> index(zone, true));
     showAlarms();
   }
 
   @Override
   public void finishEntry() {
+    awaitingSigner.stream().filter(changed::contains).forEach(this::endWaitIfSigned);
     Zones now = replica.zones().snapshot();
     if (!changed.isEmpty()) {
       List<Name> shownAgain = new ArrayList<>();
@@ -126,6 +131,17 @@ public final class SerialGuard implements StateModule<Rewind> {
       showAlarms();
     }
     before = now;
+  }
+
+  /** The wait also ends if the zone was removed or rewound. */
+  private void endWaitIfSigned(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone == null || !isHeldBack(replica.island(), zone)) {
+      SignerWaits.end(replica.store(), apex);
+    } else if (SignerWaits.isEndedBy(requireNonNull(before.get(apex)), zone)) {
+      SignerWaits.end(replica.store(), apex);
+      replica.zones().setInfo(apex, zone.info().withWithheld(false));
+    }
   }
 
   /** Returns whether the zone is shown again, and nobody else will say so. */
@@ -164,7 +180,12 @@ public final class SerialGuard implements StateModule<Rewind> {
 
   private void index(@Nullable Zone zone, boolean present) {
     if (zone != null && isHeldBack(replica.island(), zone)) {
-      var _ = present ? heldBack.add(zone.apex()) : heldBack.remove(zone.apex());
+      heldBack.remove(zone.apex());
+      awaitingSigner.remove(zone.apex());
+      if (present) {
+        (SignerWaits.has(replica.store(), zone.apex()) ? awaitingSigner : heldBack)
+            .add(zone.apex());
+      }
     }
     if (zone != null && zone.info().barred()) {
       Set<Name> zones = barredByOrigin.computeIfAbsent(zone.info().origin(), _ -> new TreeSet<>());
@@ -184,6 +205,19 @@ public final class SerialGuard implements StateModule<Rewind> {
       }
     }
     alarmsDue.clear();
+    if (awaitingSigner.isEmpty()) {
+      replica.alarms().clear(SIGNER_ALARM, replica.island());
+    } else {
+      replica
+          .alarms()
+          .raise(
+              SIGNER_ALARM,
+              replica.island(),
+              ("this island was restored, and the serials of %d signed zone(s), among them %s, could not leap, so their names miss."
+                      + " `zone load` each, signed with a serial above any that was served."
+                      + " `interisland rewind %2$s` shows one as it is")
+                  .formatted(awaitingSigner.size(), awaitingSigner.first()));
+    }
     if (heldBack.isEmpty()) {
       replica.alarms().clear(HELD_BACK_ALARM, replica.island());
     } else {

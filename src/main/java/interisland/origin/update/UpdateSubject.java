@@ -8,6 +8,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.serial.SignerWaits;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -189,7 +190,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     if (replica.format() > 2) {
       checkNotMoved(zones, apex, origin);
     }
-    if (SerialGuard.isHeldBack(origin, zone)) {
+    if (SerialGuard.isHeldBack(origin, zone) && !SignerWaits.has(replica.store(), apex)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the zone "

@@ -3,7 +3,9 @@ package interisland.origin.zones;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -80,9 +82,27 @@ public final class Endings {
   }
 
   Numbering numbering(Name apex) {
+    long owed = owed(apex);
+    OptionalInt last = lastSerial(apex);
+    // Half the range or more would lead back past a serial that is known to have been shown.
+    boolean inFull = replica.format() > 3 && (owed < Integer.MAX_VALUE || last.isEmpty());
+    return new Numbering(last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)));
+  }
+
+  /** Refuses if no serial is newer than all that the apex may have shown (RFC 1982). */
+  public void requireNewerSerial(Name apex) {
+    if (owed(apex) >= Integer.MAX_VALUE) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island's restores add up to half the range of serials, so no leap is safe for %s."
+                  + " Use --keep-serial, with a serial above the last that was served if it is not new")
+              .formatted(apex));
+    }
+  }
+
+  private long owed(Name apex) {
     Ending ending = of(apex);
-    long owed = leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
-    return new Numbering(lastSerial(apex), (int) Math.min(owed, Serials.MAX_LEAP));
+    return leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
   }
 
   /** Other islands hold back a sequence below one that they have shown. */
@@ -137,7 +157,12 @@ public final class Endings {
   }
 
   private long leaps() {
-    byte[] row = replica.store().get(LEAPS);
+    return leaps(replica.store());
+  }
+
+  /** The sum of the island's leaps. */
+  public static long leaps(Store store) {
+    byte[] row = store.get(LEAPS);
     return row == null ? 0 : Cbor.decode(row, Long.class);
   }
 

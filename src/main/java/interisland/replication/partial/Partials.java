@@ -374,7 +374,6 @@ public final class Partials implements StateModule<PartialCommand> {
    * too.
    */
   public void restored() {
-    Overrides.advance(replica.zones(), replica.time());
     subscriptions.subscribers().forEach(subscriber -> subscriptions.forget(subscriber.island));
     asking.restored();
     flush();
@@ -432,7 +431,8 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
       case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
         FormerOverrides.note(replica, name);
-        boolean changed = Overrides.set(replica.zones(), name, records, replica.time());
+        long leaps = replica.format() > 3 ? Endings.leaps(replica.store()) : 0;
+        boolean changed = Overrides.set(replica.zones(), name, records, replica.time(), leaps);
         listeners.forEach(listener -> listener.arrived(name, Arrival.OTHER));
         return changed;
       }

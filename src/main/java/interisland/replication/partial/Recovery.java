@@ -58,9 +58,10 @@ final class Recovery {
     // What the origin reads is not known yet, but only format 3 puts a check in its seals.
     askAgain(origin, false, zone -> ReplySection.check(zone.head()) != 0);
     for (Zone zone : zonesOf(origin.island)) {
-      replica
-          .zones()
-          .setInfo(zone.apex(), zone.info().withWithheld(zone.info().behind() || zone.size() > 0));
+      // Even a replica with no names shows its serial, in the status and in an override's denial.
+      if (zone.size() > 0 || zone.soa() != null) {
+        replica.zones().setInfo(zone.apex(), zone.info().withWithheld(true));
+      }
     }
   }
 

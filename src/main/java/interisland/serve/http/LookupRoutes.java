@@ -82,7 +82,14 @@ public final class LookupRoutes implements RouteGroup {
     call.requireNetwork();
     TicketReader.Collected collected = Call.await(counter.ticket(call.lastSegment()));
     ObjectNode body = Json.MAPPER.createObjectNode();
-    boolean answered = describe(call, body, collected.slips().getFirst(), collected.zones());
+    TicketReader.Slip slip = collected.slips().getFirst();
+    boolean answered = describe(call, body, slip, collected.zones());
+    if (!answered && slip.seq() != 0) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          "this ticket is answered, but %s is not held just now; read it again later"
+              .formatted(slip.question().name()));
+    }
     call.json(answered ? 200 : 202, body);
   }
 

@@ -90,8 +90,10 @@ public final class Overrides {
 
   /**
    * Replaces a name's records, or with none ends its override. Returns whether that is a change.
+   *
+   * @param leaps the sum of the island's leaps, by which the very first serial is raised
    */
-  public static boolean set(ZoneEditor editor, Name name, List<Rr> records, long now) {
+  public static boolean set(ZoneEditor editor, Name name, List<Rr> records, long now, long leaps) {
     Name key = key(name);
     List<Rr> kept = records.stream().map(record -> at(key, record)).distinct().sorted().toList();
     Zone zone = editor.snapshot().get(APEX);
@@ -107,15 +109,15 @@ public final class Overrides {
     }
     editor.hold(
         APEX, key, kept.isEmpty() ? null : new Verdict(Verdict.Kind.EXISTS, kept, List.of()));
-    advance(editor, now);
+    advance(editor, now, zone == null ? leaps : 0);
     return true;
   }
 
-  /** Raises the serial, to the time in seconds if that is higher, so a restore never lowers it. */
-  public static void advance(ZoneEditor editor, long now) {
+  /** Raises the serial by one, or to the time in seconds if that is higher, and then by a leap. */
+  public static void advance(ZoneEditor editor, long now, long leap) {
     Zone zone = zone(editor.snapshot());
     if (zone != null) {
-      long sequence = Math.max(zone.head().sequence() + 1, now / 1000);
+      long sequence = Math.max(zone.head().sequence() + 1, now / 1000) + leap;
       Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), (int) sequence);
       editor.advance(APEX, soa, new Head(0, sequence, new byte[0], new byte[0]));
     }

@@ -123,6 +123,17 @@ class ApiServerTest {
   }
 
   @Test
+  void anAnsweredTicketWhoseNameIsNoLongerHeldIsNotPendingAgain() {
+    String ticket = "/v1/tickets/" + get("/v1/lookup?name=www.earth").field("/ticket");
+    island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));
+    assertThat(get(ticket).code).isEqualTo(200);
+    island.remove("earth.");
+    assertThat(get(ticket).code).isEqualTo(503);
+    island.install("earth", Island.build("earth.", 8, "www.earth. 60 IN A 192.0.2.3"));
+    assertThat(get(ticket).code).isEqualTo(200);
+  }
+
+  @Test
   void anInboxOfLargeAnswersComesInSmallPages() {
     for (int i = 0; i < 20; i++) {
       assertThat(get("/v1/lookup?name=h" + i + ".cdn.earth").code).isEqualTo(202);

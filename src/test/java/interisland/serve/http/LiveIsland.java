@@ -114,6 +114,15 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
         .join();
   }
 
+  void remove(String apex) {
+    entry(
+            () -> {
+              ledger.remove(Name.of(apex));
+              return true;
+            })
+        .join();
+  }
+
   private CompletableFuture<Object> entry(Supplier<Object> change) {
     return CompletableFuture.supplyAsync(
         () -> {

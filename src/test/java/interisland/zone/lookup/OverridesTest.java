@@ -16,7 +16,11 @@ class OverridesTest {
 
   private void override(String name) {
     Overrides.set(
-        rig.tables, Name.of(name), List.of(RecordText.parse(name + " 60 IN A 10.3.0.1")), Rig.NOW);
+        rig.tables,
+        Name.of(name),
+        List.of(RecordText.parse(name + " 60 IN A 10.3.0.1")),
+        Rig.NOW,
+        0);
   }
 
   @Test

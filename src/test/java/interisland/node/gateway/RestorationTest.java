@@ -1,0 +1,244 @@
+package interisland.node.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.store.RocksDisk;
+import interisland.base.store.Store;
+import interisland.base.time.Scheduler;
+import interisland.cluster.raft.Member;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.trust.Curves;
+import interisland.federation.trust.PartyKey;
+import interisland.origin.serial.Rewind;
+import interisland.origin.update.Transaction;
+import interisland.origin.update.Updater;
+import interisland.origin.zones.Endings;
+import interisland.replication.partial.PartialCommand;
+import interisland.ticket.Requester;
+import interisland.ticket.TicketReader;
+import interisland.zone.Zone;
+import interisland.zone.ZoneTables;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Overrides;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** After a restore, each serial that a client can see has risen, or its zone is withheld. */
+class RestorationTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final Name SHOP = Name.of("shop.earth.");
+  private static final List<Member> VOTERS = List.of(new Member("only", "127.0.0.1:1"));
+  private static final String ZONE = "earth. 60 SOA ns a 7 1 1 1 1\n NS ns\n";
+  private static final String SIGNATURE = "earth. 60 IN RRSIG SOA 13 1 60 9 1 1 earth. ";
+  private static final int LEAP = 100_000_000;
+
+  private Path folder = Path.of("");
+  private int folders;
+  private long epoch = 1000;
+  private LocalReplica replica =
+      new LocalReplica("earth", new ZoneTables(), new Scheduler(), () -> 0);
+
+  @BeforeEach
+  void useFolder(@TempDir Path empty) {
+    folder = empty;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theOverridesSerialPassesThoseThatWereLost(int backedUp) {
+    Path backup =
+        form(
+            ZONE,
+            0,
+            IntStream.range(0, backedUp).<Command<?>>mapToObj(RestorationTest::override).toList());
+    int[] shown = new int[1];
+    open(
+        backup,
+        island -> {
+          IntStream.range(1, 50).forEach(number -> give(override(number)));
+          shown[0] = Restoration.serial(zone(Overrides.APEX));
+        });
+    open(
+        restore(backup, LEAP, Map.of()),
+        island -> {
+          give(override(1));
+          assertThat(Restoration.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
+        });
+  }
+
+  @Test
+  void anAddedZoneLeapsAtEveryRestoreUntilNoSerialIsSafe() {
+    Path backup = form(ZONE, Serials.MAX_LEAP, List.of());
+    Path once = restore(backup, LEAP, Map.of());
+    open(
+        once,
+        island -> {
+          endings(island).requireNewerSerial(SHOP);
+          assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(1 + Serials.MAX_LEAP + LEAP);
+          replica.useFormat(3);
+          assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(1 + Serials.MAX_LEAP);
+        });
+    open(
+        restore(once, LEAP, Map.of()),
+        island ->
+            assertThatThrownBy(() -> endings(island).requireNewerSerial(SHOP))
+                .hasMessageContaining("--keep-serial"));
+  }
+
+  @Test
+  void aSignedZoneIsHeldBackUntilItsSignerGivesANewerVersion() {
+    open(
+        restoredSigned(),
+        island -> {
+          assertThat(zone(EARTH).info().withheld()).isTrue();
+          assertThat(alarms()).containsExactly("awaits-signer");
+          assertThat(update(island, List.of(), List.of("h.earth. 60 IN A 10.0.0.1"))).isZero();
+          assertThat(zone(EARTH).info().withheld()).isTrue();
+          assertThat(
+                  update(
+                      island,
+                      List.of(SIGNATURE + "AQNR"),
+                      List.of(
+                          "earth. 60 IN SOA ns.earth. a.earth. 20 1 1 1 1", SIGNATURE + "AQNS")))
+              .isOne();
+          assertThat(zone(EARTH).info().withheld()).isFalse();
+          assertThat(Restoration.serial(zone(EARTH))).isEqualTo(20);
+          assertThat(alarms()).isEmpty();
+        });
+  }
+
+  @Test
+  void aSignedZoneThatLosesItsSignatureStaysHeldBackUntilItIsRewound() {
+    open(
+        restoredSigned(),
+        island -> {
+          assertThat(update(island, List.of(SIGNATURE + "AQNR"), List.of())).isOne();
+          assertThat(zone(EARTH).info().withheld()).isTrue();
+          give(new Rewind(List.of(ZonePattern.of("earth."))));
+          assertThat(zone(EARTH).info().withheld()).isFalse();
+          assertThat(alarms()).isEmpty();
+        });
+  }
+
+  @Test
+  void aRebuiltIslandNumbersItsAnswersPastItsReadersPlaces() {
+    open(
+        form(ZONE, LEAP, List.of()),
+        island -> {
+          Requester host = interisland.ticket.Island.host(1);
+          var desk =
+              interisland.ticket.Island.desk(island.tickets(), replica, replica.state.loop());
+          String id = replica.await(desk.issue(host, EARTH, Type.NS, false)).id();
+          replica.await(island.tickets().catchUp());
+          assertThat(
+                  replica
+                      .await(new TicketReader(island.tickets(), replica).inbox(host, 20, 0))
+                      .slips())
+              .extracting(TicketReader.Slip::id)
+              .containsExactly(id);
+        });
+  }
+
+  private Path restoredSigned() {
+    return restore(form(ZONE + SIGNATURE + "AQNR", 0, List.of()), LEAP, Map.of(EARTH, 7));
+  }
+
+  /** Returns how many transactions were saved. */
+  private long update(Island island, List<String> deletes, List<String> adds) {
+    var transaction =
+        new Transaction(
+            EARTH,
+            deletes.stream().map(RecordText::parse).toList(),
+            adds.stream().map(RecordText::parse).toList());
+    return replica
+        .await(new Updater(island.updates(), replica).apply(List.of(transaction)))
+        .count();
+  }
+
+  private List<String> alarms() {
+    return replica.state.alarms().active().stream().map(alarm -> alarm.kind()).toList();
+  }
+
+  private static PartialCommand override(int number) {
+    String name = "h" + number + ".earth.";
+    return new PartialCommand.SetOverride(
+        Name.of(name), List.of(RecordText.parse(name + " 60 IN A 10.0.0.1")));
+  }
+
+  private void give(Command<?> command) {
+    var _ = replica.await(replica.state.propose(command));
+  }
+
+  private Zone zone(Name apex) {
+    return requireNonNull(replica.state.zones().snapshot().get(apex));
+  }
+
+  private Endings endings(Island island) {
+    return new Endings(island.state(), island.ledger());
+  }
+
+  private RocksDisk newDisk() {
+    return new RocksDisk(folder.resolve("disk" + folders++));
+  }
+
+  private Path form(String zone, int leap, List<Command<?>> orders) {
+    PartyKey key = PartyKey.generate(Curves.REAL, new Random(1));
+    Party earth =
+        new Party(
+            "earth", 1, Party.Kind.ISLAND, List.of(EARTH), List.of(key.publicKey().text()), false);
+    try (RocksDisk disk = newDisk()) {
+      return new Genesis(
+              "earth",
+              epoch,
+              VOTERS,
+              new Federation(List.of(earth), List.of(), Map.of()),
+              List.of(key),
+              List.of(new Genesis.OwnZone(ZoneFiles.parse(zone, "z"), 1000)),
+              List.of(),
+              new byte[32],
+              1,
+              orders,
+              leap)
+          .found(disk, Curves.REAL, List.of());
+    }
+  }
+
+  private Path restore(Path backup, int leap, Map<Name, Integer> serials) {
+    epoch += 1000;
+    try (RocksDisk disk = newDisk()) {
+      return new Restoration("earth", epoch, VOTERS, leap, serials)
+          .found(disk, backup, Curves.REAL)
+          .checkpoint();
+    }
+  }
+
+  /** Runs an island of one node from a checkpoint. */
+  private void open(Path checkpoint, Consumer<Island> check) {
+    try (RocksDisk disk = newDisk();
+        Store store = disk.openCopy(checkpoint.resolve("store"), disk.root().resolve("working"))) {
+      replica = new LocalReplica("earth", store, new ZoneTables(), new Scheduler(), () -> epoch);
+      Island island = Island.assemble(replica.state, Curves.REAL);
+      replica.state.restore(checkpoint, 0, VOTERS);
+      check.accept(island);
+    }
+  }
+}
