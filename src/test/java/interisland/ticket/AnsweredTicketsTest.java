@@ -228,12 +228,13 @@ class AnsweredTicketsTest {
   void aRestoreWithholdsAReplicaThatHasNoNamesLeft() {
     mars.ask("a.earth.");
     world.settle();
-    world.link(false);
     mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));
     var held = new HeldNames(mars.replica.state, Name.ROOT, false).read(null).names();
     mars.replica.await(
         mars.replica.state.propose(
             new PartialCommand.Drop(held.stream().map(HeldNames.Held::name).toList())));
+    world.settle();
+    world.link(false);
     assertThat(mars.zone("earth.").size()).isZero();
     mars.replica.entry(mars.partials::restored);
     assertThat(mars.zone("earth.").info().withheld()).isTrue();
