@@ -226,6 +226,7 @@ class AnsweredTicketsTest {
 
   @Test
   void aRestoreWithholdsAReplicaThatHasNoNamesLeft() {
+    mars.listed.add(Name.of("earth."));
     mars.ask("a.earth.");
     world.settle();
     mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));

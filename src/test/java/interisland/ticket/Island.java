@@ -78,6 +78,7 @@ public final class Island implements ZoneLists {
   public final Set<Name> hidden = new TreeSet<>();
   public final Set<String> followed = new TreeSet<>();
   public final Set<Name> forked = new TreeSet<>();
+  public final Set<Name> listed = new TreeSet<>();
   public long adoptedEpoch = LocalReplica.EPOCH;
   private final String name;
 
@@ -153,7 +154,7 @@ public final class Island implements ZoneLists {
 
   @Override
   public boolean isListed(Name apex) {
-    return false;
+    return listed.contains(apex);
   }
 
   public static Zone build(String apex, int serial, String... records) {

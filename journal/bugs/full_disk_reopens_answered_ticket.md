@@ -1,0 +1,13 @@
+# A full disk reopened an answered ticket
+
+Script: `full_disk_reopens_answered_ticket`. Found by the check of the cluster's core.
+
+**How it showed.** While a gateway recovered from a full disk, an answered ticket gave 202, and its inbox was empty.
+
+**Cause.** The store went back to its checkpoint and the log was replayed. The fence kept its later view and let reads pass, and `TicketReader` took that as proof that the store was current.
+
+**Fix.** Each of its reads of the store first checks that the state has reached the newest view, and otherwise refuses.
+
+**Test.** `AnsweredTicketsTest.aStoreThatIsBehindTheNewestViewIsNotRead`. Without the fix the ticket is shown as pending.
+
+**Cost.** Tickets and inboxes give 503 during the replay: 471 of about 31,000 reads in the script.

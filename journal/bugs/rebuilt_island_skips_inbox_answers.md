@@ -1,0 +1,15 @@
+# A rebuilt island's inbox skipped answers
+
+Script: `rebuilt_island_skips_inbox_answers`. Found by the independent check of the operator's tools.
+
+**How it showed.** A reader had got to 20. After `form --rebuilt`, ten new answers took the numbers 1 to 10, and it got none.
+
+**Cause.** `Genesis` told the feeds that the island had run before, but not the tickets.
+
+**Fix.** It tells both, so the inboxes leap as after a restore.
+
+**Test.** `RestorationTest.aRebuiltIslandNumbersItsAnswersPastItsReadersPlaces`. Without the fix the page is empty.
+
+**Cost.** As for [a restore](second_inbox_reader_skips_answers_after_restore.md).
+
+**What is left.** An island that is formed again without `--rebuilt` still numbers its inboxes from 1.
