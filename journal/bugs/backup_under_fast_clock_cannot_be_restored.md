@@ -10,4 +10,6 @@ Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that w
 
 **Test.** `FoundingIT.aBackupThatWasTakenUnderAFastClockIsRestored`, which fails without the fix.
 
-**Cost.** The state's real age is unknown then, so the leap takes no account of it. The refusal says when to give `--leap`.
+**A bug that the fix caused.** `second_restore_of_fast_backup_repeats_epoch`: the state's age was unknown and counted as nil, so two restores from one such backup began the same epoch at the same serials. The age is now counted from the state's own epoch, and moves the new epoch on too. The test above restores twice.
+
+**Cost.** Such a restore leaps as if the backup were as old as its epoch, and puts the new epoch that much further ahead.
