@@ -73,10 +73,14 @@ final class Hiding {
       published.remove(
           Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    state.note = new Control.Note(time, new HidingNote(time, settings.hidden).seal(secret.get()));
+    state.note =
+        new Control.Note(time, new HidingNote(time, settings.hidden, published).seal(secret.get()));
   }
 
-  /** Hides what a note of ours hid, unless it was published since. Says whether anything was. */
+  /**
+   * Hides what a note of ours hid, unless we or another recalled note published it since. Says
+   * whether anything was hidden. No note publishes what is hidden now.
+   */
   boolean recall(byte[] sealed) {
     HidingNote note = HidingNote.open(sealed, secret.get()).orElse(null);
     if (note == null) {
@@ -84,6 +88,9 @@ final class Hiding {
     }
     Registry.Settings settings = registry.get().settings;
     List<ZonePattern> before = settings.hidden;
+    Map<String, Long> known = Map.copyOf(settings.published);
+    note.published().forEach((pattern, time) -> settings.published.merge(pattern, time, Math::max));
+    before.forEach(pattern -> settings.published.remove(pattern.toString()));
     Stream<ZonePattern> recalled =
         note.patterns().stream()
             .filter(each -> settings.published.getOrDefault(each.toString(), 0L) < note.time());
@@ -93,6 +100,8 @@ final class Hiding {
     Feed.State state = registry.get().own().state;
     if (state.note == null || state.note.time() < note.time()) {
       state.note = new Control.Note(note.time(), sealed);
+      note(before);
+    } else if (!known.equals(settings.published)) {
       note(before);
     }
     if (after.equals(before)) {

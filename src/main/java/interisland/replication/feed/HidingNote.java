@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -18,8 +19,10 @@ import javax.crypto.spec.SecretKeySpec;
 /**
  * An island's hidden patterns at one time. Once it is sealed, only that island can read it, also
  * after a restore from any of its backups.
+ *
+ * @param published when each pattern that is no longer hidden was published
  */
-record HidingNote(long time, List<ZonePattern> patterns) {
+record HidingNote(long time, List<ZonePattern> patterns, SortedMap<String, Long> published) {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
 

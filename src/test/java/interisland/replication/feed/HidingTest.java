@@ -13,11 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** What is hidden stays hidden, whatever comes late. Restores are in the simulation's tests. */
 class HidingTest {
   private static final List<ZonePattern> MEDICAL = Archipelago.patterns("medical.earth.");
+  private static final List<ZonePattern> VAULT = Archipelago.patterns("vault.earth.");
 
   private final Archipelago sea = new Archipelago("earth-mars");
   private final Island earth = sea.found("earth");
@@ -62,6 +65,45 @@ class HidingTest {
 
     assertThat(earth.order(new FeedCommand.Recall(note))).isFalse();
     assertThat(earth.feeds.status().hidden()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderNoteHidesNothingThatARecalledNoteHadPublished(boolean lostAgain) {
+    earth.order(new FeedCommand.Hide(MEDICAL));
+    byte[] older = earth.feeds.hidingNote();
+    earth.order(new FeedCommand.Publish(MEDICAL));
+    byte[] later = earth.feeds.hidingNote();
+    sea.run(5000);
+
+    Island rebuilt = sea.found("earth");
+    rebuilt.order(new FeedCommand.Hide(VAULT));
+    rebuilt.order(new FeedCommand.Recall(later));
+    rebuilt.restart();
+    if (lostAgain) {
+      byte[] latest = rebuilt.feeds.hidingNote();
+      rebuilt = sea.found("earth");
+      rebuilt.order(new FeedCommand.Recall(latest));
+    }
+
+    assertThat(rebuilt.order(new FeedCommand.Recall(older))).isFalse();
+    assertThat(rebuilt.feeds.status().hidden()).isEqualTo(VAULT);
+  }
+
+  @Test
+  void aLaterNoteThatNeverKnewOfAnOrderDoesNotOutrankIt() {
+    earth.order(new FeedCommand.Hide(MEDICAL));
+    byte[] older = earth.feeds.hidingNote();
+    sea.run(5000);
+    Island second = sea.found("earth");
+    second.order(new FeedCommand.Hide(VAULT));
+    byte[] later = second.feeds.hidingNote();
+
+    Island third = sea.found("earth");
+    third.order(new FeedCommand.Recall(later));
+    third.order(new FeedCommand.Recall(older));
+
+    assertThat(third.feeds.status().hidden()).containsAll(MEDICAL).containsAll(VAULT);
   }
 
   @Test
