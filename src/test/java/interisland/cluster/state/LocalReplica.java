@@ -96,8 +96,13 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   /** Saves a checkpoint and takes it on again, as a restart does. */
   public void restart(Path emptyFolder) {
+    snapshot(emptyFolder).run();
+  }
+
+  /** Saves a checkpoint, and returns what takes the state back to it. */
+  public Runnable snapshot(Path emptyFolder) {
     state.checkpoint(emptyFolder).run();
-    state.restore(emptyFolder, position, VOTERS);
+    return () -> state.restore(emptyFolder, position, VOTERS);
   }
 
   @Override

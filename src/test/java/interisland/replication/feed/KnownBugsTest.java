@@ -7,12 +7,18 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Open bugs in feeds. Each test asserts what is right. */
 class KnownBugsTest {
@@ -60,6 +66,37 @@ class KnownBugsTest {
             .mapToLong(apex -> earth.ledger.historyBytes(apex, earth.ledger.oldestSequence(apex)))
             .sum();
     assertThat(kept >> 20).as("K113").isLessThanOrEqualTo(130);
+  }
+
+  /** The rollback comes before any list has named the update. */
+  @Test
+  @KnownBug("short_rollback")
+  void aShortRollbackShowsAsAForkThoughTheSessionLasts(@TempDir Path folder) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna", "earth.");
+    sea.awaitEqual("earth", earth, luna);
+    sea.run(70_000);
+    Runnable rollBack = earth.replica.snapshot(folder);
+    int before = sea.network.sent.size();
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, luna);
+    sea.run(2000);
+
+    // The stream takes as many messages for repeats as the origin has forgotten.
+    Predicate<StreamMessage> ofFeed =
+        sent -> sent.from().equals("earth") && sent.channel() == Transport.Channel.DELTA;
+    AtomicLong repeats =
+        new AtomicLong(sea.network.sent.stream().skip(before).filter(ofFeed).count());
+    sea.network.lost = sent -> ofFeed.test(sent) && repeats.getAndDecrement() > 0;
+    rollBack.run();
+    sea.run(900_000);
+
+    assertThat(luna.zone("earth").head()).isNotEqualTo(earth.zone("earth").head());
+    assertThat(luna.alarms())
+        .as("short_rollback")
+        .anyMatch(alarm -> alarm.startsWith("forked-history"));
+    assertThat(luna.ageMs("earth")).isGreaterThan(300_000);
   }
 
   private static void replaceRecord(Island island, Name apex) {
