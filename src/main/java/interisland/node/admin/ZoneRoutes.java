@@ -82,7 +82,7 @@ public final class ZoneRoutes implements RouteGroup {
   public void addTo(Router router) {
     router.post(
         "/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "hide", "format");
-    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "format");
+    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "hidden", "format");
     router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
     router.post("/v1/admin/zones/remove", this::remove, "zone", "force");
     router.get("/v1/admin/zones/export", this::export, "zone");
@@ -184,7 +184,9 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = Orders.zone(call);
     boolean force = call.flag("force");
     boolean dryRun = call.flag("dry_run");
-    Zone file = updater.admitted(ZoneUpload.read(call, apex).zone());
+    boolean hidden = call.flag("hidden");
+    ZoneText received = ZoneUpload.read(call, apex);
+    Zone file = updater.admitted(received.zone());
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));
@@ -193,6 +195,9 @@ public final class ZoneRoutes implements RouteGroup {
         throw new Refusal(
             Refusal.Reason.FORBIDDEN,
             "the zone " + apex + " is filled name by name, and cannot be loaded");
+      }
+      if ((hidden || received.hidden()) && !dryRun) {
+        requireHidden(apex);
       }
       Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
       if (delta.isPresent() && !force && !dryRun) {
@@ -212,6 +217,16 @@ public final class ZoneRoutes implements RouteGroup {
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
       return;
+    }
+  }
+
+  /** The file may be an old export of a zone that was published since, so a load hides nothing. */
+  private void requireHidden(Name apex) {
+    if (!orders.read(() -> island.feeds().isHidden(apex))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the file is of a hidden zone, but other islands can read %s here; first run `interisland hide %s`, or take the line `%s` out of the file"
+              .formatted(apex, apex, ZoneText.HIDDEN_MARK));
     }
   }
 

@@ -135,7 +135,16 @@ final class ZoneCommands {
 
     @Override
     JsonNode send() throws IOException {
-      return sendZone(readFile().zone(), "zones/load", "dry_run", dryRun, "force", force);
+      ZoneText text = readFile();
+      return sendZone(
+          text.zone(),
+          "zones/load",
+          "dry_run",
+          dryRun,
+          "force",
+          force,
+          "hidden",
+          text.hidden() ? true : null);
     }
 
     @Override

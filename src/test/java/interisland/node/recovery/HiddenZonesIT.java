@@ -47,6 +47,23 @@ class HiddenZonesIT {
   }
 
   @Test
+  void suchAnExportIsLoadedOnlyIntoAHiddenZone(@TempDir Path folder) throws Exception {
+    try (Drill drill = Drill.up("hidden-loaded", 1, 1)) {
+      Path file = folder.resolve("export.zone");
+      Files.writeString(
+          file, "; interisland: hidden\n" + export(drill) + "db.library.earth. 60 A 10.6.6.6\n");
+      Object[] load = {"zone", "load", file.toString(), "--force", "--island=earth"};
+
+      assertThat(drill.lab().command(load).err()).contains("interisland hide library.earth.");
+      assertThat(export(drill)).doesNotContain("10.6.6.6");
+
+      drill.lab().command("hide", "library.earth.", "--island=earth").ok();
+      drill.lab().command(load).ok();
+      assertThat(export(drill)).contains("10.6.6.6");
+    }
+  }
+
+  @Test
   void anIslandThatIsFormedFromSuchAnExportHidesIt(@TempDir Path folder) throws Exception {
     Path file = folder.resolve("earth.zone");
     Files.writeString(
