@@ -65,6 +65,9 @@ public final class Directory implements StateModule<DirectoryCommand> {
   public void found(Federation federation, List<PartyKey> own) {
     reload();
     book().found(federation, own);
+    if (replica.format() > 3) {
+      book().expectFullPlan();
+    }
   }
 
   public Federation federation() {

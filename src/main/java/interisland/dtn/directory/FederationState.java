@@ -16,6 +16,7 @@ import interisland.federation.trust.Curves;
 import interisland.federation.trust.Keyring;
 import interisland.federation.trust.PartyKey;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FederationState {
   private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
+  private static final byte[] ONLY_TO_ADD = {1};
   private static final String REJECTED = "directory-rejected";
 
   /**
@@ -219,6 +221,24 @@ final class FederationState {
     return Keyspace.DIRECTORY.key(8).text(subject).toBytes();
   }
 
+  /**
+   * After a founding from an export, lets the statement of its plan add the contacts that it left
+   * out. A plan that an operator has added to is kept.
+   */
+  void expectFullPlan() {
+    if (federation().version(Statement.PLAN) > 0) {
+      store.put(provisional(Statement.PLAN), ONLY_TO_ADD);
+    }
+  }
+
+  private boolean replacesExport(Statement.Body body) {
+    byte[] mark = store.get(provisional(body.subject()));
+    return mark != null
+        && (!Arrays.equals(mark, ONLY_TO_ADD)
+            || (body instanceof Statement.Contacts(List<Contact> stated)
+                && new HashSet<>(stated).containsAll(contents().federation().contacts())));
+  }
+
   private void confirm(String subject) {
     if (store.get(provisional(subject)) != null) {
       store.delete(provisional(subject));
@@ -276,7 +296,7 @@ final class FederationState {
       String fault = fault(statement, signed);
       long known = federation().version(subject);
       boolean replaces =
-          statement.version() == known && fault == null && store.get(provisional(subject)) != null;
+          statement.version() == known && fault == null && replacesExport(statement.body());
       if (statement.version() <= known && !replaces) {
         // We had it from a file, but those behind us may not have.
         if (fault == null) {

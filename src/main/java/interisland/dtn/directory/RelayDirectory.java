@@ -61,6 +61,7 @@ public final class RelayDirectory {
     if (!book.isFounded()) {
       remember(file, keys.getFirst());
       book.found(file, keys);
+      book.expectFullPlan();
     }
   }
 

@@ -108,6 +108,32 @@ class OrdersTest {
   }
 
   @Test
+  void aPartyThatIsFoundedFromAnExportGetsTheContactsThatItLeftOut() {
+    parties.start("p1", changed(), CheapCurves.key("p1"));
+    parties.book(1).expectFullPlan();
+    Party back = Parties.entry(3);
+    parties
+        .book(0)
+        .publish(
+            List.of(Statement.Terms.of(back), new Statement.Keys("p3", back.keys())), parties.now);
+    parties.passDays(1);
+
+    assertThat(parties.book(1).federation()).isEqualTo(parties.book(0).federation());
+  }
+
+  @Test
+  void aPlanThatWasAddedToBeforeTheFoundingIsKept() {
+    Federation export = changed();
+    var plan = Stream.concat(export.contacts().stream(), Parties.link(1, 2).stream()).toList();
+    parties.start(
+        "p1", new Federation(export.parties(), plan, export.versions()), CheapCurves.key("p1"));
+    parties.book(1).expectFullPlan();
+    parties.passDays(1);
+
+    assertThat(parties.book(1).federation().contacts()).isEqualTo(plan);
+  }
+
+  @Test
   void anExportBringsAPartyThatCameBackWithAnotherNumber() {
     directory.found(parties.founded, List.of(CheapCurves.key("p0")));
     changed();
