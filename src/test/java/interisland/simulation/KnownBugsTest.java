@@ -8,7 +8,9 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
 import interisland.base.store.Folders;
+import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -25,6 +27,8 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
@@ -33,6 +37,7 @@ import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,11 +48,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
 
 /** Open bugs that show in whole gateways. Each test asserts what is right. */
 class KnownBugsTest {
   private static final Name EARTH = Name.of("earth.");
+  private static final Name CHILD = Name.of("child.earth.");
   private static final Name WWW = Name.of("www.earth.");
 
   private World world;
@@ -70,10 +77,7 @@ class KnownBugsTest {
   @KnownBug("K23")
   void aRestoreShowsNoOlderSerialOfAZoneThatOutranTheLeap() {
     start(1);
-    Path backup;
-    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
-      backup = Operator.copy(pinned.folder());
-    }
+    Path backup = backUp();
     long backedUpAt = world.now();
     int shown = 500_000_000;
     raiseSerial(shown);
@@ -282,6 +286,139 @@ class KnownBugsTest {
         .extracting(Alarms.Alarm::kind)
         .as("K103")
         .doesNotContain("foreign-zone");
+  }
+
+  @Test
+  @KnownBug("damaged-log-manifest")
+  void aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole(@TempDir Path folder)
+      throws IOException {
+    world = new World(new Blueprint().island(island("earth", 1)), 1);
+    Machine node = machine("earth");
+    try (RealFiles files = new RealFiles(folder)) {
+      node.site.genesis(world.federation()).found(files, CheapCurves.INSTANCE, List.of());
+      node.realFiles = files;
+      node.start();
+      assertThat(world.runUntil(node::serves, 20_000)).isTrue();
+      assertThat(apply(addresses(EARTH, "saved", 1)).count()).isOne();
+      node.kill();
+    }
+
+    Files.delete(folder.resolve("log/CURRENT"));
+    try (RealFiles files = new RealFiles(folder)) {
+      assertThat(Restoration.salvage("earth", files, CheapCurves.INSTANCE).serials())
+          .as("damaged-log-manifest")
+          .containsEntry(EARTH, 2);
+    }
+  }
+
+  /** Mars hears of the order and Luna does not. After the restore, Earth hears Luna first. */
+  @Test
+  @KnownBug("hide-unheard-after-restore")
+  void aRestoredOriginSendsNoZoneThatItHidAfterItsBackup() {
+    world =
+        new World(
+                linked(earthWithChild(), island("mars", 1, "earth."))
+                    .speed(60)
+                    .island(island("luna", 1, "earth.", "*.earth."))
+                    .link("earth", "luna", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
+                1)
+            .start();
+    world.run(20_000);
+    Path backup = backUp();
+    world.space.cutOff("luna", true);
+    order("earth", new FeedCommand.Hide(List.of(new ZonePattern(CHILD))));
+    world.run(20_000);
+
+    world.space.cutOff("mars", true);
+    restore(backup);
+    Transaction secret = addresses(CHILD, "secret", 1);
+    assertThat(apply(secret).count()).isOne();
+    world.space.cutOff("luna", false);
+    world.run(40_000);
+    order("luna", new FeedCommand.Adopt("earth"));
+    world.run(40_000);
+    assertThat(status("luna", secret.adds().getFirst().owner()))
+        .as("hide-unheard-after-restore")
+        .isNotEqualTo(Answer.Status.OK);
+  }
+
+  @Test
+  @KnownBug("merged-zone-in-adoption")
+  void theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption() {
+    world =
+        new World(
+                new Blueprint()
+                    .speed(60)
+                    .island(earthWithChild())
+                    .island(island("mars", 1, "earth.", "*.earth."))
+                    .link("earth", "mars", Hours.ALWAYS, 64_000, 1000, Noise.NONE),
+                1)
+            .start();
+    world.run(20_000);
+    Name name = Name.of("www." + CHILD);
+    world.space.cutOff("mars", true);
+    assertThat(apply(new Transaction(EARTH, List.of(), zone(CHILD, 1).at(name))).count()).isOne();
+    assertThat(apply(addresses(EARTH, "bulk", 5000)).count()).isOne();
+    order("earth", new OwnZoneCommand.Remove(CHILD));
+    restore(backUp());
+    world.space.cutOff("mars", false);
+    world.run(40_000);
+    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
+
+    order("mars", new FeedCommand.Adopt("earth"));
+    boolean denied =
+        world.scheduler.runUntil(() -> status("mars", name) == Answer.Status.NXDOMAIN, 60_000);
+    world.run(60_000);
+    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
+    assertThat(denied).as("merged-zone-in-adoption").isFalse();
+  }
+
+  @Test
+  @KnownBug("K28")
+  void aMemberWithAWrongRowIsRefilledWhileAnotherIsStillACopy() {
+    world = new World(new Blueprint().island(island("earth", 3)), 1).start();
+    world.run(2000);
+    Machine copy = follower("earth");
+    List<Machine> others = new ArrayList<>(world.site("earth").machines());
+    others.removeAll(List.of(copy, world.site("earth").leader().orElseThrow()));
+    Machine odd = others.getFirst();
+    byte[] row = Keyspace.TICKET.key(200).toBytes();
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    odd.gateway().island().state().store().put(row, new byte[1]);
+    copy.start();
+
+    world.run(200_000);
+    assertThat(world.site("earth").machines()).allMatch(Machine::serves);
+    assertThat(odd.alarms().active())
+        .extracting(Alarms.Alarm::kind)
+        .containsAnyOf("members-differ", "astray");
+    assertThat(odd.gateway().island().state().store().get(row)).as("K28").isNull();
+  }
+
+  private Path backUp() {
+    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
+      return Operator.copy(pinned.folder());
+    }
+  }
+
+  private void restore(Path backup) {
+    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
+    world.run(40_000);
+  }
+
+  private void order(String island, Command<?> command) {
+    world.await(gateway(island).island().state().propose(command));
+  }
+
+  private Answer.Status status(String island, Name name) {
+    Zones zones = gateway(island).fence().latest().zones();
+    return Lookup.answer(zones, name, Type.A, world.now()).status();
+  }
+
+  private static Blueprint.Island earthWithChild() {
+    var own = Stream.of(EARTH, CHILD).map(apex -> new OwnZone(zone(apex, 1), World.DAY)).toList();
+    return new Blueprint.Island("earth", 1, List.of(EARTH), own, List.of(), true);
   }
 
   private void start(int earthNodes) {

@@ -1,9 +1,12 @@
 package interisland.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.dns.Name;
+import interisland.zone.file.ZoneFiles;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,19 @@ class KnownBugsTest {
         IntStream.range(0, NAMES).mapToObj(i -> Name.of("%023d.earth.".formatted(i))).toList();
     assertThat(largestShard(ordinary)).isLessThan(bound);
     assertThat(largestShard(CollidingNames.under(APEX, NAMES))).as("K60").isLessThan(bound);
+  }
+
+  @Test
+  @KnownBug("apex-dname-in-a-file")
+  void aZoneFileWithNamesBelowADnameAtItsApexIsRefused() {
+    String text =
+        "$ORIGIN earth.\n$TTL 60\n@ SOA ns.test. root 1 60 60 60 60\n@ NS ns.test.\n"
+            + "www.old A 10.0.0.1\n%s DNAME new.\n";
+    assertThatThrownBy(() -> ZoneFiles.parse(text.formatted("old"), "zone"))
+        .hasMessageContaining("names below");
+    assertThat(catchThrowable(() -> ZoneFiles.parse(text.formatted("@"), "zone")))
+        .as("apex-dname-in-a-file")
+        .isNotNull();
   }
 
   private static int largestShard(List<Name> names) {

@@ -8,11 +8,17 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 /** Open bugs in feeds. Each test asserts what is right. */
 class KnownBugsTest {
@@ -60,6 +66,76 @@ class KnownBugsTest {
             .mapToLong(apex -> earth.ledger.historyBytes(apex, earth.ledger.oldestSequence(apex)))
             .sum();
     assertThat(kept >> 20).as("K113").isLessThanOrEqualTo(130);
+  }
+
+  @Test
+  @KnownBug("rollback-drops-partial")
+  void theFetchedNamesOfAZoneThatItsOriginHasForgottenStayUntilTheAdoption() {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna");
+    var _ = earth.addPartials();
+    Partials partials = luna.addPartials();
+    Name host = Name.of("host1.late.earth");
+    earth.add("late.earth", 3);
+    luna.replica.entry(() -> partials.want(host, Type.A, false));
+    sea.run(70_000);
+    assertThat(Lookup.answer(luna.zones(), host, Type.A, sea.now()).status()).isEqualTo(Status.OK);
+
+    var _ = sea.rollBack("earth").addPartials();
+    sea.run(260_000);
+    assertThat(Lookup.answer(luna.zones(), host, Type.A, sea.now()).status())
+        .as("rollback-drops-partial")
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
+  @KnownBug("K14")
+  void aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    Set<Integer> serials = new TreeSet<>(Set.of(Serials.of(hub.zone("earth").soa())));
+    hub.watch(
+        zones ->
+            zones.all().stream()
+                .filter(zone -> zone.whole() && zone.apex().equals(Name.of("earth")))
+                .forEach(zone -> serials.add(Serials.of(zone.soa()))));
+
+    sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
+    sea.run(130_000);
+    for (int i = 0; i < 3; i++) {
+      earth.edit("earth");
+      sea.awaitEqual("earth", earth, ceres);
+    }
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    sea.awaitEqual("earth", earth, hub, ceres);
+    assertThat(serials).as("K14").containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  @KnownBug("hidden-moved-without-export")
+  void aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn() {
+    Archipelago sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna");
+    Island mars = sea.found("mars", "*.earth.");
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("medical.earth.")));
+    earth.add("medical.earth", 3);
+    sea.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+
+    sea.replan(sea.giving("medical.earth", "luna"));
+    sea.run(70_000);
+    luna.add("medical.earth", 3);
+    earth.replica.entry(() -> earth.remove(Name.of("medical.earth")));
+    sea.run(130_000);
+    Name host = Name.of("host1.medical.earth");
+    assertThat(Lookup.answer(mars.zones(), host, Type.A, sea.now()).status())
+        .as("hidden-moved-without-export")
+        .isNotEqualTo(Status.OK);
   }
 
   private static void replaceRecord(Island island, Name apex) {
