@@ -19,3 +19,5 @@ Script: `damaged_history_loses_lone_gateway` (K5). Found when the list of known 
 **Still open.** A lone gateway must be restored if the damage is in a file that both checkpoints share, and hits a large zone's records or rows other than history. Tickets, keys and feed positions refer to each other, so a state without some of those rows could answer wrongly. A log whose own manifest is damaged is salvaged only up to the checkpoint.
 
 **Ways not taken.** A file's CRC-32C is enough to find and undo one flipped bit. That would have passed the script, and mended no bad sector.
+
+**Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.

@@ -7,3 +7,5 @@ Found by reading the promises, which had it as a limit.
 **Cause, fix and cost.** Those of [the new upstream's case](new_upstream_skips_blackout_serials.md). The returning island now skips nothing, and without the fix the test saw it install a copy.
 
 **What stays.** The hub itself still starts again from a copy. It does not subscribe to the zone, and in between it has a partial replica like any other island. To spare it that, either the hub would have to take the feed for ever, or the origin keep history for ever, for a plan that may never come. A hub that needs every serial subscribes.
+
+**Test of what is open.** `replication.feed.KnownBugsTest.aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns` shows K14.

@@ -14,3 +14,5 @@ That can be two members at once, a wrong leader and its copy. So a member that i
 **Cost.** During such a dispute, up to a tenth of the background thread. A member that is astray leaves up to 2 s later on an island of three, and answers nothing meanwhile.
 
 **Still open.** The heads say nothing of partial replicas or the store, or of a bug that changes a zone and its head alike. Then the members still only raise the alarm.
+
+**Test of what is open.** `simulation.KnownBugsTest.aMemberWithAWrongRowIsRefilledWhileAnotherIsStillACopy` shows K28.

@@ -16,3 +16,5 @@ where a signed zone with a DNAME at its apex may rightly have NSEC3 names.
 **Tests.** In `LargeVerdictTest`, `aDnameMayReplaceALargeSubtree`, `aDnameAtTheApexNeedsAnEmptyZone` and the random comparison. Each failed with format 3's rules, which the first two also pin.
 
 **Cost.** The last step reads one row for each DNAME that was in doubt.
+
+**Test of what is open.** `zone.KnownBugsTest.aZoneFileWithNamesBelowADnameAtItsApexIsRefused` shows `apex-dname-in-a-file`.

@@ -11,3 +11,5 @@ Script: `old_log_table_costs_salvage_newer_updates`. Found by the independent ch
 **Test.** `DamagedFolderTest.aLoneGatewayIsSalvagedWithoutAnOldTableOfItsLog`, with the table cut short and deleted. Both fail without the fix.
 
 **Cost.** None.
+
+**Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.

@@ -20,3 +20,5 @@ Script: `restore_publishes_hidden_zone` (K41). Found by trying the list of known
 - A neighbour's last zone list cannot tell a hidden zone from a removed one, so a restore to undo a removal would hide the zone. It also knows no pattern for zones still to come.
 - A mark beside the config cannot be written under the packaged service, and is lost with the machine.
 - Reading the replaced folder in `restore` would give each machine a different first checkpoint.
+
+**Test of what is open.** `simulation.KnownBugsTest.aRestoredOriginSendsNoZoneThatItHidAfterItsBackup` shows `hide-unheard-after-restore`.

@@ -13,3 +13,5 @@ Script: `rolled_back_origin_deletes_replica`. Found by the independent check of 
 **Cost.** A fork takes one more round trip before the other zones go on.  A zone that has forked stays until the adoption even if its origin hides it.
 
 **Not covered.** A partial replica of the forgotten zone is dropped, as it gives no position. So is a whole one whose number the origin has given out again and then removed, all before the subscriber is heard.
+
+**Test of what is open.** `replication.feed.KnownBugsTest.theFetchedNamesOfAZoneThatItsOriginHasForgottenStayUntilTheAdoption` shows `rollback-drops-partial`.

@@ -305,9 +305,9 @@ class KnownBugsTest {
 
     Files.delete(folder.resolve("log/CURRENT"));
     try (RealFiles files = new RealFiles(folder)) {
-      assertThat(Restoration.salvage("earth", files, CheapCurves.INSTANCE).serials())
-          .as("damaged-log-manifest")
-          .containsEntry(EARTH, 2);
+      var salvaged = Restoration.salvage("earth", files, CheapCurves.INSTANCE);
+      assertThat(salvaged.logDamaged()).isTrue();
+      assertThat(salvaged.serials()).as("damaged-log-manifest").containsEntry(EARTH, 2);
     }
   }
 

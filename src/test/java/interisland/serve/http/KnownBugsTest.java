@@ -22,16 +22,21 @@ class KnownBugsTest {
   /** A refusal, a stated length or a reset would each let a client tell the two apart. */
   @Test
   @KnownBug("cut-export-over-http-1-0")
-  void aStreamThatIsCutOffOverHttp10DoesNotLookLikeAWholeOne() throws IOException {
-    assertThat(download("1.1", true)).contains(FIRST).isNotEqualTo(download("1.1", false));
+  void aStreamThatIsCutOffDoesNotLookLikeAWholeOne() throws IOException {
+    assertThat(download("HTTP/1.1", true)).contains(FIRST);
+    assertThat(passesForWhole("HTTP/1.1")).isFalse();
+    assertThat(List.of(passesForWhole("HTTP/1.0"), passesForWhole("HTTP/1.1\r\nConnection: close")))
+        .as("cut-export-over-http-1-0")
+        .containsOnly(false);
+  }
 
-    String cut = download("1.0", true);
-    boolean passesForWhole = cut.contains(" 200 ") && cut.equals(download("1.0", false));
-    assertThat(passesForWhole).as("cut-export-over-http-1-0").isFalse();
+  private static boolean passesForWhole(String protocol) throws IOException {
+    String cut = download(protocol, true);
+    return cut.contains(" 200 ") && cut.equals(download(protocol, false));
   }
 
   /** The reply, less its date, of a route that streams one record and then ends or fails. */
-  private static String download(String version, boolean fails) throws IOException {
+  private static String download(String protocol, boolean fails) throws IOException {
     Router.Handler export =
         call -> {
           OutputStream out = call.stream("text/plain");
@@ -50,7 +55,7 @@ class KnownBugsTest {
                 new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS),
                 List.of(router -> router.get("/export", export)));
         Socket socket = new Socket(loopback, server.address().getPort())) {
-      String request = "GET /export HTTP/%s\r\nHost: localhost\r\n\r\n".formatted(version);
+      String request = "GET /export %s\r\nHost: localhost\r\n\r\n".formatted(protocol);
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       socket.shutdownOutput();
       try {
