@@ -20,8 +20,8 @@ Script: `damaged_history_loses_lone_gateway` (K5). Found when the list of known 
 
 **Ways not taken.** A file's CRC-32C is enough to find and undo one flipped bit. That would have passed the script, and mended no bad sector.
 
+**Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.
+
 ## What the independent checks tried
 
 The independent check flipped a bit in the newest checkpoint 8 times under load, and the gateway went back to its spare with no loss. It ran `salvage` on 72 copies of a folder with one file of the log or the checkpoint damaged, and none lost an update in silence; two, with a table that both checkpoints share, were refused. It found that a bit at the end of an old log table cost all updates since the checkpoint (`old_log_table_costs_salvage_newer_updates`), and that `salvage` did not tell of a damaged ticket journal (`salvage_is_silent_on_damaged_tickets`).
-
-**Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.

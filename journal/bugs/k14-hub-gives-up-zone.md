@@ -8,8 +8,8 @@ Found by reading the promises, which had it as a limit.
 
 **What stays.** The hub itself still starts again from a copy. It does not subscribe to the zone, and in between it has a partial replica like any other island. To spare it that, either the hub would have to take the feed for ever, or the origin keep history for ever, for a plan that may never come. A hub that needs every serial subscribes.
 
+**Test of what is open.** `replication.feed.KnownBugsTest.aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns` shows K14.
+
 ## What the independent checks tried
 
 The independent check's plans took the subscriber away from hubs that held the zone only for it, and later brought it back. It skipped nothing, and a hub that was left held no zone at the end.
-
-**Test of what is open.** `replication.feed.KnownBugsTest.aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns` shows K14.

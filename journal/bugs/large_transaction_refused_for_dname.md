@@ -17,8 +17,8 @@ where a signed zone with a DNAME at its apex may rightly have NSEC3 names.
 
 **Cost.** The last step reads one row for each DNAME that was in doubt.
 
+**Test of what is open.** `zone.KnownBugsTest.aZoneFileWithNamesBelowADnameAtItsApexIsRefused` shows `apex-dname-in-a-file`.
+
 ## What the independent checks tried
 
 The independent check swapped 8,000 hosts for a DNAME and back under kills, and in a half-upgraded island, where both versions kept format 3's verdict and equal zones. It found that the new rule for the apex refused a new target for the DNAME of a zone signed with NSEC3, which 0.3.0 took (`signed_apex_dname_cannot_change`). That passed once it was mended.
-
-**Test of what is open.** `zone.KnownBugsTest.aZoneFileWithNamesBelowADnameAtItsApexIsRefused` shows `apex-dname-in-a-file`.

@@ -16,8 +16,8 @@ Script: `merged_zone_is_denied_in_a_drain`. Found by the independent check of th
 
 **Rejected.** Withholding the zone above would make all its names miss for a whole drain. Serving the child meanwhile would go on showing a zone that may have been hidden.
 
+**Test of what is open.** `simulation.KnownBugsTest.theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption` shows `merged-zone-in-adoption`.
+
 ## What the independent checks tried
 
 The independent check merged one zone and hid another during a drain, and killed the subscriber in the midst. Both tickets were answered rightly, and in a second run each name was requested only once. A merge into another island's zone was still denied (`zone_merged_across_islands_is_denied`).
-
-**Test of what is open.** `simulation.KnownBugsTest.theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption` shows `merged-zone-in-adoption`.

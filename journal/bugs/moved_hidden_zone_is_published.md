@@ -16,8 +16,8 @@ Script: `moved_hidden_zone_is_published` (K42). Found by trying the list of know
 
 **Rejected.** A message from the old origin to the new can come after the zone is added, and would let any island hide another's zones. The first version read the file a second time to find the mark, which would have emptied a pipe.
 
+**Test of what is open.** `replication.feed.KnownBugsTest.aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn` shows `hidden-moved-without-export`.
+
 ## What the independent checks tried
 
 The independent check moved zones that a wildcard hid: an export with CRLF line ends stayed hidden, and one that was added before the suffix came was refused. It found that `zone load` ignored the mark (`loaded_hidden_export_is_published`), and that the command of 0.3 dropped it.
-
-**Test of what is open.** `replication.feed.KnownBugsTest.aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn` shows `hidden-moved-without-export`.

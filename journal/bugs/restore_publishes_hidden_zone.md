@@ -21,8 +21,8 @@ Script: `restore_publishes_hidden_zone` (K41). Found by trying the list of known
 - A mark beside the config cannot be written under the packaged service, and is lost with the machine.
 - Reading the replaced folder in `restore` would give each machine a different first checkpoint.
 
+**Test of what is open.** `simulation.KnownBugsTest.aRestoredOriginSendsNoZoneThatItHidAfterItsBackup` shows `hide-unheard-after-restore`.
+
 ## What the independent checks tried
 
 The independent check restored an origin twice from one backup, with its folder lost, a hub, an island behind the hub and another cut off, and nothing leaked. Three rollbacks to a snapshot from before the order leaked nothing either. It found that an earlier note, from an island that had been cut off, hid a zone again that had since been published (`old_note_hides_published_zone`).
-
-**Test of what is open.** `simulation.KnownBugsTest.aRestoredOriginSendsNoZoneThatItHidAfterItsBackup` shows `hide-unheard-after-restore`.

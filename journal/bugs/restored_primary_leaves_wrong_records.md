@@ -20,8 +20,8 @@ A doubted source is still asked for its SOA first, so a primary that stays behin
 
 **What is left.** A primary that goes back and passes our serial between two checks, with the same SOA fields and an IXFR that fits, leaves no evidence short of a whole comparison.
 
+**Test of what is open.** `external.xfr.KnownBugsTest.aPrimaryThatWentBackUnseenLeavesNoWrongRecord` shows `primary-back-between-checks`.
+
 ## What the independent checks tried
 
 The independent check restored BIND, let `primary-unreachable` replace the alarm, killed the gateway, and took BIND past the old serial before the gateway returned. Both islands ended with the primary's records.
-
-**Test of what is open.** `external.xfr.KnownBugsTest.aPrimaryThatWentBackUnseenLeavesNoWrongRecord` shows `primary-back-between-checks`.

@@ -25,8 +25,8 @@ An order or a batch that the log already has is still carried out.
 
 **What is left.** An export over HTTP/1.0 has no last chunk, so one that is cut off, by a revocation or anything else, passes for whole.
 
+**Test of what is open.** `serve.http.KnownBugsTest.aStreamThatIsCutOffDoesNotLookLikeAWholeOne` shows `cut-export-over-http-1-0`, and found the same over HTTP/1.1 with `Connection: close`.
+
 ## What the independent checks tried
 
 The independent check revoked a token and a key during exports, a backup, an AXFR, streamed updates and a zone's upload; each ended, and an edit that left the token alone ended none. It found that `interisland update` then printed "Saved 0 transactions" when 10,000 were saved (`revoked_update_says_nothing_was_saved`). It also saw a reply name a saved line as the faulty one, and a cut export over HTTP/1.0 pass for whole.
-
-**Test of what is open.** `serve.http.KnownBugsTest.aStreamThatIsCutOffDoesNotLookLikeAWholeOne` shows `cut-export-over-http-1-0`, and found the same over HTTP/1.1 with `Connection: close`.

@@ -31,8 +31,14 @@ class KnownBugsTest {
   @KnownBug("apex-dname-in-a-file")
   void aZoneFileWithNamesBelowADnameAtItsApexIsRefused() {
     String text =
-        "$ORIGIN earth.\n$TTL 60\n@ SOA ns.test. root 1 60 60 60 60\n@ NS ns.test.\n"
-            + "www.old A 10.0.0.1\n%s DNAME new.\n";
+        """
+        $ORIGIN earth.
+        $TTL 60
+        @ SOA ns.test. root 1 60 60 60 60
+        @ NS ns.test.
+        www.old A 10.0.0.1
+        %s DNAME new.
+        """;
     assertThatThrownBy(() -> ZoneFiles.parse(text.formatted("old"), "zone"))
         .hasMessageContaining("names below");
     assertThat(catchThrowable(() -> ZoneFiles.parse(text.formatted("@"), "zone")))
