@@ -216,6 +216,16 @@ class WorldTest {
                         List.of(),
                         List.of(ZonePattern.of("earth.")),
                         true))
+                // A restored origin answers only once an island has told it what it hid.
+                .island(
+                    new Blueprint.Island(
+                        "luna",
+                        1,
+                        List.of(Name.of("luna.")),
+                        List.of(),
+                        List.of(ZonePattern.of("earth.")),
+                        true))
+                .link("earth", "luna", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
                 .link("earth", "hub", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
                 .link("hub", "tharsis", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
                 .link("earth", "tharsis", Hours.ALWAYS, 64_000, LIGHT_MS, Noise.NONE));

@@ -82,11 +82,14 @@ final class Fetcher {
     long now = replica.clock().now();
     Zone held = zone.zone();
     for (Name name : zone.names()) {
-      if (held.verdict(name) == null) {
+      Verdict verdict = held.verdict(name);
+      if (verdict == null) {
         fetching.add(name, Turn.LAST.level());
       } else {
         (requireNonNull(zone.entry(name)).isSound() ? refreshing : retrying).add(name, now);
-        confirmations.put(name, held.info().confirmedAt());
+        if (!Renewal.unchanged(name, verdict).isWhollyApart()) {
+          confirmations.put(name, held.info().confirmedAt());
+        }
       }
     }
   }
@@ -297,7 +300,12 @@ final class Fetcher {
       }
       return stored.handleAsync(
           (_, failure) -> {
-            if (failure == null && !renewal.agesTheZone() && confirmations.get(name) != null) {
+            if (failure == null && renewal.isWhollyApart()) {
+              confirmations.remove(name);
+            } else if (failure == null
+                && !closed
+                && !renewal.agesTheZone()
+                && zone.entry(name) != null) {
               confirmations.put(name, beganAt);
             }
             return failure == null ? next : retry();

@@ -74,6 +74,11 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return !times.keySet().containsAll(unconfirmed);
   }
 
+  /** Whether the whole name has a time of its own, so that the zone need not wait for it. */
+  boolean isWhollyApart() {
+    return times.containsKey(Verdict.EVERY_TYPE);
+  }
+
   /** Gives each such part this time. */
   Renewal apart(long confirmedAt) {
     Map<Integer, Long> all = new TreeMap<>(times);

@@ -550,6 +550,22 @@ class OutsideTest {
   }
 
   @Test
+  void aNameWithATimeOfItsOwnAgesNoOtherWhileItsRetryHangs(@TempDir Path folder) {
+    fetch(mars, "www.earth.", "other.earth.");
+    broken.add("www.earth.");
+    world.scheduler.runFor(BOUND_MS);
+    dialer.hangs = request -> request.getQuestion().getName().toString().equals("www.earth.");
+    for (int leader = 0; leader < 2; leader++) {
+      world.scheduler.runFor(2 * BOUND_MS);
+      assertThat(mars.lookUp("www.earth.").stale()).isTrue();
+      assertThat(mars.lookUp("other.earth.").stale()).isFalse();
+      if (leader == 0) {
+        earth.replica.restart(folder);
+      }
+    }
+  }
+
+  @Test
   void aShorterBoundBringsMoreFrequentLooks() {
     open(APEX, 100, 20 * BOUND_MS);
     fetch(mars, "slow.earth.");
