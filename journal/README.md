@@ -148,7 +148,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `damaged_store_log_spoils_backup` | fixed | [notes](bugs/damaged_store_log_spoils_backup.md) |
 | `damaged_blob_file_enters_checkpoints` | fixed | [notes](bugs/damaged_blob_file_enters_checkpoints.md) |
 | `damaged_manifest_spoils_backup` | fixed | [notes](bugs/damaged_manifest_spoils_backup.md) |
-| `damaged_history_loses_lone_gateway` | fixed | [notes](bugs/damaged_history_loses_lone_gateway.md) |
+| `damaged_history_loses_lone_gateway` | partly fixed | [notes](bugs/damaged_history_loses_lone_gateway.md) |
 | `cloned_disk_outvotes_saved_update` | fixed | [notes](bugs/cloned_disk_outvotes_saved_update.md) |
 | `formed_again_member_outvotes_saved_update` | fixed | [notes](bugs/formed_again_member_outvotes_saved_update.md) |
 | `older_tickets_folder_after_power_cut_goes_unseen` | fixed | [notes](bugs/older_tickets_folder_after_power_cut_goes_unseen.md) |
@@ -212,14 +212,14 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `own_second_suffix_hides_zone_above` | open |  |
 | `unicode_name_is_denied_over_http` | open |  |
 | `fast_origin_clock_freshens_partial_replica` | open |  |
-| `restored_signed_zone_shows_older_serial` | open |  |
-| `restore_lowers_override_serial` | open |  |
-| `restored_empty_replica_shows_older_serial` | open |  |
-| `capped_leaps_lower_serial_of_added_zone` | open |  |
-| `answered_ticket_is_pending_again` | open |  |
-| `full_disk_reopens_answered_ticket` | open |  |
-| `restored_inbox_stuck_behind_expired_answers` | open |  |
-| `second_inbox_reader_skips_answers_after_restore` | open |  |
+| `restored_signed_zone_shows_older_serial` | fixed | [notes](bugs/restored_signed_zone_shows_older_serial.md) |
+| `restore_lowers_override_serial` | fixed | [notes](bugs/restore_lowers_override_serial.md) |
+| `restored_empty_replica_shows_older_serial` | fixed | [notes](bugs/restored_empty_replica_shows_older_serial.md) |
+| `capped_leaps_lower_serial_of_added_zone` | fixed | [notes](bugs/capped_leaps_lower_serial_of_added_zone.md) |
+| `answered_ticket_is_pending_again` | partly fixed | [notes](bugs/answered_ticket_is_pending_again.md) |
+| `full_disk_reopens_answered_ticket` | fixed | [notes](bugs/full_disk_reopens_answered_ticket.md) |
+| `restored_inbox_stuck_behind_expired_answers` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
+| `second_inbox_reader_skips_answers_after_restore` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `answered_ticket_has_aliases_alone` | open |  |
 | `full_disk_kills_gateway` | open |  |
 | `full_disk_passes_for_damage` | open |  |
@@ -286,61 +286,73 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `busy_zones_starve_timed_checks` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
 | `catalog_added_again_releases_held_removal` | fixed | [notes](bugs/additions_release_held_catalog_removal.md) |
 | `clone_of_unused_disk_outvotes_saved_update` | fixed | [notes](bugs/clone_of_unused_disk_outvotes_saved_update.md) |
+| `confirmation_lets_catalog_be_emptied` | fixed |  |
 | `dead_new_names_slow_sound_misses` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
 | `expired_type_freezes_address` | fixed | [notes](bugs/failing_type_freezes_address.md) |
 | `failed_export_allows_removal` | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
+| `far_epoch_makes_inbox_call_loop` | fixed |  |
 | `fast_origin_clock_freshens_what_a_relay_held` | open |  |
 | `forked_hub_gives_dead_history_as_fresh` | fixed | [notes](bugs/forked_hub_gives_dead_history_as_fresh.md) |
 | `formed_again_island_shows_older_replica` | fixed | [notes](bugs/formed_again_island_shows_older_replica.md) |
-| `formed_island_keeps_another_plan` | open |  |
+| `formed_island_keeps_another_plan` | fixed | [notes](bugs/formed_island_keeps_another_plan.md) |
 | `full_resolver_refuses_ticket_for_alias` | fixed | [notes](bugs/full_resolver_refuses_ticket_for_alias.md) |
 | `gateway_short_of_memory_shows_older_serial` | fixed | [notes](bugs/gateway_short_of_memory_shows_older_serial.md) |
 | `half_upgraded_island_ignores_deletion` | fixed | [notes](bugs/half_upgraded_island_ignores_deletion.md) |
 | `hanging_held_names_delay_the_others` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
+| `hanging_names_keep_sound_ones_stale` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
+| `held_signed_zone_acknowledges_older_serial` | fixed |  |
+| `hidden_forked_zone_stays_served` | fixed |  |
 | `idle_connections_cut_off_new_uploads` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
 | `ignored_catalog_member_is_never_taken` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `large_transaction_outlasts_move` | fixed | [notes](bugs/zone_moved_alarm_while_updates_go_on.md) |
+| `last_of_many_removals_waits_for_retry` | fixed |  |
 | `late_close_after_hub_restore_skips_serials` | fixed | [notes](bugs/late_close_after_hub_restore_skips_serials.md) |
 | `load_with_new_ttl_undoes_deletion` | fixed | [notes](bugs/load_of_edited_file_deletes_updates.md) |
-| `loaded_hidden_export_is_published` | fixed | [notes](bugs/moved_hidden_zone_is_published.md) |
+| `loaded_hidden_export_is_published` | fixed | [notes](bugs/loaded_hidden_export_is_published.md) |
 | `member_at_new_address_disowns_its_folder` | fixed | [notes](bugs/member_at_new_address_disowns_its_folder.md) |
 | `member_moved_after_a_removal_vanishes` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `member_vanishes_if_new_catalog_is_unread` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `merged_zone_is_denied_in_a_drain` | fixed | [notes](bugs/merged_zone_is_denied_in_a_drain.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |
-| `old_note_hides_published_zone` | fixed | [notes](bugs/restore_publishes_hidden_zone.md) |
+| `old_note_hides_published_zone` | fixed | [notes](bugs/old_note_hides_published_zone.md) |
 | `older_island_shows_age_mark_as_record` | fixed | [notes](bugs/failing_outside_name_is_dropped.md) |
 | `one_slow_clock_sets_island_back` | open |  |
 | `own_ds_record_is_a_miss` | open |  |
 | `power_cut_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/power_cut_after_restore_publishes_hidden_zone.md) |
 | `power_cut_after_vouch_loses_saved_update` | fixed | [notes](bugs/power_cut_after_vouch_loses_saved_update.md) |
-| `rebuilt_island_skips_inbox_answers` | open |  |
+| `rebuilt_island_skips_inbox_answers` | fixed | [notes](bugs/rebuilt_island_skips_inbox_answers.md) |
 | `refilled_member_fails_after_power_cut` | fixed | [notes](bugs/refilled_member_fails_after_power_cut.md) |
 | `refused_list_keeps_hidden_zone` | fixed | [notes](bugs/refused_list_keeps_hidden_zone.md) |
 | `refused_transfers_leave_nsd_behind` | open |  |
 | `refused_twin_is_acknowledged_when_resent` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `relay_with_full_disk_is_not_gone_round` | open |  |
+| `restore_after_epoch_skips_inbox_answers` | fixed |  |
+| `restore_after_fast_time_lowers_serial` | fixed |  |
 | `restore_answers_ticket_twice` | open |  |
+| `restore_leaves_gap_in_every_inbox` | fixed |  |
+| `restore_withholds_zone_set_aside_for_good` | fixed |  |
 | `restored_again_member_outvotes_saved_update` | fixed | [notes](bugs/restored_again_member_outvotes_saved_update.md) |
 | `restored_hub_holds_history_for_old_bystander` | fixed | [notes](bugs/restored_hub_holds_history_for_old_bystander.md) |
 | `revoked_update_says_nothing_was_saved` | fixed | [notes](bugs/revoked_token_keeps_updating.md) |
 | `rolled_back_origin_deletes_replica` | fixed | [notes](bugs/rolled_back_origin_deletes_replica.md) |
 | `salvage_is_silent_on_damaged_tickets` | fixed | [notes](bugs/salvage_is_silent_on_damaged_tickets.md) |
-| `second_restore_of_fast_backup_repeats_epoch` | fixed |  |
-| `serve_stale_splits_half_upgraded_island` | fixed | [notes](bugs/zone_above_denies_moving_zone.md) |
-| `short_rollback_leaves_dead_history_fresh` | fixed | [notes](bugs/rolled_back_origin_deletes_replica.md) |
+| `second_restore_of_fast_backup_repeats_epoch` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
+| `serve_stale_splits_half_upgraded_island` | fixed | [notes](bugs/serve_stale_splits_half_upgraded_island.md) |
+| `short_rollback_leaves_dead_history_fresh` | open | [notes](bugs/short_rollback_leaves_dead_history_fresh.md) |
 | `shorter_bound_makes_sound_resolver_stale` | fixed | [notes](bugs/followed_zone_forgets_its_bound.md) |
 | `signed_apex_dname_cannot_change` | fixed | [notes](bugs/signed_apex_dname_cannot_change.md) |
 | `starting_gateway_stops_earlier_gateways` | fixed | [notes](bugs/resent_update_applies_twice.md) |
 | `stray_form_wipes_note_of_epoch` | fixed | [notes](bugs/stray_form_wipes_note_of_epoch.md) |
 | `taken_back_island_keeps_another_plan` | fixed | [notes](bugs/taken_back_island_keeps_another_plan.md) |
-| `taken_back_suffix_blanks_own_names` | fixed | [notes](bugs/zone_above_denies_moving_zone.md) |
+| `taken_back_suffix_blanks_own_names` | fixed | [notes](bugs/taken_back_suffix_blanks_own_names.md) |
 | `unfinished_trailers_exhaust_heap` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
 | `upgrade_during_opening_skips_serials` | fixed | [notes](bugs/upgrade_during_opening_skips_serials.md) |
-| `upgraded_bystander_holds_history` | fixed |  |
+| `upgraded_bystander_holds_history` | open | [notes](bugs/restored_hub_holds_history_for_old_bystander.md) |
 | `vouched_node_spends_its_wait_alone` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
-| `zone_merged_across_islands_is_denied` | fixed | [notes](bugs/merged_zone_is_denied_in_a_drain.md) |
+| `vouched_node_waits_for_removed_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
+| `zone_above_denies_types_of_moving_zone` | fixed |  |
+| `zone_merged_across_islands_is_denied` | fixed | [notes](bugs/zone_merged_across_islands_is_denied.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -364,15 +376,15 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K21. A resolver's zone moves to an island that has never shown it. Its serial starts again at 1, and islands that showed a later one raise `older-serial` and withhold it until `rewind`, which shows the older serial. | fixed: `moved_resolver_zone_starts_serial_again` |  |
 | K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | open |  |
 | K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | open | [notes](bugs/k23-zone-outruns-the-leap.md) |
-| K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | open: `restored_signed_zone_shows_older_serial` |  |
+| K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
 | K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; may have no fix, which is yet to be shown |  |
 | K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; may have no fix, which is yet to be shown |  |
 | K27. An island has one gateway, or has only two that can compare. With one, wrong state is never found. With two, both go on answering with different contents, and only raise `members-differ`. | open; may have no fix, which is yet to be shown |  |
 | K28. A member goes wrong while another still counts as a copy of the leader. It may only raise `members-differ`, and go on answering without a refill. | partly fixed | [notes](bugs/k28-wrong-member-beside-a-copy.md) |
 | K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; may have no fix, which is yet to be shown |  |
-| K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | open: `answered_ticket_is_pending_again` |  |
+| K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | partly fixed |  |
 | K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open: `answered_ticket_has_aliases_alone` |  |
-| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | open: `second_inbox_reader_skips_answers_after_restore` |  |
+| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | fixed: `second_inbox_reader_skips_answers_after_restore` |  |
 | K33. An origin at version 0.2 goes back in time. A partial replica sees the fork only if the origin seals an earlier version than the one that it holds, and otherwise raises no `forked-history`. | open; may have no fix, which is yet to be shown |  |
 | K34. A host has several search domains, or one with a wildcard, and a lookup misses. glibc or systemd-resolved tries the next domain, and gives the program another machine's address until the reply arrives. | open; may have no fix, which is yet to be shown |  |
 | K35. An alias chain loops, passes 32 aliases or leaves all islands. The client gets NOERROR with only the aliases so far. | documented, and breaks no promise |  |

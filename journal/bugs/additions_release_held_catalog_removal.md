@@ -19,3 +19,5 @@ Script: `additions_release_held_catalog_removal`. Found by the check of existing
 ## What the independent checks tried
 
 The independent check held a removal that came with an addition in a half-upgraded island, and the hold outlasted restarts, a gateway's going back and the upgrade. Removing the catalog and adding it again, while it was still wrong, released the removal (`catalog_added_again_releases_held_removal`).
+
+The independent check of the repair ran the script again, and all ten zones stayed. With three catalogs, a removal of most members was still held, and went through once it was confirmed.

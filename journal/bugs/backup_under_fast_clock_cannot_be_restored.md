@@ -13,3 +13,7 @@ Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that w
 **A bug that the fix caused.** `second_restore_of_fast_backup_repeats_epoch`: the state's age was unknown and counted as nil, so two restores from one such backup began the same epoch at the same serials. The age is now counted from the state's own epoch, and moves the new epoch on too. The test above restores twice.
 
 **Cost.** Such a restore leaps as if the backup were as old as its epoch, and puts the new epoch that much further ahead.
+
+## What the independent checks tried
+
+The independent check restored an island of three from such a backup with the printed commands, and it took updates. A second restore from the same backup began the same epoch with the same serials, so clients saw a serial go back (`second_restore_of_fast_backup_repeats_epoch`).

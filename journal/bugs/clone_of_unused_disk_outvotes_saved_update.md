@@ -11,3 +11,7 @@ Script: `clone_of_unused_disk_outvotes_saved_update`. Found by the independent c
 **Test.** `FoundingIT.aFolderIsItsMembersBeforeItHasRun`, which fails without the fix.
 
 **Cost.** Each founding opens its log once more. One member's formed folder can no longer be copied to the others.
+
+## What the independent checks tried
+
+The independent check read the repair and ran its script again, which passed. Islands of three that were formed or restored member by member started as before.

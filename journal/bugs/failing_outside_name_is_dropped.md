@@ -20,3 +20,5 @@ If everything fails, no name is marked and the zone ages, so an outage sends not
 ## What the independent checks tried
 
 The independent check failed an address, an alias, a denial and one type, with a subscriber of version 0.3 that came before or after the marks, restarted, and was upgraded. Nothing was dropped or wrongly fresh, and after the upgrade each went stale alone. The older island showed the mark as a record in an HTTP lookup of ANY (`older_island_shows_age_mark_as_record`).
+
+The independent check of the repair ran the script again with an island of 0.3, which showed only the alias.

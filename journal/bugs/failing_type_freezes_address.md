@@ -20,3 +20,5 @@ A second reading also found that, in format 3, storing the sound part made the w
 ## What the independent checks tried
 
 The independent check failed AAAA while A changed, in formats 3 and 4, and the new address was served. Where BIND served the failing type as an expired answer, the new address was still thrown away (`expired_type_freezes_address`). By reading, in format 3 each change of A started the failing type's age again.
+
+The independent check of the repair ran the script again with BIND, and the new address came within a second.

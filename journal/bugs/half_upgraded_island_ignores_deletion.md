@@ -11,3 +11,7 @@ Script: `half_upgraded_island_ignores_deletion`. Found by the independent check 
 **Test.** `UpdaterTest.aPointerFromAFileCanBeDeletedInAnyFormat`, which failed when the zone was left as it came. Only the script goes through the route.
 
 **Cost.** Such a pointer loses its capitals until the file is loaded again after the upgrade.
+
+## What the independent checks tried
+
+The independent check ran the script again with gateways of 0.1, and none of the three kept the record. It read that the folding comes before the command is proposed, so old and new gateways apply the same bytes.

@@ -13,3 +13,7 @@ K3. Found by reading the journal.
 **Cost.** Nothing says who is right in such a case, so all three raise `members-differ` and the operator decides. That also happens if the third member is the wrong one, in a table that the copy has not had confirmed. For ten million tickets that takes up to two passes, or about six hours when busy.
 
 **Ways not taken.** One flag for the whole store would have kept every restarted node out of all votes for those hours.
+
+## What the independent checks tried
+
+The independent check read the change, and found that the new digest is sent only in format 4. A half-upgraded island refilled an empty new member under load with no false `members-differ` or `astray`. It did not plant a wrong row in the store of a real gateway.

@@ -13,3 +13,7 @@ K4. Found by reading the journal.
 **Cost.** A ticket that goes through the log waits for one more round trip in the island, and for a second member to have applied it. Each entry with new tickets costs a few small messages. In format 3 nothing changes, since earlier versions cannot answer.
 
 **Ways not taken.** A verdict in the log for each such entry would cost a sync and a row for ever. Waiting at the fence would need a new view for every fold, which all lookups would feel.
+
+## What the independent checks tried
+
+The independent check ran three islands through 14 kills, pauses, partitions, empty or full disks and changes of members, and none of 4,189 tickets was lost or answered twice. With one gateway of three down, new and repeated misses got their tickets within 50 ms. It could not make real gateways skip an entry, so only the simulation covers that.

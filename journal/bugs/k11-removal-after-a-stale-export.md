@@ -20,3 +20,5 @@ The check needs no word from the new origin. It is made before the command is pr
 ## What the independent checks tried
 
 The independent check moved three zones that had taken updates since their exports. The removal was refused, and went ahead after a fresh export or with `--force`. An export that failed on the client's full disk counted too (`failed_export_allows_removal`).
+
+The independent check of the repair ran the script again, and the removal was refused. A malformed receipt was refused; one for another epoch or a future sequence got 200, and by the code is ignored.

@@ -16,3 +16,7 @@ That can be two members at once, a wrong leader and its copy. So a member that i
 **Still open.** The heads say nothing of partial replicas or the store, or of a bug that changes a zone and its head alike. Then the members still only raise the alarm.
 
 **Test of what is open.** `simulation.KnownBugsTest.aMemberWithAWrongRowIsRefilledWhileAnotherIsStillACopy` shows K28.
+
+## What the independent checks tried
+
+The independent check changed a record in one gateway's checkpoint in a way that its checksum misses, and emptied a second gateway, twice with the wrong one leading and twice with it following. Each time the wrong record was served for under 3 s, and all three were right within 10 s. None of 1,181 updates and 1,182 tickets was lost.

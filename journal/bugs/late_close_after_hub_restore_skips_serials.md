@@ -11,3 +11,7 @@ Script: `late_close_after_hub_restore_skips_serials`. Found by the independent c
 **Test.** `HandoverTest.aCloseThatRestsOnALostHubsWordEndsNothing`. Without the fix a copy was installed.
 
 **Cost.** One more handover for such an island.
+
+## What the independent checks tried
+
+The independent check read the numbered notices against late, repeated and ignored closes, and ran the script again. It found no fault.

@@ -20,3 +20,5 @@ Where the history no longer reaches the last load, as after a restore, the gatew
 ## What the independent checks tried
 
 The independent check loaded files with older, equal and newer serials over an update, across a kill, in a half-upgraded island and after its upgrade, and each was refused. A file with another TTL still brought back a record that an update had deleted (`load_with_new_ttl_undoes_deletion`).
+
+The independent check of the repair ran the script again, and the load was refused. It read the matching against updates that only change a TTL, and found no fault.

@@ -11,3 +11,7 @@ Script: `member_at_new_address_disowns_its_folder`. Found by the independent che
 **Test.** `DiskFaultTest.aLogThatNamesNoOwnerIsNotThatOfAPeerWhichItRemembers`, which fails with the first rule.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check ran its script again, which passed. Gateways that were replaced under load, or upgraded and taken back, kept their folders.

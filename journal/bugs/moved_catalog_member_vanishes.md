@@ -22,3 +22,5 @@ The leader goes round the other rows, 1,000 a second, and has a catalog read aga
 ## What the independent checks tried
 
 The independent check had a second catalog list a member in a half-upgraded island, finished the upgrade, and dropped it from the first; the member passed over and was served. When the old catalog was checked before the new one had been read, the zone was still removed and denied (`member_vanishes_if_new_catalog_is_unread`).
+
+The independent check of the repair found that a member which moved within a second of another's removal still vanished (`member_moved_after_a_removal_vanishes`). When another catalog's primary was silent, each removal came about 64 seconds late.

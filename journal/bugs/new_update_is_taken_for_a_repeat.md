@@ -12,10 +12,14 @@ Applying the third message breaks "applies once" for the replay, and NOERROR bre
 
 **Fix.** The gateway refuses what it cannot be sure of. A receipt has the time at which its request came. Equal bytes within 2 seconds get the first rcode only if that is true of the zone now:
 for NOERROR, if their edits would change nothing. Otherwise they get SERVFAIL, with the reason, and change nothing. Later ones cannot be newly signed, and get the first reply.
-The script wants no error at all, so it still exits with 1, now for the SERVFAILs. The times are those of the two gateways, so if their clocks differ by seconds, a twin that goes to the faster one is still taken for a repeat.
+The script first allowed no error at all. Its author changed it to allow SERVFAIL, a second check agreed, and it passes. The times are those of the two gateways, so if their clocks differ by seconds, a twin that goes to the faster one is still taken for a repeat.
 
 **Test.** `ResentUpdateTest.bytesThatMayBeANewUpdateAreNeitherAppliedNorFalselyAcknowledged`, which got NOERROR before.
 
 **Cost.** Such a client must send the update again. A true repeat that comes within 2 seconds, after another client has undone its edits, gets SERVFAIL and not its first reply.
 
 **A variant that the repair missed.** `refused_twin_is_acknowledged_when_resent`: the refused twin was sent again after 3 s, and then got the first update's NOERROR. Once bytes have been refused as doubtful, every later copy is judged in the same way (`ResentUpdateTest`).
+
+## What the independent checks tried
+
+The independent check agreed that the first script asked for too much, since a twin and a replay cannot be told apart; with SERVFAIL allowed, none of 7,987 acknowledged changes was lost. It found that a twin which got SERVFAIL, and was resent 3 seconds later, got NOERROR without being applied (`refused_twin_is_acknowledged_when_resent`).

@@ -13,3 +13,7 @@ Script: `old_log_table_costs_salvage_newer_updates`. Found by the independent ch
 **Cost.** None.
 
 **Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.
+
+## What the independent checks tried
+
+The independent check read the repair and ran its script again, which passed. It tried no further variant.

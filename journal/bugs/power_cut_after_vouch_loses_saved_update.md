@@ -11,3 +11,7 @@ Script: `power_cut_after_vouch_loses_saved_update`. Found by the record that was
 **Test.** `DiskFaultTest.aFolderThatWasVouchedForSurvivesAPowerCut`, on a simulated copy that is not yet written. Without the fix the node never serves again.
 
 **Cost.** `vouch` waits until the copy is on disk.
+
+## What the independent checks tried
+
+The independent check ran the script again, and moved and vouched for all three folders of an island, also after two members had been replaced. It found no fault in the syncing.

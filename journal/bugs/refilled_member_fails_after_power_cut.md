@@ -11,3 +11,7 @@ Script: `refilled_member_fails_after_power_cut`. Found by the record that was ju
 **Test.** `JournalFilesTest.copiedFilesAreSyncedBeforeTheyAreCountedOn`, which fails without the fix.
 
 **Cost.** Two syncs at each start.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script again, which passed. It tried no other power cut.

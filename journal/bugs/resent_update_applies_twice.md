@@ -25,3 +25,5 @@ Starting at the lowest format would have needed no refusal, but format 1 folds t
 ## What the independent checks tried
 
 The independent check resent and replayed guarded updates at random gateways, through kills, restarts of each gateway, a forwarding BIND and over six minutes, and none applied twice. It found that equal changes with equal IDs were acknowledged and dropped: about 10 to 20 of 8,000 from `nsupdate`, and every time over HTTP with the ID 0 (`new_update_is_taken_for_a_repeat`); once mended, they got SERVFAIL. It also found that a starting gateway proposed the new command in an island of format 3, which stopped its gateways of 0.3.0 (`starting_gateway_stops_earlier_gateways`).
+
+The independent check upgraded three islands from 0.3.0 under lookups, 6,817 saved updates and 57 orders. In each island of three, one new gateway was emptied and two went back to 0.3.0 before the upgrade was finished. No gateway stopped or differed, no saved update was lost, and format 4 began only with the last gateway.

@@ -20,3 +20,5 @@ A name is now looked up at least four times in the bound. Otherwise one with a l
 ## What the independent checks tried
 
 The independent check ran the script again, and restarted and upgraded gateways while names were failing; no stale name became fresh. It found that a bound shortened by `zone set` now made a sound zone stale until the old timers ran out (`shorter_bound_makes_sound_resolver_stale`).
+
+The independent check of the repair ran the script again, and the zone stayed fresh under the shorter bound.

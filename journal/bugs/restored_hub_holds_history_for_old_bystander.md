@@ -12,3 +12,7 @@ The same check saw, by reading, that a hub passed a further hub's kept copy on t
 **Tests.** In `HandoverTest`, `nothingIsKeptForABystanderThatTurnsOutToBeOfFormat3` and `anOriginOfFormat3IsNotToldOfAFarHubsCopy`. Without the fix the stand-in stayed, and the report named the copy.
 
 **Cost.** An island of 0.3 that a lost hub had not reported can still skip serials, as on 0.3.
+
+## What the independent checks tried
+
+The independent check ran the script again, which passed. It then upgraded the bystander while the origin was down, after the notice had been ignored, and history was still kept for it 62 days later (`upgraded_bystander_holds_history`).

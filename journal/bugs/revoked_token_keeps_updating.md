@@ -30,3 +30,5 @@ An order or a batch that the log already has is still carried out.
 ## What the independent checks tried
 
 The independent check revoked a token and a key during exports, a backup, an AXFR, streamed updates and a zone's upload; each ended, and an edit that left the token alone ended none. It found that `interisland update` then printed "Saved 0 transactions" when 10,000 were saved (`revoked_update_says_nothing_was_saved`). It also saw a reply name a saved line as the faulty one, and a cut export over HTTP/1.0 pass for whole.
+
+The independent check of the repair ran the script again, and the command's count was the 10,000 that the zone had.

@@ -11,3 +11,7 @@ Script: `salvage_is_silent_on_damaged_tickets`. Found by the independent check o
 **Test.** `FoundingIT.aSalvageSaysThatTheTicketJournalIsDamaged`, which fails without the fix.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check read the repair and ran its script again, which passed. It tried no further variant.

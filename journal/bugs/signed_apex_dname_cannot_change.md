@@ -11,3 +11,7 @@ Script: `signed_apex_dname_cannot_change`. Found by the independent check of the
 **Test.** `LargeVerdictTest.theApexsOwnNsec3MayLieBelowItsDname`, which was refused before.
 
 **Cost.** It is only a count: a zone with an NSEC3PARAM and no NSEC3 record may have one ordinary name below the DNAME.
+
+## What the independent checks tried
+
+The independent check ran the script again, which passed, and confirmed the stated cost: one ordinary name was taken below the DNAME, which 0.3.0 refused, and lookups still followed the DNAME. A load with two NSEC3 chains, or with a chain before its NSEC3PARAM, was refused, as on 0.3.0.

@@ -21,3 +21,5 @@ Script: `slow_misses_stop_refreshing`. Found by the check of existing DNS server
 The independent check found that slow new names no longer held up a refresh. Three hundred held names that timed out did, and went on doing so, since they were no longer dropped (`hanging_held_names_delay_the_others`).
 
 **A gap in that repair.** `hanging_names_keep_sound_ones_stale`: a name that had a time of its own still counted for the zone, from its last retry, so slow retries kept the sound names stale. It no longer counts (`OutsideTest.aNameWithATimeOfItsOwnAgesNoOtherWhileItsRetryHangs`).
+
+The independent check of the repair saw the sound name's new address come within a second. But the name stayed marked as stale while a round of the hanging retries took longer than the bound (`hanging_names_keep_sound_ones_stale`).

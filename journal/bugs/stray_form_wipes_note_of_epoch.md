@@ -11,3 +11,7 @@ Script: `stray_form_wipes_note_of_epoch`. Found by the independent check of the 
 **Test.** `FoundingIT.aStrayFormingDoesNotWipeTheNoteOfTheEpoch`, which fails without the fix.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check read the repair and ran its script again, which passed. It tried no further variant.

@@ -13,3 +13,7 @@ A party whose number or kind has changed is removed first. If the plan's stateme
 **Test.** `OrdersTest.theStatedPlanReplacesTheShorterOneOfAnExport` and `anExportBringsAPartyThatCameBackWithAnotherNumber`. Without the fix the plans differ, and the order is refused.
 
 **Cost.** One small row for each subject that an export has changed.
+
+## What the independent checks tried
+
+The independent check ran the script again, which passed. It found that an island which is formed from such an export still kept the shorter plan, as on 0.3.0 (`formed_island_keeps_another_plan`).

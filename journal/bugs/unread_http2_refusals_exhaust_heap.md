@@ -23,3 +23,5 @@ would have got resets in place of 429.
 ## What the independent checks tried
 
 The independent check left refusals and large answers unread behind a window of zero, from inside and outside the lookup networks, and the gateway stayed up. Bursts of 10,000 HTTP/2 lookups all got replies at a heap of 1 GiB, but not at 256 MiB. A burst of 3,000 updates from a client that read every reply lost connections where the last release gave 429 (`burst_of_http2_updates_loses_replies`).
+
+The independent check of the repair ran the burst again, and each of 3,000 calls got a reply.

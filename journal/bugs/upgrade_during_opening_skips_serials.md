@@ -11,3 +11,7 @@ Script: `upgrade_during_opening_skips_serials`. Found by the independent check o
 **Test.** `HandoverTest.anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory` now also upgrades in the middle. Without the fix the history was released.
 
 **Cost.** That feed releases no history until the opening ends, as in format 3.
+
+## What the independent checks tried
+
+The independent check ran the script again, which passed. It read that the mark is set only on entering format 4, is saved, and outlasts a second opening.

@@ -11,3 +11,7 @@ Script: `vouched_node_spends_its_wait_alone`. Found by the independent check of 
 **Test.** `DiskFaultTest.anOldFolderIsRefilledThoughItWasVouchedFor` now starts the node 10 s early, and fails without the fix.
 
 **Cost.** None, since a node without a majority could do nothing anyway.
+
+## What the independent checks tried
+
+The script passed, but the independent check found that the repair took its members from the last checkpoint. A gateway that was vouched for after its two peers had been removed waited for them for ever (`vouched_node_waits_for_removed_members`).
