@@ -1,6 +1,6 @@
 # A backup taken under a fast clock could not be restored
 
-Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that was judged against every promise.
+Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that was judged against every promise. **Open.** Both fixes below were undone, with their test.
 
 **How it showed.** A gateway's clock was a year ahead while it took an update and was backed up. With the clock right again, `restore` and `salvage` both refused, and no option helped.
 
@@ -13,6 +13,9 @@ Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that w
 **A bug that the fix caused.** `second_restore_of_fast_backup_repeats_epoch`: the state's age was unknown and counted as nil, so two restores from one such backup began the same epoch at the same serials. The age is now counted from the state's own epoch, and moves the new epoch on too. The test above restores twice.
 
 **Cost.** Such a restore leaps as if the backup were as old as its epoch, and puts the new epoch that much further ahead.
+
+**Why they were undone.** With the second, a restore before the backup's time leapt further than one after it, so a second restore showed an older serial, with as little as 40 s of skew (`restore_after_fast_time_lowers_serial`).
+A refusal is better than that. A sound fix needs a leap and an epoch that rise with the time of the restore, and that meet the usual ones at the backup's time from below.
 
 ## What the independent checks tried
 

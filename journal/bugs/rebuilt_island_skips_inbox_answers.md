@@ -6,10 +6,10 @@ Script: `rebuilt_island_skips_inbox_answers`. Found by the independent check of 
 
 **Cause.** `Genesis` told the feeds that the island had run before, but not the tickets.
 
-**Fix.** It tells both, so the inboxes leap as after a restore.
+**Fix.** It tells both, so an inbox is numbered on from its first reader's place, as after a restore.
 
 **Test.** `RestorationTest.aRebuiltIslandNumbersItsAnswersPastItsReadersPlaces`. Without the fix the page is empty.
 
-**Cost.** As for [a restore](second_inbox_reader_skips_answers_after_restore.md).
+**Cost.** None was found. [A second reader](second_inbox_reader_skips_answers_after_restore.md) can still miss answers.
 
 **What is left.** An island that is formed again without `--rebuilt` still numbers its inboxes from 1.

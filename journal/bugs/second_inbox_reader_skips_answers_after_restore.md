@@ -1,6 +1,6 @@
 # An inbox's second reader skipped answers after a restore
 
-Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a documented limit.
+Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a documented limit. **Open.** The fix below was undone, with its test.
 
 **How it showed.** Two readers had got to 5 and 20. After a restore the first read on, and the second then missed 15 of 30 new answers.
 
@@ -13,3 +13,7 @@ Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a docume
 **Cost.** At each restore every inbox's numbers leap, to about 15 digits. They stay exact in JSON, but need more than 32 bits.
 
 **Way not taken.** Refusing an `after` that no page had ended at would keep the numbers small. But a lone reader may stop in the middle of a page, and cannot be told from a second reader.
+
+**Why it was undone.** The leap put a gap into every inbox after any restore, where the promise is numbers without gaps, and a client that counts its answers read one page for ever (`restore_leaves_gap_in_every_inbox`).
+It also took the epoch for a time: `--after-epoch` leapt by only 100 (`restore_after_epoch_skips_inbox_answers`), and a far epoch made an inbox call propose commands without end (`far_epoch_makes_inbox_call_loop`). That is worse than a second reader's loss.
+No numbering without gaps seems to serve two readers that the gateway cannot tell apart. A token for the epoch, given beside `after`, would, for clients that send it.

@@ -12,9 +12,7 @@ import java.util.OptionalLong;
  * Turns an answer's place in its inbox into the seq that readers see. The two are equal unless the
  * island may have given out numbers that it no longer knows of: it has forgotten an idle inbox, or
  * was restored. The answers after that are then numbered on from wherever their first reader says
- * that it had got, so a reader that kept its place misses none. Other readers may have got further
- * before a restore, so the numbers then also leap past all that can have been given. The state loop
- * owns it.
+ * that it had got, so a reader that kept its place misses none. The state loop owns it.
  */
 final class InboxNumbers {
   private static final byte[] RESTORED = TicketTable.RESTORED.key().toBytes();
@@ -22,9 +20,6 @@ final class InboxNumbers {
 
   /** A reader's numbers stay exact in JSON. */
   private static final long MAX_SEQ = 1L << 52;
-
-  /** No inbox fills this fast, so an epoch times this is above every seq of the earlier epochs. */
-  private static final long SEQS_A_MILLISECOND = 100;
 
   /**
    * Places that are numbered one after another, up to the next run's first.
@@ -39,9 +34,9 @@ final class InboxNumbers {
    *
    * @param after the place before the first to give
    * @param through the last place that has a number so far
-   * @param resume the seq from which to {@link #resume} the open run, once the reader gets there
+   * @param resumes whether the reader must {@link #resume} the open run, once it gets there
    */
-  record Start(long after, long through, OptionalLong resume) {}
+  record Start(long after, long through, boolean resumes) {}
 
   private final Store store;
   private long restore;
@@ -85,16 +80,13 @@ final class InboxNumbers {
   Start start(byte[] inbox, long size, long after) {
     List<Run> runs = runs(inbox);
     Run last = runs.getLast();
-    OptionalLong resume =
-        last.lead == OPEN && mayHaveShown(last, after)
-            ? OptionalLong.of(Math.max(after, last.restore * SEQS_A_MILLISECOND))
-            : OptionalLong.empty();
+    boolean resumes = last.lead == OPEN && mayHaveShown(last, after);
     for (int i = 0; i < runs.size() && runs.get(i).lead != OPEN; i++) {
       Run run = runs.get(i);
       long end = i + 1 < runs.size() ? runs.get(i + 1).first - 1 : size;
       if (after < end + run.lead) {
         long through = last.lead == OPEN ? last.first - 1 : size;
-        return new Start(Math.max(run.first - 1, after - run.lead), through, resume);
+        return new Start(Math.max(run.first - 1, after - run.lead), through, resumes);
       }
     }
     if (restore != 0 && last.restore == restore && last.lead != OPEN && after > size + last.lead) {
@@ -103,7 +95,7 @@ final class InboxNumbers {
           "the island was restored, and this inbox now ends at %d: read it again from 0"
               .formatted(size + last.lead));
     }
-    return new Start(size, size, resume);
+    return new Start(size, size, resumes);
   }
 
   /** Numbers the run that awaits a reader on from this seq. */

@@ -161,9 +161,9 @@ public final class TicketReader {
     Counts counts = book().counts;
     InboxNumbers.Start start = counts.numbers.start(inbox, counts.inboxSize(inbox), after);
     List<Ticket> page = book().inbox(inbox, start.after(), start.through(), MAX_PAGE);
-    if (page.isEmpty() && start.resume().isPresent()) {
+    if (page.isEmpty() && start.resumes()) {
       return replica
-          .propose(new TicketCommand.Resume(inbox, start.resume().getAsLong()))
+          .propose(new TicketCommand.Resume(inbox, after))
           .thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
     }
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());

@@ -160,25 +160,24 @@ class AnsweredTicketsTest {
     answer(4);
     mars.replica.restart(folder);
     assertThat(read(3))
-        .containsExactly("201 n11.earth.", "202 n12.earth.", "203 n13.earth.", "204 n14.earth.");
-    assertThat(read(203)).containsExactly("204 n14.earth.");
+        .containsExactly("4 n11.earth.", "5 n12.earth.", "6 n13.earth.", "7 n14.earth.");
+    assertThat(read(6)).containsExactly("7 n14.earth.");
     assertThat(read(0)).hasSize(backedUp + 4);
 
     restore(3);
-    assertThat(read(206)).isEmpty();
+    assertThat(read(9)).isEmpty();
     answer(1);
-    assertThat(read(206)).containsExactly("301 n15.earth.");
+    assertThat(read(9)).containsExactly("10 n15.earth.");
   }
 
   @Test
-  void everyReaderGetsTheAnswersAfterARestoreWhoeverReadsFirst() {
+  void aReaderFromTheStartSeesNoGapAndOneThatWasFurtherIsToldOfTheRestore() {
     answer(2);
     restore(2);
     answer(1);
     assertThat(read(0)).containsExactly("1 n1.earth.", "2 n2.earth.");
-    assertThat(read(2)).containsExactly("201 n3.earth.");
-    assertThat(read(20)).containsExactly("201 n3.earth.");
-    assertThatThrownBy(() -> read(220)).hasMessageContaining("restored");
+    assertThat(read(2)).containsExactly("3 n3.earth.");
+    assertThatThrownBy(() -> read(20)).hasMessageContaining("restored");
   }
 
   @Test
@@ -191,7 +190,7 @@ class AnsweredTicketsTest {
         });
     restore(2);
     answer(3);
-    assertThat(read(0)).containsExactly("201 n3.earth.", "202 n4.earth.", "203 n5.earth.");
+    assertThat(read(0)).containsExactly("3 n3.earth.", "4 n4.earth.", "5 n5.earth.");
   }
 
   @Test

@@ -16,8 +16,8 @@ final class CatalogRounds {
   /** For each catalog, the turn at which its last finished check began. */
   private final Map<Name, Long> checked = new HashMap<>();
 
-  /** For each catalog, the turn at which each member that is to go was first found missing. */
-  private final Map<Name, Map<Name, Long>> waiting = new HashMap<>();
+  /** For each catalog whose removal waits, the turn at which that began. */
+  private final Map<Name, Long> waiting = new HashMap<>();
 
   private long turn;
 
@@ -37,23 +37,12 @@ final class CatalogRounds {
     }
   }
 
-  /** Those members that were already missing when each of the other catalogs was last checked. */
-  List<Name> removable(Name catalog, List<Name> leaving, List<Name> others) {
-    long now = nextTurn();
-    Map<Name, Long> before = waiting.getOrDefault(catalog, Map.of());
-    Map<Name, Long> since = new HashMap<>();
-    leaving.forEach(member -> since.put(member, before.getOrDefault(member, now)));
-    waiting.put(catalog, since);
-    long latest = since.values().stream().mapToLong(each -> each).max().orElse(0);
-    long earliestCheck = Long.MAX_VALUE;
-    for (Name other : others) {
-      long at = checked.getOrDefault(other, 0L);
-      earliestCheck = Math.min(earliestCheck, at);
-      if (at < latest) {
-        makeDue.accept(other);
-      }
-    }
-    long readBy = earliestCheck;
-    return leaving.stream().filter(member -> since.getOrDefault(member, now) < readBy).toList();
+  /** Whether the others have been checked since this catalog first asked. */
+  boolean mayRemove(Name catalog, List<Name> others) {
+    long since = waiting.computeIfAbsent(catalog, _ -> nextTurn());
+    List<Name> unread =
+        others.stream().filter(other -> checked.getOrDefault(other, 0L) < since).toList();
+    unread.forEach(makeDue);
+    return unread.isEmpty();
   }
 }

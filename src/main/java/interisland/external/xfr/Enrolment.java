@@ -60,10 +60,10 @@ final class Enrolment {
     boolean waits = false;
     if (upstream.departures.mustHold(apex, leaving, present, emptied)) {
       held = new Hold(leaving.size(), leaving.getFirst());
+    } else if (leaving.isEmpty() || rounds.mayRemove(apex, others)) {
+      removed.addAll(leaving);
     } else {
-      List<Name> removable = rounds.removable(apex, leaving, others);
-      removed.addAll(removable);
-      waits = removable.size() < leaving.size();
+      waits = true;
     }
     List<Source> added = new ArrayList<>();
     List<String> obstacles = new ArrayList<>();

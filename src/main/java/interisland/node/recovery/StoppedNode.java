@@ -88,7 +88,7 @@ public final class StoppedNode implements AutoCloseable {
     Folders.delete(unpacked);
     try {
       BackupFile.Label label = BackupFile.unpack(backup, unpacked);
-      Renewal renewal = renew(unpacked, label.epoch(), label.takenAt(), members, choices);
+      Renewal renewal = renew(unpacked, label.takenAt(), members, choices);
       if (choices.epoch() != null) {
         FoundingNote.write(config, choices.epoch());
       }
@@ -106,8 +106,7 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    return renew(
-        salvaged.checkpoint(), salvaged.epoch(), salvaged.time(), List.of(self()), choices);
+    return renew(salvaged.checkpoint(), salvaged.time(), List.of(self()), choices);
   }
 
   private Member self() {
@@ -117,15 +116,14 @@ public final class StoppedNode implements AutoCloseable {
         .orElseThrow();
   }
 
-  private Renewal renew(
-      Path checkpoint, long oldEpoch, long asOf, List<Member> voters, Choices choices) {
+  private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
     long now = config.clock().now();
     long epoch = choices.epoch() == null ? now : choices.epoch();
-    if (Math.max(epoch, choices.afterEpoch()) < asOf) {
+    if (epoch < asOf) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the new epoch would begin at %s, before the state's own time, %s; check the clock, and if it is right give --after-epoch %d"
-              .formatted(Instant.ofEpochMilli(epoch), Instant.ofEpochMilli(asOf), asOf));
+          "the new epoch would begin at %s, before the state's own time, %s; check the clock"
+              .formatted(Instant.ofEpochMilli(epoch), Instant.ofEpochMilli(asOf)));
     }
     // No later epoch could follow one that lies far ahead, and replicas would wait for it.
     if (epoch > now + Duration.ofHours(1).toMillis()) {
@@ -133,11 +131,8 @@ public final class StoppedNode implements AutoCloseable {
           Refusal.Reason.INVALID,
           "the epoch " + epoch + " is in the future; give the one that the first node printed");
     }
-    // A state whose own time is wrong is no older than its epoch. A later restore of it must pass
-    // this one, in its epoch as in its serials.
-    long ageMs = Math.max(0, epoch - (asOf > epoch ? oldEpoch : asOf));
-    int leap = choices.leap() == null ? Restoration.leapAfter(ageMs) : choices.leap();
-    long later = Math.max(epoch, choices.afterEpoch() + 1 + (asOf > epoch ? ageMs : 0));
+    int leap = choices.leap() == null ? Restoration.leapAfter(epoch - asOf) : choices.leap();
+    long later = Math.max(epoch, choices.afterEpoch() + 1);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
     Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL);

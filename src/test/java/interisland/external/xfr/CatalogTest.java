@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.xbill.DNS.Message;
 
 class CatalogTest {
   private static final String VERSION = "version.cat. 0 IN TXT 2";
@@ -127,17 +125,13 @@ class CatalogTest {
   }
 
   private void list(int serial, int members, List<String> more) {
-    publish(serial, listing(members, more));
-  }
-
-  private String[] listing(int members, List<String> more) {
     List<String> records = new ArrayList<>(List.of(VERSION, ONE));
     records.addAll(more);
     for (int i = 1; i < members; i++) {
       rig.serve("m" + i + ".earth.", 5);
       records.add("m%d.zones.cat. 0 IN PTR m%1$d.earth.".formatted(i));
     }
-    return records.toArray(String[]::new);
+    publish(serial, records.toArray(String[]::new));
   }
 
   private int members() {
@@ -306,27 +300,6 @@ class CatalogTest {
     publish(2, VERSION, TWO);
     assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
     assertThat(one().head()).isEqualTo(before);
-  }
-
-  @Test
-  void soDoesOneThatLeavesWhileAnEarlierRemovalWaits() {
-    list(2, 10);
-    publishOther(1);
-    Function<Message, List<Message>> primary = rig.dialer.script;
-    rig.dialer.script =
-        request -> {
-          List<Message> reply = primary.apply(request);
-          if (request.getQuestion().getName().toString().equals("other.")) {
-            rig.dialer.script = primary;
-            rig.serve(
-                "other.", 2, "version.other. 0 IN TXT 2", "m.zones.other. 0 IN PTR m8.earth.");
-            rig.serve("cat.", 4, listing(8, List.of()));
-          }
-          return reply;
-        };
-    list(3, 9);
-    rig.scheduler.runFor(10_000);
-    assertThat(zones()).contains("m8.earth.").doesNotContain("m9.earth.");
   }
 
   @Test

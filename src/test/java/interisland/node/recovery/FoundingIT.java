@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,19 +77,6 @@ class FoundingIT {
     Folders.delete(data(2));
     assertThat(Shell.interisland("restore", backup, config(2), "--epoch", next).err())
         .contains("has been given the epoch");
-  }
-
-  @Test
-  void aBackupThatWasTakenUnderAFastClockIsRestored() throws Exception {
-    long ahead = epoch + Duration.ofDays(365).toMillis();
-    Path backup = backUp(ahead);
-    assertThat(Shell.interisland("restore", backup, config(2)).err())
-        .contains("--after-epoch " + ahead);
-    List<Object> restore = List.of("restore", backup, config(2), "--after-epoch", ahead, "--json");
-    long first = Shell.interisland(restore).json().path("epoch").asLong();
-    assertThat(first).isGreaterThan(ahead);
-    assertThat(Shell.interisland(restore, "--replace").json().path("epoch").asLong())
-        .isGreaterThan(first);
   }
 
   private Path backUp(long takenAt) throws IOException {
