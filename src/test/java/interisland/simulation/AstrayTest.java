@@ -10,8 +10,11 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
+import interisland.zone.Head;
+import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -122,6 +125,28 @@ class AstrayTest {
     assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
   }
 
+  /** The wrong zone fits its head, so only the mark of a copy protects the right member. */
+  @Test
+  void aCopyOfTheLeadersZonesOutvotesNobodyEvenAfterARestart() {
+    start(3);
+    Machine odd = site.leader().orElseThrow();
+    Machine copy = follower();
+    Machine right = third(odd, copy);
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    for (int start = 0; start < 2; start++) {
+      copy.start();
+      world.run(2 * PATIENCE_MS);
+      assertThat(stored(copy).at(WRONG.owner())).containsExactly(WRONG);
+      assertThat(shown(right)).containsExactly(RIGHT);
+      assertThat(nodes).allMatch(node -> alarms(node).equals(List.of("members-differ")));
+      assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
+      copy.kill();
+    }
+  }
+
   /** A large table's wrong row is compared only after the zones have been confirmed. */
   @ParameterizedTest
   @CsvSource({"0", "20000"})
@@ -221,6 +246,18 @@ class AstrayTest {
     state(node).zones().put(EARTH, WRONG.owner(), List.of(WRONG));
     update(node);
     assertThat(world.runUntil(() -> shown(node).equals(List.of(WRONG)), 1000)).isTrue();
+  }
+
+  private static void fitHeadToRecords(Machine node) {
+    Zone zone = stored(node);
+    Head head = zone.head();
+    Head fitted =
+        new Head(head.epoch(), head.sequence(), head.chain(), Ledger.Copy.of(zone).digest());
+    state(node).zones().advance(EARTH, zone.soa(), fitted);
+  }
+
+  private static Zone stored(Machine node) {
+    return state(node).zones().snapshot().get(EARTH);
   }
 
   private void update(Machine node) {

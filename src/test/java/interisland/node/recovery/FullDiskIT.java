@@ -11,12 +11,16 @@ import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +33,11 @@ class FullDiskIT {
       mv data old && mkdir data && mount -t tmpfs -o size=320m none data && cp -a old/. data &&
       "$0" vouch "$1" && echo $$ >pid && exec "$0" node "$1"
       """;
+
+  private static final String NOT_CURRENT = "cannot prove that it is current";
+
+  /** For each node, in all rounds together. One HTTP lookup may take as long. */
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
 
   @ParameterizedTest
   @CsvSource({"1, false", "3, false", "3, true"})
@@ -89,29 +98,26 @@ class FullDiskIT {
               assertThat(ballast.keySet())
                   .anySatisfy(node -> assertThat(drill.alarms(node)).contains("disk-failed")));
       Set<String> behind = new TreeSet<>();
-      for (int round = 0; round < 20; round++) {
-        for (String node : ballast.keySet()) {
-          assertThatThrownBy(() -> drill.add(node, "refused.tharsis."))
-              .hasMessageContaining("disk");
-          if (!behind.contains(node)) {
-            boolean answered = false;
-            try {
-              assertThat(drill.outcome(node, "before.tharsis.")).isEqualTo("ok");
-              answered = true;
-              drill.lookUp(node, "films.library.earth.");
-              fail("a ticket was given");
-            } catch (IOException | Refusal e) {
-              // Only the miss may be refused for the disk.
-              if (!(answered && e.getMessage().contains("disk"))) {
-                assertThat(wasLeftBehind(drill, node, ballast.keySet())).as(e.toString()).isTrue();
-                behind.add(node);
-              }
+      Map<String, Duration> silence = new TreeMap<>();
+      List<Future<?>> slowLookups = new ArrayList<>();
+      try (ExecutorService waiting = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int round = 0; round < 20; round++) {
+          for (String node : ballast.keySet()) {
+            assertThatThrownBy(() -> drill.add(node, "refused.tharsis."))
+                .hasMessageContaining("disk");
+            if (behind.contains(node) && wasLeftBehind(drill, node, ballast.keySet())) {
+              // Each refusal takes 5 s, so the rounds do not wait for it.
+              slowLookups.add(waiting.submit(() -> assertNothingWrongIsGiven(drill, node)));
+            } else if (!answersOrWasLeftBehind(drill, node, ballast.keySet())) {
+              behind.add(node);
             }
+            assertAnswersOverDns(drill, node, silence);
           }
-          eventually(
-              () -> assertThat(drill.lab().dig(node, "before.tharsis.")).contains("10.9.9.9"));
+          Thread.sleep(200);
         }
-        Thread.sleep(200);
+      }
+      for (Future<?> lookups : slowLookups) {
+        lookups.get();
       }
       assertThat(behind).hasSizeBetween(oneFirst ? 1 : 0, count / 2);
 
@@ -126,6 +132,67 @@ class FullDiskIT {
         eventually(() -> assertThat(drill.alarms(node)).isEqualTo("[]"));
       }
       assertThat(processes).allMatch(Process::isAlive);
+    }
+  }
+
+  /** True if it answers and refuses a ticket, false if it was left behind. All else fails. */
+  private static boolean answersOrWasLeftBehind(Drill drill, String node, Set<String> all)
+      throws IOException {
+    boolean answered = false;
+    try {
+      assertThat(drill.outcome(node, "before.tharsis.")).isEqualTo("ok");
+      answered = true;
+      drill.lookUp(node, "films.library.earth.");
+      return fail("a ticket was given");
+    } catch (IOException | Refusal e) {
+      // Only the miss may be refused for the disk.
+      if (answered && e.getMessage().contains("disk")) {
+        return true;
+      }
+      assertThat(wasLeftBehind(drill, node, all))
+          .as("%s at %s: %s", answered ? "the miss" : "the hit", node, e)
+          .isTrue();
+      return false;
+    }
+  }
+
+  /** A node that is behind may say so, but may not be silent, answer wrongly or give a ticket. */
+  private static void assertNothingWrongIsGiven(Drill drill, String node) {
+    try {
+      assertThat(patientOutcome(drill, node, "before.tharsis.")).isEqualTo("ok");
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining(NOT_CURRENT);
+    }
+    assertThatThrownBy(() -> patientOutcome(drill, node, "films.library.earth."))
+        .message()
+        .containsAnyOf(NOT_CURRENT, "disk");
+  }
+
+  private static String patientOutcome(Drill drill, String node, String name) throws IOException {
+    return drill
+        .client(node)
+        .get("/v1/lookup?type=A&name=" + name, Duration.ofSeconds(30))
+        .body()
+        .path("status")
+        .asString();
+  }
+
+  /**
+   * A query that is passed on fails if the peer pauses for 100 ms, so it may be repeated. The time
+   * that this takes is added to the node's silence.
+   */
+  private static void assertAnswersOverDns(Drill drill, String node, Map<String, Duration> silence)
+      throws IOException {
+    while (true) {
+      long began = System.nanoTime();
+      String reply = drill.lab().dig(node, "before.tharsis.", "+time=1");
+      if (reply.contains("10.9.9.9")) {
+        return;
+      }
+      assertThat(reply).doesNotContain("status: NOERROR", "status: NXDOMAIN");
+      assertThat(silence.merge(node, Duration.ofNanos(System.nanoTime() - began), Duration::plus))
+          .as("the silence of %s, which last gave %s", node, reply)
+          .isLessThan(MAX_SILENCE);
     }
   }
 
