@@ -12,6 +12,8 @@ Script: `vouched_node_spends_its_wait_alone`. Found by the independent check of 
 
 **Cost.** None, since a node without a majority could do nothing anyway.
 
+**A bug that the fix caused.** `vouched_node_waits_for_removed_members`: the wait went by the voters of the last checkpoint. An island that had just been reduced to one gateway waited for ever for the others. It now goes by the log's latest voters (`DiskFaultTest.aFolderThatWasVouchedForDoesNotWaitForMembersThatWereRemoved`, which timed out before).
+
 ## What the independent checks tried
 
 The script passed, but the independent check found that the repair took its members from the last checkpoint. A gateway that was vouched for after its two peers had been removed waited for them for ever (`vouched_node_waits_for_removed_members`).

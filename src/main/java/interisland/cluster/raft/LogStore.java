@@ -7,8 +7,10 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +133,22 @@ final class LogStore implements AutoCloseable {
 
   Mark horizon() {
     return Mark.read(required(HORIZON));
+  }
+
+  /** The voters as of its last entry. It reads every entry after the horizon. */
+  List<Member> latestVoters() {
+    Mark horizon = horizon();
+    AtomicReference<List<Member>> voters = new AtomicReference<>(horizon.voters());
+    scanFrom(
+        horizon.position() + 1,
+        entry -> {
+          if (entry.operation()[0] == Operation.VOTERS
+              && Operation.decode(entry.operation()) instanceof Operation.Voters change) {
+            voters.set(change.voters());
+          }
+          return true;
+        });
+    return voters.get();
   }
 
   void setHorizon(Mark horizon) {

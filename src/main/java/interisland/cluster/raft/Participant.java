@@ -92,6 +92,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private long retryTick;
   private long leaveTick;
   private long objectionsEndTick;
+
+  /** The members that a folder which was vouched for waits to hear. */
+  private List<Member> objectors = List.of();
+
   private boolean closed;
 
   /** Whether damage has been met since the folder began. */
@@ -492,6 +496,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
     objectionsEndTick = ticks + OBJECTION_TICKS;
+    objectors = opened.isVouched() ? opened.latestVoters() : List.of();
     startUnlessAwaitingObjections();
   }
 
@@ -501,12 +506,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       return;
     }
     if (log.isVouched()) {
-      List<Member> voters = log.horizon().voters();
       // The wait is for the last of them, so it begins once there are enough to elect a leader.
-      if (voters.stream().filter(peers.running()::containsKey).count() < voters.size() / 2) {
+      if (objectors.stream().filter(peers.running()::containsKey).count() < objectors.size() / 2) {
         objectionsEndTick = ticks + OBJECTION_TICKS;
       }
-      if (ticks < objectionsEndTick && !peers.allAccept(voters)) {
+      if (ticks < objectionsEndTick && !peers.allAccept(objectors)) {
         return;
       }
       log.setVouched(false);

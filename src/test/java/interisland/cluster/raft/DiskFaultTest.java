@@ -155,6 +155,21 @@ class DiskFaultTest {
     alone.assertConverges();
   }
 
+  @Test
+  void aFolderThatWasVouchedForDoesNotWaitForMembersThatWereRemoved() {
+    for (Node gone : List.of(b, c)) {
+      var _ = island.await(a.log.remove(gone.member.name()));
+      gone.kill();
+      island.run(1000);
+    }
+    island.write(a, 1);
+    a.kill();
+    a.disk = a.disk.copy();
+    vouch(a);
+    a.start();
+    island.await("the last member serves", a::serves, 30_000);
+  }
+
   private static void vouch(Node node) {
     Founding.trust(node.disk, node.member);
   }
