@@ -13,3 +13,5 @@ Script: `answered_ticket_is_pending_again` (K30). It was a documented limit.
 **Cost.** That reply has no `expected_at`.
 
 **Still open.** In an inbox, the entry of such a ticket still has the status `pending`. Refusing the page would let one hidden zone block all later answers for 30 days. And the two orders still let the name go, so in an outage the 503 lasts until the link returns. Keeping the names of answered tickets through them was not tried.
+
+**Test of what is open.** `ApiServerTest.anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain` shows K30.

@@ -23,3 +23,5 @@ The independent check found that slow new names no longer held up a refresh. Thr
 **A gap in that repair.** `hanging_names_keep_sound_ones_stale`: a name that had a time of its own still counted for the zone, from its last retry, so slow retries kept the sound names stale. It no longer counts (`OutsideTest.aNameWithATimeOfItsOwnAgesNoOtherWhileItsRetryHangs`).
 
 The independent check of the repair saw the sound name's new address come within a second. But the name stayed marked as stale while a round of the hanging retries took longer than the bound (`hanging_names_keep_sound_ones_stale`).
+
+The independent check of that change ran both `hanging_names_keep_sound_ones_stale` and `failing_outside_name_is_dropped`, which passed. In 20 simulated runs of 60 random steps (names and single types that failed, hung and recovered, restarts, and a repeated `resolver add`), no answer that was older than the bound was given as fresh.

@@ -30,6 +30,8 @@ A longer run then broke the first version: in seed 88 the new origin's clock was
 **Cost.** A zone that is given up for good misses until ten minutes after its removal, and only then is denied. One whose old origin never removes it misses until that party is removed.
 The first miss under a moved suffix can take a round trip more. The mark stays in the old origin's list, and is counted there, until the suffix returns.
 
+**Test of what is open.** `simulation.KnownBugsTest.aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove` shows `removed-before-the-move`. An island that hears of the removal first gives REFUSED, and then NXDOMAIN once it has heard of the move.
+
 ## What the independent checks tried
 
 The independent check moved a zone away and back beside a hub of 0.3, with a restore of the old origin in between; the hub took the mark, gave tickets, and ended with the right records. It found that an awaited suffix also blanked the new owner's own records for as long as the old owner was cut off (`taken_back_suffix_blanks_own_names`). It also found that `serve-stale` counted the mark differently in the two versions, which sent a gateway of a half-upgraded island astray (`serve_stale_splits_half_upgraded_island`).

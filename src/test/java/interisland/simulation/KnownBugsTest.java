@@ -16,6 +16,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -394,6 +396,71 @@ class KnownBugsTest {
         .extracting(Alarms.Alarm::kind)
         .containsAnyOf("members-differ", "astray");
     assertThat(odd.gateway().island().state().store().get(row)).as("K28").isNull();
+  }
+
+  /** A refusal would be right too, as it is for {@code zone add}. */
+  @Test
+  @KnownBug("resolver-past-the-leaps")
+  void aResolverThatIsAddedAgainAfterARestoreRepeatsNoSerial() {
+    world = new World(new Blueprint().island(island("earth", 1)), 1).start();
+    world.run(10_000);
+    var open =
+        new OutsideCommand.Open(new WayOut(CHILD, Servers.RESOLVER, World.DAY, 300, 99, List.of()));
+    order("earth", open);
+    order("earth", new OutsideCommand.Close(CHILD));
+    for (int i = 0; i < 2; i++) {
+      world.site("earth").restore(backUp(), world.site("earth").machines(), 1 << 30);
+      world.run(40_000);
+    }
+
+    Path backup = backUp();
+    List<Integer> shown = new ArrayList<>();
+    for (int life = 0; life < 2; life++) {
+      Throwable failure = catchThrowable(() -> order("earth", open));
+      if (failure == null) {
+        shown.add(Serials.of(gateway("earth").fence().latest().zones().get(CHILD).soa()));
+      } else {
+        assertThat(failure).hasCauseInstanceOf(Refusal.class);
+      }
+      restore(backup);
+    }
+    assertThat(shown).as("resolver-past-the-leaps").doesNotHaveDuplicates();
+  }
+
+  /** Earth takes Luna's suffix in a blackout. Mars hears of the removal, and then of the move. */
+  @Test
+  @KnownBug("removed-before-the-move")
+  void aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove() {
+    Name kept = Name.of("luna.");
+    var own = List.of(new OwnZone(zone(CHILD, 1), World.DAY));
+    world =
+        new World(
+                linked(island("earth", 1), island("mars", 1, "earth.", "*.earth."))
+                    .island(
+                        new Blueprint.Island("luna", 1, List.of(kept, CHILD), own, List.of(), true))
+                    .link("luna", "mars", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
+                1)
+            .start();
+    world.run(10_000);
+    Name name = Name.of("www." + CHILD);
+    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
+
+    world.space.cutOff("earth", true);
+    Party old = world.federation().party("luna");
+    Party luna = new Party("luna", old.number(), old.kind(), List.of(kept), old.keys());
+    order(
+        "earth",
+        new DirectoryCommand.Introduce(new Federation(List.of(luna), List.of()), false, false));
+    order("luna", new OwnZoneCommand.Remove(CHILD));
+    world.run(10_000);
+    Answer.Status unheard = status("mars", name);
+    world.space.cutOff("earth", false);
+    world.run(40_000);
+    assertThat(gateway("mars").island().directory().federation().party("luna").suffixes())
+        .containsExactly(kept);
+    assertThat(List.of(unheard, status("mars", name)))
+        .as("removed-before-the-move")
+        .isSubsetOf(Answer.Status.OK, Answer.Status.MISS);
   }
 
   private Path backUp() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import interisland.KnownBug;
 import interisland.base.codec.Json;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
@@ -131,6 +132,16 @@ class ApiServerTest {
     assertThat(get(ticket).code).isEqualTo(503);
     island.install("earth", Island.build("earth.", 8, "www.earth. 60 IN A 192.0.2.3"));
     assertThat(get(ticket).code).isEqualTo(200);
+  }
+
+  @Test
+  @KnownBug("K30")
+  void anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain() {
+    assertThat(get("/v1/lookup?name=www.earth").code).isEqualTo(202);
+    island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));
+    assertThat(get("/v1/inbox?wait_s=60").field("/answers/0/status")).isEqualTo("ok");
+    island.remove("earth.");
+    assertThat(get("/v1/inbox").field("/answers/0/status")).as("K30").isNotEqualTo("pending");
   }
 
   @Test
