@@ -219,7 +219,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `answered_ticket_is_pending_again` | partly fixed | [notes](bugs/answered_ticket_is_pending_again.md) |
 | `full_disk_reopens_answered_ticket` | fixed | [notes](bugs/full_disk_reopens_answered_ticket.md) |
 | `restored_inbox_stuck_behind_expired_answers` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
-| `second_inbox_reader_skips_answers_after_restore` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
+| `second_inbox_reader_skips_answers_after_restore` | open | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `answered_ticket_has_aliases_alone` | open |  |
 | `full_disk_kills_gateway` | open |  |
 | `full_disk_passes_for_damage` | open |  |
@@ -280,18 +280,18 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `rotated_key_silences_notify` | open |  |
 | `wrong_new_key_reported_as_followed` | open |  |
 | `gateways_fail_in_turn_in_a_drain` | open |  |
-| `backup_after_rotate_is_never_heard` | open |  |
-| `backup_under_fast_clock_cannot_be_restored` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
+| `backup_after_rotate_is_never_heard` | open | [notes](bugs/backup_after_rotate_is_never_heard.md) |
+| `backup_under_fast_clock_cannot_be_restored` | open | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
 | `burst_of_http2_updates_loses_replies` | fixed | [notes](bugs/unread_http2_refusals_exhaust_heap.md) |
 | `busy_zones_starve_timed_checks` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
 | `catalog_added_again_releases_held_removal` | fixed | [notes](bugs/additions_release_held_catalog_removal.md) |
 | `clone_of_unused_disk_outvotes_saved_update` | fixed | [notes](bugs/clone_of_unused_disk_outvotes_saved_update.md) |
-| `confirmation_lets_catalog_be_emptied` | fixed |  |
+| `confirmation_lets_catalog_be_emptied` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `dead_new_names_slow_sound_misses` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
 | `expired_type_freezes_address` | fixed | [notes](bugs/failing_type_freezes_address.md) |
 | `failed_export_allows_removal` | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
-| `far_epoch_makes_inbox_call_loop` | fixed |  |
-| `fast_origin_clock_freshens_what_a_relay_held` | open |  |
+| `far_epoch_makes_inbox_call_loop` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
+| `fast_origin_clock_freshens_what_a_relay_held` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `forked_hub_gives_dead_history_as_fresh` | fixed | [notes](bugs/forked_hub_gives_dead_history_as_fresh.md) |
 | `formed_again_island_shows_older_replica` | fixed | [notes](bugs/formed_again_island_shows_older_replica.md) |
 | `formed_island_keeps_another_plan` | fixed | [notes](bugs/formed_island_keeps_another_plan.md) |
@@ -300,38 +300,38 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `half_upgraded_island_ignores_deletion` | fixed | [notes](bugs/half_upgraded_island_ignores_deletion.md) |
 | `hanging_held_names_delay_the_others` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
 | `hanging_names_keep_sound_ones_stale` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
-| `held_signed_zone_acknowledges_older_serial` | fixed |  |
-| `hidden_forked_zone_stays_served` | fixed |  |
+| `held_signed_zone_acknowledges_older_serial` | open | [notes](bugs/held_signed_zone_acknowledges_older_serial.md) |
+| `hidden_forked_zone_stays_served` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
 | `idle_connections_cut_off_new_uploads` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
 | `ignored_catalog_member_is_never_taken` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `large_transaction_outlasts_move` | fixed | [notes](bugs/zone_moved_alarm_while_updates_go_on.md) |
-| `last_of_many_removals_waits_for_retry` | fixed |  |
+| `last_of_many_removals_waits_for_retry` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `late_close_after_hub_restore_skips_serials` | fixed | [notes](bugs/late_close_after_hub_restore_skips_serials.md) |
 | `load_with_new_ttl_undoes_deletion` | fixed | [notes](bugs/load_of_edited_file_deletes_updates.md) |
 | `loaded_hidden_export_is_published` | fixed | [notes](bugs/loaded_hidden_export_is_published.md) |
 | `member_at_new_address_disowns_its_folder` | fixed | [notes](bugs/member_at_new_address_disowns_its_folder.md) |
-| `member_moved_after_a_removal_vanishes` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
+| `member_moved_after_a_removal_vanishes` | open | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `member_vanishes_if_new_catalog_is_unread` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `merged_zone_is_denied_in_a_drain` | fixed | [notes](bugs/merged_zone_is_denied_in_a_drain.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |
 | `old_note_hides_published_zone` | fixed | [notes](bugs/old_note_hides_published_zone.md) |
 | `older_island_shows_age_mark_as_record` | fixed | [notes](bugs/failing_outside_name_is_dropped.md) |
-| `one_slow_clock_sets_island_back` | open |  |
-| `own_ds_record_is_a_miss` | open |  |
+| `one_slow_clock_sets_island_back` | open | [notes](bugs/one_slow_clock_sets_island_back.md) |
+| `own_ds_record_is_a_miss` | open | [notes](bugs/own_ds_record_is_a_miss.md) |
 | `power_cut_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/power_cut_after_restore_publishes_hidden_zone.md) |
 | `power_cut_after_vouch_loses_saved_update` | fixed | [notes](bugs/power_cut_after_vouch_loses_saved_update.md) |
 | `rebuilt_island_skips_inbox_answers` | fixed | [notes](bugs/rebuilt_island_skips_inbox_answers.md) |
 | `refilled_member_fails_after_power_cut` | fixed | [notes](bugs/refilled_member_fails_after_power_cut.md) |
 | `refused_list_keeps_hidden_zone` | fixed | [notes](bugs/refused_list_keeps_hidden_zone.md) |
-| `refused_transfers_leave_nsd_behind` | open |  |
+| `refused_transfers_leave_nsd_behind` | open | [notes](bugs/refused_transfers_leave_nsd_behind.md) |
 | `refused_twin_is_acknowledged_when_resent` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
-| `relay_with_full_disk_is_not_gone_round` | open |  |
-| `restore_after_epoch_skips_inbox_answers` | fixed |  |
-| `restore_after_fast_time_lowers_serial` | fixed |  |
-| `restore_answers_ticket_twice` | open |  |
-| `restore_leaves_gap_in_every_inbox` | fixed |  |
-| `restore_withholds_zone_set_aside_for_good` | fixed |  |
+| `relay_with_full_disk_is_not_gone_round` | open | [notes](bugs/relay_with_full_disk_is_not_gone_round.md) |
+| `restore_after_epoch_skips_inbox_answers` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
+| `restore_after_fast_time_lowers_serial` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
+| `restore_answers_ticket_twice` | open | [notes](bugs/restore_answers_ticket_twice.md) |
+| `restore_leaves_gap_in_every_inbox` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
+| `restore_withholds_zone_set_aside_for_good` | open | [notes](bugs/restore_withholds_zone_set_aside_for_good.md) |
 | `restored_again_member_outvotes_saved_update` | fixed | [notes](bugs/restored_again_member_outvotes_saved_update.md) |
 | `restored_hub_holds_history_for_old_bystander` | fixed | [notes](bugs/restored_hub_holds_history_for_old_bystander.md) |
 | `revoked_update_says_nothing_was_saved` | fixed | [notes](bugs/revoked_token_keeps_updating.md) |
@@ -348,10 +348,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `taken_back_suffix_blanks_own_names` | fixed | [notes](bugs/taken_back_suffix_blanks_own_names.md) |
 | `unfinished_trailers_exhaust_heap` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
 | `upgrade_during_opening_skips_serials` | fixed | [notes](bugs/upgrade_during_opening_skips_serials.md) |
-| `upgraded_bystander_holds_history` | open | [notes](bugs/restored_hub_holds_history_for_old_bystander.md) |
+| `upgraded_bystander_holds_history` | open | [notes](bugs/upgraded_bystander_holds_history.md) |
 | `vouched_node_spends_its_wait_alone` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `vouched_node_waits_for_removed_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
-| `zone_above_denies_types_of_moving_zone` | fixed |  |
+| `zone_above_denies_types_of_moving_zone` | open | [notes](bugs/zone_above_denies_types_of_moving_zone.md) |
 | `zone_merged_across_islands_is_denied` | fixed | [notes](bugs/zone_merged_across_islands_is_denied.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
@@ -384,7 +384,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; may have no fix, which is yet to be shown |  |
 | K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | partly fixed |  |
 | K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open: `answered_ticket_has_aliases_alone` |  |
-| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | fixed: `second_inbox_reader_skips_answers_after_restore` |  |
+| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | open: `second_inbox_reader_skips_answers_after_restore` |  |
 | K33. An origin at version 0.2 goes back in time. A partial replica sees the fork only if the origin seals an earlier version than the one that it holds, and otherwise raises no `forked-history`. | open; may have no fix, which is yet to be shown |  |
 | K34. A host has several search domains, or one with a wildcard, and a lookup misses. glibc or systemd-resolved tries the next domain, and gives the program another machine's address until the reply arrives. | open; may have no fix, which is yet to be shown |  |
 | K35. An alias chain loops, passes 32 aliases or leaves all islands. The client gets NOERROR with only the aliases so far. | documented, and breaks no promise |  |

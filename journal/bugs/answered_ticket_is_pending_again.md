@@ -15,3 +15,7 @@ Script: `answered_ticket_is_pending_again` (K30). It was a documented limit.
 **Still open.** In an inbox, the entry of such a ticket still has the status `pending`. Refusing the page would let one hidden zone block all later answers for 30 days. And the two orders still let the name go, so in an outage the 503 lasts until the link returns. Keeping the names of answered tickets through them was not tried.
 
 **Test of what is open.** `ApiServerTest.anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain` shows K30.
+
+## What the independent checks tried
+
+The independent check read an answered ticket after `names drop` and after a restore. It gave 503 and then 200, and never 202.

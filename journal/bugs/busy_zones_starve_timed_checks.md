@@ -19,3 +19,5 @@ Script: `busy_zones_starve_timed_checks`. Found by the independent check of the 
 ## What the independent checks tried
 
 The independent check ran the script again, which passed. It found that the timers' share also went to the resolver's retries of dead new names, so that under 400 of 1,000 sound misses were looked up in 28 seconds, where 0.3.0 took 8 for all (`dead_new_names_slow_sound_misses`).
+
+The independent check repeated the script with 300 dead names, and all 1,000 sound names were asked for within 8 s. It read the change, and tried no further variant.

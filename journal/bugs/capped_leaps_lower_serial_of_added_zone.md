@@ -15,3 +15,7 @@ Script: `capped_leaps_lower_serial_of_added_zone`. Found by the check of other c
 **What is left.** `resolver add` has no such option, so it is not refused. Past half the range it takes the whole sum, which passes the latest serials. If the apex's last serial is known, it keeps the cap, and so may still repeat serials of a lost time.
 
 **Test of what is open.** `simulation.KnownBugsTest.aResolverThatIsAddedAgainAfterARestoreRepeatsNoSerial` shows `resolver-past-the-leaps`: the zone starts at 2,000,000,002 both before and after a restore.
+
+## What the independent checks tried
+
+The independent check added zones after each of four restores, and the first serial rose each time until the leaps passed half the range. Then `zone add` refused, `--keep-serial` worked, and that zone could be removed and added again plainly. It did not try `resolver add`.

@@ -11,3 +11,7 @@ Script: `formed_island_keeps_another_plan`. Found by the independent check of [t
 **Test.** `OrdersTest.aPartyThatIsFoundedFromAnExportGetsTheContactsThatItLeftOut`. Without the fix the plans differ.
 
 **Cost.** One small row.
+
+## What the independent checks tried
+
+The independent check repeated the script, also with one-way contacts and fractional times, periods and delays. Both islands ended with the same plan. It did not try a relay.

@@ -11,3 +11,7 @@ Script: `full_disk_reopens_answered_ticket`. Found by the check of the cluster's
 **Test.** `AnsweredTicketsTest.aStoreThatIsBehindTheNewestViewIsNotRead`. Without the fix the ticket is shown as pending.
 
 **Cost.** Tickets and inboxes give 503 during the replay: 471 of about 31,000 reads in the script.
+
+## What the independent checks tried
+
+The independent check ran the script again, and looked for false refusals. Three gateways gave none in 4,462 reads of a ticket and an inbox during 321 updates, some of 20,000 records.

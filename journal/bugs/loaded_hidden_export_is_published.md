@@ -13,3 +13,7 @@ Script: `loaded_hidden_export_is_published`. Found by the independent check of t
 **Cost.** To load an old export into a zone that was published since, the operator takes the mark out of the file. The command of 0.3 sends records without the mark, so it must be upgraded too.
 
 **Rejected.** Hiding the zone at the load. An old export would then take a published zone away from every other island.
+
+## What the independent checks tried
+
+The independent check loaded a marked file into a published zone as it was, with CRLF, through `$INCLUDE`, with the mark last, and by HTTP, and each was refused; a dry run worked, and so did a load once a wildcard hid the zone. A gateway of 0.3 refused the new command's load of a marked file as an unknown parameter, even for a hidden zone or a dry run.

@@ -26,3 +26,5 @@ The way left to try is to wait inside the check, keep the version that was read,
 The independent check had a second catalog list a member in a half-upgraded island, finished the upgrade, and dropped it from the first; the member passed over and was served. When the old catalog was checked before the new one had been read, the zone was still removed and denied (`member_vanishes_if_new_catalog_is_unread`).
 
 The independent check of the repair found that a member which moved within a second of another's removal still vanished (`member_moved_after_a_removal_vanishes`). When another catalog's primary was silent, each removal came about 64 seconds late.
+
+The independent check repeated the move during an earlier removal, and the member stayed served. With two catalogs and members leaving 0.7 s apart, the last was still served after 45 s (`last_of_many_removals_waits_for_retry`), and a confirmation of 4 removals let 21 of 22 members go (`confirmation_lets_catalog_be_emptied`). Both came with the count for each member, and were worse than 0.3.

@@ -23,3 +23,5 @@ The script first allowed no error at all. Its author changed it to allow SERVFAI
 ## What the independent checks tried
 
 The independent check agreed that the first script asked for too much, since a twin and a replay cannot be told apart; with SERVFAIL allowed, none of 7,987 acknowledged changes was lost. It found that a twin which got SERVFAIL, and was resent 3 seconds later, got NOERROR without being applied (`refused_twin_is_acknowledged_when_resent`).
+
+The independent check sent add, delete and the twin to three different gateways, and sent the twin again to each, before and after all three were killed. It got SERVFAIL each time, and NOERROR only once another update had added the record.

@@ -15,3 +15,7 @@ Script: `old_note_hides_published_zone`. Found by the independent check of the f
 **Not covered.** If the earlier note comes first, the zone stays hidden until `publish` is repeated, just as when the backup itself hides it. No note publishes a zone: the operator may have seen it hidden and written to it since.
 
 **Rejected.** Ignoring every note that is older than the latest one recalled. A restored island can write a note before it has heard of an earlier order, and that note would then cancel the order and publish the zone. `aLaterNoteThatNeverKnewOfAnOrderDoesNotOutrankIt` guards this.
+
+## What the independent checks tried
+
+The independent check repeated the script, also with 990 published and 990 hidden patterns of about 200 characters in the notes. The published zone stayed published, and all 990 hidden patterns came back after the restore.

@@ -13,3 +13,7 @@ Script: `rebuilt_island_skips_inbox_answers`. Found by the independent check of 
 **Cost.** None was found. [A second reader](second_inbox_reader_skips_answers_after_restore.md) can still miss answers.
 
 **What is left.** An island that is formed again without `--rebuilt` still numbers its inboxes from 1.
+
+## What the independent checks tried
+
+The independent check read the fix and ran the script again. The reader got all ten new answers.

@@ -42,3 +42,5 @@ The charge now comes from the count of header bytes in Jetty's own parser (`Floo
 The independent check sent seven kinds of unfinished or unread calls over TLS to a gateway with a heap of 256 MiB, a few hundred connections each, and it went on answering lookups and calls with a token. It then found a variant that the fix missed: 4,000 HTTP/1.1 calls with unfinished trailers exhausted a heap of 1 GiB (`unfinished_trailers_exhaust_heap`). Honest uploads of 200,000 transactions passed by HTTP/1.1, HTTP/2 and TLS, but about 240 idle connections that had each posted 7 KB made the gateway cut off new calls, which was new with the fix (`idle_connections_cut_off_new_uploads`).
 
 The independent check of the repairs ran both scripts again, and they passed. On a heap of 256 MiB it also sent one upload of 60,000 chunks, and three times kept 400 connections idle after calls with 7 KB of headers; none was cut off.
+
+The independent check repeated the 4,000 calls with unfinished trailers, and the gateway went on answering. It also sent 100 pipelined updates with trailers, and reused 400 connections that had each sent 12 KB of them; all were accepted, and 45 KB of trailers got 400.

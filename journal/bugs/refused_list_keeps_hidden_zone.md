@@ -11,3 +11,7 @@ Script: `refused_list_keeps_hidden_zone`. Found by the independent check of the 
 **Test.** `RollbackTest.theOtherZonesGoOnBesideAForgottenOne`, through a hub, also with the zone added again. Without the fix the other zones never caught up.
 
 **Cost.** One more opening when a zone is set aside.
+
+## What the independent checks tried
+
+The independent check hid the very zone that had forked, and the subscriber went on serving it (`hidden_forked_zone_stays_served`). It also restored a subscriber that had set a zone aside, and no order could then serve or export that only copy (`restore_withholds_zone_set_aside_for_good`). Adding the zone again and adopting worked.

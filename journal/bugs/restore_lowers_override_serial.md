@@ -13,3 +13,7 @@ Script: `restore_lowers_override_serial`. Found by the check of the operator's t
 **Cost.** After a restore the serial no longer reads as a time.
 
 **Way not taken.** Adding the sum of the leaps to the clock at every change is one rule, but an island with large old leaps would jump by half the range at its upgrade.
+
+## What the independent checks tried
+
+The independent check restored one backup twice, removed and set an override, and took the leaps past half the range. It also set one on a restored, half-upgraded island. The serial rose each time, and both versions gave the same one.

@@ -11,7 +11,7 @@ Script: `restore_publishes_hidden_zone` (K41). Found by trying the list of known
 **Tests.** `EarlierLifeTest.anOrderToHideOutlivesARestoreFromAnEarlierBackup` and `aRestoredOriginTellsANewIslandNothingUntilItKnowsWhatItHid`, and `HiddenZonesIT.aReplacedFolderKnowsWhatWasHiddenAfterTheBackup`. `HidingTest` covers old, damaged and foreign notes, and format 3. Without the fix the restored island hid nothing, and answered the new island at once.
 
 **Cost.** Format 4 has a new message, command and file. Other islands can see when the patterns change, and about how long they are. An island that is new to a restored origin waits until an earlier one is heard, which raises `hiding-unknown`.
-So does one whose own link works while its hub, the origin's only follower, is down. It waits until the hub returns, or until it goes round the hub after six hours.
+So does one whose own link works while its hub, the origin's only follower, is down. It waits until the hub returns, or until it goes round the hub after six hours. In the one trial of that, no alarm was raised.
 `WorldTest.aHubsOldEpochDoesNotReplaceAnswersFromTheNew` set itself up in just that way, and failed. Its world now has one more island that follows the origin, and its steps, times and assertions are unchanged.
 An island behind a hub could end the wait itself, by telling the origin what it knows. That needs another message, and was not written.
 

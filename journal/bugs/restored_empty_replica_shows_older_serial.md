@@ -13,3 +13,7 @@ Script: `restored_empty_replica_shows_older_serial`. Found by the check of other
 **Cost.** Until a name of that zone is fetched, such a denial has a made-up SOA, and `restore` counts the replica among those that miss.
 
 **Wrong guesses.** The test failed twice for its own reasons: a dropped name stays until the origin has confirmed the drop, and an empty replica is removed unless its zone is listed.
+
+## What the independent checks tried
+
+The independent check read the fix and ran the script again, which passed. It also restored an island with a forked replica that was set aside, and that showed no older serial either.

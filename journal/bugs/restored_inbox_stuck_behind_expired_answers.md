@@ -11,3 +11,7 @@ Script: `restored_inbox_stuck_behind_expired_answers`. Found by the review of th
 **Test.** `AnsweredTicketsTest.aReaderFromTheStartGetsPastAnswersThatExpiredBeforeARestore`. Without the fix it reads two answers with the `seq` -1.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check ran the script again, and read a restored inbox from 0 and from several other places. Every answer had a number. With an epoch above 4.5e13 the call looped without end (`far_epoch_makes_inbox_call_loop`).

@@ -15,3 +15,7 @@ Script: `restored_signed_zone_shows_older_serial` (K24). It was a documented lim
 **What no evidence reaches.** The island cannot tell whether the signer's new serial is above all that were served. It requires only that it is above the backup's.
 
 **Way not taken.** Without the note, the zone would look like one of an island that was formed again, which must take no updates and has other remedies.
+
+## What the independent checks tried
+
+The independent check restored a signed zone that two islands followed, had them adopt, restarted the origin and loaded a newer version. No lookup showed an older serial, and waiting tickets were answered. It found that an update which changed nothing was acknowledged with the backup's serial (`held_signed_zone_acknowledges_older_serial`), and that the zone could not be exported while it waited.

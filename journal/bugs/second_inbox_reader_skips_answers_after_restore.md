@@ -17,3 +17,7 @@ Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a docume
 **Why it was undone.** The leap put a gap into every inbox after any restore, where the promise is numbers without gaps, and a client that counts its answers read one page for ever (`restore_leaves_gap_in_every_inbox`).
 It also took the epoch for a time: `--after-epoch` leapt by only 100 (`restore_after_epoch_skips_inbox_answers`), and a far epoch made an inbox call propose commands without end (`far_epoch_makes_inbox_call_loop`). That is worse than a second reader's loss.
 No numbering without gaps seems to serve two readers that the gateway cannot tell apart. A token for the epoch, given beside `after`, would, for clients that send it.
+
+## What the independent checks tried
+
+The independent check read one inbox from several places across repeated restores, and on a half-upgraded island; readers that passed their last `seq` got every answer. It found that the leap broke the promise of no gaps even in a new inbox, which failed the recorded restore run and gave a reader that counts the same page for ever (`restore_leaves_gap_in_every_inbox`). After two restores with `--after-epoch` the leap was only 100, and a second reader missed answers (`restore_after_epoch_skips_inbox_answers`).

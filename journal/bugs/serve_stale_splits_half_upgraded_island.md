@@ -11,3 +11,7 @@ Script: `serve_stale_splits_half_upgraded_island`. Found by the independent chec
 **Test.** `MoveTest.aMarkKeepsItsZonesBound`, which finds 36,500 days without the fix. Only the script compares the two versions.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check read the change, which gave `serve-stale` the rule of 0.3 again, and ran the script against that release. The gateways agreed.

@@ -12,3 +12,7 @@ We thought of ending the whole wait once the zone above has a name there. One fo
 **Test.** `MovingZoneTest.aRecordInTheZoneAboveIsShownThoughTheOldOriginIsCutOff`. Without the fix the name misses.
 
 **Cost.** A record of the zone above that the moving zone used to cover shows during the move. An island that holds the zone above name by name still waits, and so does a resolver's zone above.
+
+## What the independent checks tried
+
+The independent check moved a zone whose names also had records in the zone above. Other types at those names were denied during the move (`zone_above_denies_types_of_moving_zone`). An island that fetched name by name kept its ticket, sent no repeated requests, and got its answer after the move.

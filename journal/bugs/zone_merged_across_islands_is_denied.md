@@ -11,3 +11,7 @@ Script: `zone_merged_across_islands_is_denied`. Found by the independent check o
 **Test.** `MoveTest.theWaitLastsUntilTheZoneAboveHasCaughtUp`. Without the fix the name is denied in the midst of the backlog.
 
 **Cost.** Names that have really gone miss until the backlog has drained.
+
+## What the independent checks tried
+
+The independent check read the rule for ending the wait, and ran the script again. The name was never denied.

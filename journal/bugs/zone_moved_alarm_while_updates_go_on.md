@@ -18,3 +18,5 @@ and now proposes those updates itself, as a gateway of 0.2 does.
 ## What the independent checks tried
 
 In an island with a gateway of 0.2, the independent check tried RFC 2136, a large transaction and `zone load --force` at both upgraded gateways after the alarm, and all were refused. A large transaction that was already under way was acknowledged after the export, and lost with the move (`large_transaction_outlasts_move`).
+
+The independent check repeated the large transaction in an island with a gateway of 0.2. It was refused with 403, and the move then finished. It tried no further variant.

@@ -1,0 +1,9 @@
+# A replica that was kept after its origin's rollback cannot be read or exported once its own island is restored
+
+Script: `restore_withholds_zone_set_aside_for_good`, in `checks/known/`. Found by the independent check of the fixes to restores and moves. **Open.** No fix has been tried yet.
+
+**How it shows.** Earth goes back to a snapshot from before it added late.earth., so Tharsis sets its replica aside, which is now the only copy. Tharsis is backed up and restored. The operator orders `serve-stale earth`, and later, with the link up, `rewind` and `zone export`. The zone stays withheld, and its export is refused. Only an adoption ends that, and it deletes the zone.
+
+**Cause, from reading.** FeedFounding.restored withholds every whole replica, but Replicas.serveStale releases only those with a holding.
+
+It came with [the fix that keeps a rolled-back origin's zone](rolled_back_origin_deletes_replica.md). Before that, the zone was deleted.
