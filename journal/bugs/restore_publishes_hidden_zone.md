@@ -11,7 +11,7 @@ Script: `restore_publishes_hidden_zone` (K41). Found by trying the list of known
 **Tests.** `EarlierLifeTest.anOrderToHideOutlivesARestoreFromAnEarlierBackup` and `aRestoredOriginTellsANewIslandNothingUntilItKnowsWhatItHid`, and `HiddenZonesIT.aReplacedFolderKnowsWhatWasHiddenAfterTheBackup`. `HidingTest` covers old, damaged and foreign notes, and format 3. Without the fix the restored island hid nothing, and answered the new island at once.
 
 **Cost.** Format 4 has a new message, command and file. Other islands can see when the patterns change, and about how long they are. An island that is new to a restored origin waits until an earlier one is heard, which raises `hiding-unknown`.
-So does one whose own link works while its hub, the origin's only follower, is down. It waits until the hub returns, or until it goes round the hub after six hours.
+So does one whose own link works while its hub, the origin's only follower, is down. It waits until the hub returns, or until it goes round the hub after six hours. In the one trial of that, no alarm was raised.
 `WorldTest.aHubsOldEpochDoesNotReplaceAnswersFromTheNew` set itself up in just that way, and failed. Its world now has one more island that follows the origin, and its steps, times and assertions are unchanged.
 An island behind a hub could end the wait itself, by telling the origin what it knows. That needs another message, and was not written.
 
@@ -29,3 +29,5 @@ An island behind a hub could end the wait itself, by telling the origin what it 
 ## What the independent checks tried
 
 The independent check restored an origin twice from one backup, with its folder lost, a hub, an island behind the hub and another cut off, and nothing leaked. Three rollbacks to a snapshot from before the order leaked nothing either. It found that an earlier note, from an island that had been cut off, hid a zone again that had since been published (`old_note_hides_published_zone`).
+
+Another check judged the change to `aHubsOldEpochDoesNotReplaceAnswersFromTheNew`. The old test failed in its set-up, which needed an answer from an origin that could not know what it had hidden. With the guard against a hub's old epoch taken out, the changed test fails at its last assertion, as it should.
