@@ -6,6 +6,12 @@
 
 **Cause.** The test was wrong. A full disk still takes writes until the log's last page is used up, and each node has a different remainder. The other two went on applying another island's updates. The first was then behind for as long as its disk stayed full, and a gateway that is behind passes UDP queries on, but refuses HTTP lookups after 5 s. That is right: its own view would show an older serial.
 
-**Fix.** A node is excused from the HTTP lookups only if it has left the log and both others have applied more, and it may still give no wrong answer or ticket. Every node must now also answer over DNS in every round. A new case fills one disk first, and requires that this node is left behind, which confirmed the cause.
+**Fix.** A node is excused from answering HTTP lookups only while it has left the log and both others have applied more. That is checked in every round, and the node is still asked in every round: it must answer rightly or say that it is not current, and give no ticket. Every node must also answer over DNS in every round. It may give no wrong answer, and may go unanswered for 5 s in all rounds together. A new case fills one disk first, and requires that this node is left behind, which confirmed the cause.
 
-**Cost.** The test takes about 40 s more.
+**Cost.** The new case takes about 40 s, and the whole test took 100 to 150 s on four cores.
+
+**Still open.** The test failed in one of five runs, at a check that it has always had. Two nodes had left the log, and a lookup was refused with "cannot reach a majority" at a node that was not behind. The likely cause, found by reading, is that `LogIssuer` names the full disk only after a second, and passes on any failure of the log that comes sooner. The check stays, since a full disk must be given as the reason.
+
+## What the independent checks tried
+
+The independent check found the first replacement weaker than the old test: an excused node was not asked over HTTP again while the disks were full, and DNS could be silent for 90 s in each round. Both are mended above.

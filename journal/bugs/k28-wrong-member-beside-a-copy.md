@@ -10,6 +10,7 @@ K28. Found by reading the journal.
 That can be two members at once, a wrong leader and its copy. So a member that is astray serves no checkpoint, and members leave a second apart, each only while the others are a majority.
 
 **Tests.** `AstrayTest.aWrongMemberIsRefilledWhileAnotherIsStillACopy`, and `aWrongLeaderAndItsCopyAreRefilledByTheRightMember`. The second replaces a test that expected the copy to go on serving the wrong record. Both fail without the check.
+`aCopyOfTheLeadersZonesOutvotesNobodyEvenAfterARestart` keeps the rest of the old test. It changes the zone's head along with the record, so that only votes can decide, and restarts the copy. With a restart made to forget that the zones are a copy, it alone of `AstrayTest` failed: the right member served the wrong record.
 
 **Cost.** During such a dispute, up to a tenth of the background thread. A member that is astray leaves up to 2 s later on an island of three, and answers nothing meanwhile.
 
@@ -20,3 +21,5 @@ That can be two members at once, a wrong leader and its copy. So a member that i
 ## What the independent checks tried
 
 The independent check changed a record in one gateway's checkpoint in a way that its checksum misses, and emptied a second gateway, twice with the wrong one leading and twice with it following. Each time the wrong record was served for under 3 s, and all three were right within 10 s. None of 1,181 updates and 1,182 tickets was lost.
+
+The independent check also found that the first replacements no longer restarted a copy of wrong zones, so the test that does was added.
