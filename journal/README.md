@@ -351,6 +351,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `upgraded_bystander_holds_history` | open | [notes](bugs/upgraded_bystander_holds_history.md) |
 | `vouched_node_spends_its_wait_alone` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `vouched_node_waits_for_removed_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
+| `vouched_node_waits_for_replaced_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `zone_above_denies_types_of_moving_zone` | open | [notes](bugs/zone_above_denies_types_of_moving_zone.md) |
 | `zone_merged_across_islands_is_denied` | fixed | [notes](bugs/zone_merged_across_islands_is_denied.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |

@@ -48,3 +48,27 @@ O3 O5 O6 O8-O10 O12, X1-X3 X5-X10, D5-D10, G1-G12 G15 G16, H2 H4-H6, L1-L12.
 
 Each group of fixes went to a check of its own, and each file in `bugs/` ends with what that tried. Every one of these checks found something, and about half of the finds were caused by the fixes.
 Most of those lay between versions, or in what a fix newly kept or waited for. The unit tests and the simulation had passed on all of them.
+
+| check | on | result |
+|---|---|---|
+| 14 records of kills in turn during a drain, on seven cores of a busy machine | b977165 | no older serial; 9 missed the 50 ms (K89). Thirty were wanted |
+| a record of restores | 67d6cb7 | every rule held |
+| a record of orders, and one of all faults at once | 67d6cb7 | an inbox's entry was pending again in both (K30). In the first, the judge also took a forced load for a second application of an update |
+| the 116 given scripts of bugs that are mended, in this version or an earlier one | 67d6cb7 | 115 passed. `damaged_write_ahead_file_enters_checkpoints` was refused an HTTP connection just after a restart, and passed when it was run again on a later commit |
+| `bench/worst-day` at full size, once | b977165 | passed, with 20,421 tickets right |
+
+`RestoreIT` failed once with a connection that closed before the reply to an update. Over 200,000 such calls, with split writes and on a slowed gateway, did not repeat it, and its cause is not known.
+
+## What the fixes cost
+
+`bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.
+
+| | 0.3.0 | with the fixes |
+|---|---|---|
+| the survivors' p99, ms | 7.4, 6.9, 6.7 | 7.6, 7.6, 7.3 |
+| their misses at the median, ms | 10.5, 10.5, 10.5 | 11.0, 11.5, 10.8 |
+| Java's time for a lookup, µs | 5.7, 4.6, 5.0 | 6.4, 5.2, 5.7 |
+| an edit, µs | 4.1, 3.8, 4.4 | 4.0, 4.2, 4.1 |
+| a miss, µs | 545, 660, 605 | 615, 665, 620 |
+| catching up, s | 7.6, 7.5, 7.6 | 7.7, 7.7, 7.5 |
+| peak memory, MiB | 274, 292, 278 | 291, 272, 276 |

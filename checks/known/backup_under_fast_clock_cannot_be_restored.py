@@ -1,12 +1,13 @@
 """Input: A gateway's clock is wrong for a few seconds, by a year ahead. It takes an update meanwhile, and its regular backup runs, which replaces
-the last one and passes `backup --check`. The gateway stops, the clock is set right, and the operator needs `salvage` or `restore`.
-Fault: Both refuse with "the new epoch would begin ... before the state's own time; check the clock", though the clock is right. No option helps:
+the last one and passes `backup --check`. The gateway stops, the clock is set right, and the operator needs `restore`.
+Fault: It refuses with "the new epoch would begin ... before the state's own time; check the clock", though the clock is right. No option helps:
 `--after-epoch`, which the runbook gives for a time that a wrong clock put in the future, is not looked at, and `--epoch` is refused as in the future.
 Right: One of those ways brings the island back with its update.
 Promises: R2 (a backup holds all that was saved), S3 (docs/guide/clocks.md: a wrong clock "destroys nothing").
 Cause: StoppedNode.renew refuses an epoch before `asOf`, which is the mission time of the backup (RecoveryRoutes.backUp) or of the log's last command,
 before it applies `afterEpoch`, and refuses an `--epoch` over an hour ahead.
 It needs the package faketime. Run from the root of a checkout. Exits 1 while the fault is there. --control leaves the clock right."""
+import glob
 import sys
 from rig import *
 
@@ -31,10 +32,7 @@ node.wait()
 
 ahead = int((time.time() + 366 * 86_400) * 1000)
 restore = "restore earth.backup earth/earth-1.toml --replace"
-salvage = "salvage earth/earth-1.toml --accept-loss"
 for way in (
-    salvage,
-    f"{salvage} --after-epoch {ahead}",
     restore,
     f"{restore} --after-epoch {ahead} --leap 100000000",
     f"{restore} --epoch {ahead}",
@@ -48,5 +46,5 @@ for way in (
         )
 verdict(
     False,
-    "with a right clock, a backup that passed its check cannot be restored, nor the folder salvaged",
+    "with a right clock, a backup that passed its check cannot be restored",
 )

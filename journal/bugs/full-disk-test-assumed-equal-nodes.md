@@ -10,7 +10,7 @@
 
 **Cost.** The new case takes about 40 s, and the whole test took 100 to 150 s on four cores.
 
-**Still open.** The test failed in one of five runs, at a check that it has always had. Two nodes had left the log, and a lookup was refused with "cannot reach a majority" at a node that was not behind. The likely cause, found by reading, is that `LogIssuer` names the full disk only after a second, and passes on any failure of the log that comes sooner. The check stays, since a full disk must be given as the reason.
+**A bug behind a later failure.** The test failed in one of five runs, at a check that it has always had. Two nodes had left the log, and a lookup was refused with "cannot reach a majority" at a node that was not behind. The likely cause, found by reading, is that `LogIssuer` names the full disk only after a second, and passes on any failure of the log that comes sooner. The check stays, since a full disk must be given as the reason. `LogIssuer` now gives it for any failure of the log while the disk is nearly full (`TicketsTest.soItIsIfTheLogFailsAtOnceForWantOfAMajority`, which fails without that).
 
 ## What the independent checks tried
 

@@ -28,3 +28,5 @@ The independent check had a second catalog list a member in a half-upgraded isla
 The independent check of the repair found that a member which moved within a second of another's removal still vanished (`member_moved_after_a_removal_vanishes`). When another catalog's primary was silent, each removal came about 64 seconds late.
 
 The independent check repeated the move during an earlier removal, and the member stayed served. With two catalogs and members leaving 0.7 s apart, the last was still served after 45 s (`last_of_many_removals_waits_for_retry`), and a confirmation of 4 removals let 21 of 22 members go (`confirmation_lets_catalog_be_emptied`). Both came with the count for each member, and were worse than 0.3.
+
+After the undoing, the independent check found that a confirmation no longer let a catalog be emptied, and that the last of many removals came at once. A member that moved just after another's removal vanished again.

@@ -17,3 +17,5 @@ Script: `rebuilt_island_skips_inbox_answers`. Found by the independent check of 
 ## What the independent checks tried
 
 The independent check read the fix and ran the script again. The reader got all ten new answers.
+
+After the leap was undone, the independent check ran the script again. The reader at 20 got all ten new answers.

@@ -15,3 +15,5 @@ Script: `restored_inbox_stuck_behind_expired_answers`. Found by the review of th
 ## What the independent checks tried
 
 The independent check ran the script again, and read a restored inbox from 0 and from several other places. Every answer had a number. With an epoch above 4.5e13 the call looped without end (`far_epoch_makes_inbox_call_loop`).
+
+After the leap was undone, the independent check ran the script again, and the reader got all five new answers, numbered 3 to 7. A far epoch no longer made the call loop.

@@ -14,6 +14,10 @@ Script: `vouched_node_spends_its_wait_alone`. Found by the independent check of 
 
 **A bug that the fix caused.** `vouched_node_waits_for_removed_members`: the wait went by the voters of the last checkpoint. An island that had just been reduced to one gateway waited for ever for the others. It now goes by the log's latest voters (`DiskFaultTest.aFolderThatWasVouchedForDoesNotWaitForMembersThatWereRemoved`, which timed out before).
 
+**A gap in that repair.** `vouched_node_waits_for_replaced_members`: members that were replaced while the node was stopped are in no log of its own. The wait now also begins once a majority runs of the voters that any running peer names (`DiskFaultTest.norForThoseThatWereReplacedWhileItWasStopped`, which timed out before).
+
 ## What the independent checks tried
 
 The script passed, but the independent check found that the repair took its members from the last checkpoint. A gateway that was vouched for after its two peers had been removed waited for them for ever (`vouched_node_waits_for_removed_members`).
+
+The independent check of the second repair vouched for whole islands after members had been added, replaced and removed, at sizes of five, three, two and one, and each came back with its updates. A gateway whose peers were changed while it was stopped still waited for ever for the old ones, though it had a running majority with the new (`vouched_node_waits_for_replaced_members`). Version 0.3 did not wait.

@@ -52,10 +52,12 @@ final class LogIssuer {
     this.nearLimit |= nearLimit;
     turns.add(miss.host(), miss);
     if (replica.log().diskNearlyFull()) {
-      var refusal =
-          new Refusal(Refusal.Reason.DISK_FULL, "no tickets: the gateway's disk is nearly full");
-      loop.schedule(FULL_DISK_PATIENCE_MS, () -> miss.result().completeExceptionally(refusal));
+      loop.schedule(FULL_DISK_PATIENCE_MS, () -> miss.result().completeExceptionally(diskFull()));
     }
+  }
+
+  private static Refusal diskFull() {
+    return new Refusal(Refusal.Reason.DISK_FULL, "no tickets: the gateway's disk is nearly full");
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // finish() passes on every outcome
@@ -92,7 +94,9 @@ final class LogIssuer {
     for (int i = 0; i < batch.size(); i++) {
       CompletableFuture<TicketIssuer.Pending> result = batch.get(i).result();
       switch (results == null ? null : results.get(i)) {
-        case null -> result.completeExceptionally(requireNonNull(failure));
+        case null ->
+            result.completeExceptionally(
+                replica.log().diskNearlyFull() ? diskFull() : requireNonNull(failure));
         case TicketCommand.Denied denied -> result.completeExceptionally(denied.refusal());
         case TicketCommand.Granted granted -> {
           Partials.Fetch fetch = granted.fetch();

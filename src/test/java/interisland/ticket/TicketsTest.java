@@ -325,6 +325,13 @@ class TicketsTest {
   }
 
   @Test
+  void soItIsIfTheLogFailsAtOnceForWantOfAMajority() {
+    mars.replica.diskNearlyFull = true;
+    mars.replica.noMajority = true;
+    assertThatThrownBy(() -> mars.ask("a.earth")).hasMessageContaining("disk");
+  }
+
+  @Test
   void junkNamesMeetALimitWhetherAwaitedOrHeld() {
     world.link(false);
     mars.replica.await(mars.replica.state.propose(new TicketCommand.SetNameLimit(2)));

@@ -9,6 +9,7 @@ import interisland.base.store.DamagedException;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -18,6 +19,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -507,7 +509,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
     if (log.isVouched()) {
       // The wait is for the last of them, so it begins once there are enough to elect a leader.
-      if (objectors.stream().filter(peers.running()::containsKey).count() < objectors.size() / 2) {
+      // The members may have changed while this node was away, so a peer's list counts too.
+      Map<Member, PeerMessage.Hello> running = peers.running();
+      if (Stream.concat(
+              Stream.of(objectors), running.values().stream().map(PeerMessage.Hello::voters))
+          .noneMatch(
+              voters ->
+                  voters.stream().filter(running::containsKey).count() >= voters.size() / 2)) {
         objectionsEndTick = ticks + OBJECTION_TICKS;
       }
       if (ticks < objectionsEndTick && !peers.allAccept(objectors)) {

@@ -170,6 +170,23 @@ class DiskFaultTest {
     island.await("the last member serves", a::serves, 30_000);
   }
 
+  @Test
+  void norForThoseThatWereReplacedWhileItWasStopped() {
+    b.kill();
+    b.disk = b.disk.copy();
+    vouch(b);
+    Node fresh = island.newNode();
+    fresh.start();
+    island.run(2000);
+    var _ = island.await(a.log.add(fresh.member));
+    var _ = island.await(a.log.remove(c.member.name()));
+    c.kill();
+    island.write(a, 1);
+    a.kill();
+    b.start();
+    island.await("the two that run serve", () -> b.serves() && fresh.serves(), 30_000);
+  }
+
   private static void vouch(Node node) {
     Founding.trust(node.disk, node.member);
   }

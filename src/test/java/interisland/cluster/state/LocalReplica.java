@@ -31,6 +31,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
   /** While set, the log refuses everything. */
   public boolean diskFull;
 
+  /** While set, commands fail at once for want of a majority. */
+  public boolean noMajority;
+
   private final Scheduler scheduler;
 
   /** While set, as without a majority, commands get no answer. */
@@ -111,6 +114,11 @@ public final class LocalReplica implements ReplicatedLog, Views {
     if (diskFull) {
       Refusal full = new Refusal(Refusal.Reason.DISK_FULL, "the disk is full");
       state.loop().schedule(1, () -> result.completeExceptionally(full));
+      return result;
+    }
+    if (noMajority) {
+      Refusal alone = new Refusal(Refusal.Reason.UNAVAILABLE, "there is no majority");
+      state.loop().schedule(1, () -> result.completeExceptionally(alone));
       return result;
     }
     if (stalled) {
