@@ -278,7 +278,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `removed_party_keeps_alarms` | open |  |
 | `config_edits_raise_no_alarm` | open |  |
 | `rotated_key_silences_notify` | open |  |
-| `wrong_new_key_reported_as_followed` | open |  |
+| `wrong_new_key_reported_as_followed` | fixed | [notes](bugs/new_key_keeps_other_views_records.md) |
 | `gateways_fail_in_turn_in_a_drain` | open |  |
 | `backup_after_rotate_is_never_heard` | open | [notes](bugs/backup_after_rotate_is_never_heard.md) |
 | `backup_under_fast_clock_cannot_be_restored` | open | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
@@ -327,6 +327,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `refused_transfers_leave_nsd_behind` | open | [notes](bugs/refused_transfers_leave_nsd_behind.md) |
 | `refused_twin_is_acknowledged_when_resent` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `relay_with_full_disk_is_not_gone_round` | open | [notes](bugs/relay_with_full_disk_is_not_gone_round.md) |
+| `replaced_member_spends_vouched_wait` | open | [notes](bugs/replaced_member_spends_vouched_wait.md) |
 | `restore_after_epoch_skips_inbox_answers` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `restore_after_fast_time_lowers_serial` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
 | `restore_answers_ticket_twice` | open | [notes](bugs/restore_answers_ticket_twice.md) |

@@ -15,3 +15,5 @@
 ## What the independent checks tried
 
 The independent check found the first replacement weaker than the old test: an excused node was not asked over HTTP again while the disks were full, and DNS could be silent for 90 s in each round. Both are mended above.
+
+The independent check read the change to `LogIssuer` and ran `FullDiskIT` twice on three busy cores. All three cases passed both times, in 206 s and 160 s, which was too few runs to show that a failure of one in five had gone.

@@ -17,3 +17,5 @@ Script: `new_key_keeps_other_views_records`. Found by the check of existing DNS 
 ## What the independent checks tried
 
 The independent check ran the script again with BIND's two views, and the zone was compared and ended right. By reading, a catalog's new key reached its members, and the change took effect only in format 4.
+
+The fix also mends `wrong_new_key_reported_as_followed`: `primary add` waits for the whole comparison, and so reports a wrong key. That was noticed when its script passed, and it has no test of its own beyond the one above.

@@ -21,3 +21,5 @@ Script: `vouched_node_spends_its_wait_alone`. Found by the independent check of 
 The script passed, but the independent check found that the repair took its members from the last checkpoint. A gateway that was vouched for after its two peers had been removed waited for them for ever (`vouched_node_waits_for_removed_members`).
 
 The independent check of the second repair vouched for whole islands after members had been added, replaced and removed, at sizes of five, three, two and one, and each came back with its updates. A gateway whose peers were changed while it was stopped still waited for ever for the old ones, though it had a running majority with the new (`vouched_node_waits_for_replaced_members`). Version 0.3 did not wait.
+
+The independent check of the third repair ran the three earlier scripts, which passed, and found no outvoting with two vouched gateways of five, though by reading a waiting peer's empty list of voters passed for a majority. A replaced member that came up again with its stale voters started the wait too soon, and an old folder then outvoted a saved update in four runs of four (`replaced_member_spends_vouched_wait`). That came with this repair, and version 0.3 failed in the same way.
