@@ -17,6 +17,8 @@ Where the history no longer reaches the last load, as after a restore, the gatew
 
 **A variant that the first fix missed.** `load_with_new_ttl_undoes_deletion`: a file with another `$TTL` brought back a record that an update had deleted, since records were matched with their TTLs (`UndoneUpdatesTest.aDeletedRecordDoesNotReturnUnderAnotherTtl`).
 
+**A bug that the fix caused.** `OrdersIT.aLoadThatRacesUpdatesIsRefusedOrLosesNone` failed in one run of three, as the load lost all 400 races. The guard made three rounds through the log before the load was proposed. It now reads this gateway's own state, and goes through the log only before it refuses. No independent check has tried that.
+
 ## What the independent checks tried
 
 The independent check loaded files with older, equal and newer serials over an update, across a kill, in a half-upgraded island and after its upgrade, and each was refused. A file with another TTL still brought back a record that an update had deleted (`load_with_new_ttl_undoes_deletion`).

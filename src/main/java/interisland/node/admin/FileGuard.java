@@ -10,12 +10,15 @@ import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.FiledVersions;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.UndoneUpdates;
+import interisland.serve.http.Call;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +28,26 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
 
   /** Refuses a load that would undo an update made since the last one. */
   void checkLoad(Zone held, Zone file, Delta load) {
+    // Each round through the log gives updates more time to overtake the load. This node has all
+    // that led to the view, and may lack only the note of a load, which can only allow more.
+    try {
+      checkLoad(held, file, load, this::readHere);
+    } catch (Refusal _) {
+      checkLoad(held, file, load, orders::read);
+    }
+  }
+
+  private <T> T readHere(Supplier<T> reading) {
+    return Call.await(CompletableFuture.supplyAsync(reading, orders.replica().loop()));
+  }
+
+  private void checkLoad(Zone held, Zone file, Delta load, ZoneHistory.Reader state) {
     UndoneUpdates undone = new UndoneUpdates(held, load);
     if (!undone.mayUndoAny() || !isOwn(held)) {
       return;
     }
-    ZoneHistory history = new ZoneHistory(orders, ledger, held.apex());
-    OptionalLong loaded = orders.read(() -> filed.loaded(held));
+    ZoneHistory history = new ZoneHistory(state, ledger, held.apex());
+    OptionalLong loaded = state.read(() -> filed.loaded(held));
     long from = Math.max(loaded.orElse(0), history.oldest());
     boolean kept =
         history.walk(

@@ -7,20 +7,26 @@ import interisland.zone.journal.Step;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
-record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
+record ZoneHistory(Reader state, Ledger ledger, Name apex) {
+  /** Takes a reading to the state loop and back. */
+  interface Reader {
+    <T> T read(Supplier<T> reading);
+  }
+
   private static final int PAGE_BYTES = 256 << 10;
 
   long oldest() {
-    return orders.read(() -> ledger.oldestSequence(apex));
+    return state.read(() -> ledger.oldestSequence(apex));
   }
 
   /** Visits the transactions after one sequence, up to another. False if some were not kept. */
   boolean walk(long from, long to, Consumer<Step> visitor) {
     for (long next = from; next < to; ) {
       long at = next;
-      List<Step> page = orders.read(() -> ledger.history(apex, at, PAGE_BYTES));
+      List<Step> page = state.read(() -> ledger.history(apex, at, PAGE_BYTES));
       if (page.isEmpty()) {
         return false;
       }
@@ -32,7 +38,7 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
 
   /** One piece of a large transaction. */
   Step piece(Step step, int index) {
-    return orders
+    return state
         .read(() -> Optional.ofNullable(ledger.piece(apex, step.sequence(), index)))
         .orElseThrow(
             () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));

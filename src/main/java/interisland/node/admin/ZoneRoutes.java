@@ -327,7 +327,7 @@ public final class ZoneRoutes implements RouteGroup {
     Zone zone = shownWhole(apex);
     Ledger ledger = island.ledger();
     long head = zone.head().sequence();
-    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
+    ZoneHistory history = new ZoneHistory(orders::read, ledger, apex);
     long oldest = history.oldest();
     long from =
         after.isEmpty()
