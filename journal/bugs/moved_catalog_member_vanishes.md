@@ -17,9 +17,9 @@ The leader goes round the other rows, 1,000 a second, and has a catalog read aga
 
 **A variant that the first fix missed.** `member_vanishes_if_new_catalog_is_unread`: the old catalog happened to be checked first. A removal now waits until every other catalog has been checked once more, successfully or not, and that catalog's additions go ahead meanwhile, so two catalogs that swap members do not wait for each other (`CatalogRounds`; `CatalogTest.aMemberPassesToACatalogThatHasYetToBeReadAgain`). With several catalogs, a removal costs a second transfer of its own, and comes about a second later.
 
-**A variant that the second fix missed.** `member_moved_after_a_removal_vanishes`: the wait was counted for the catalog, so a member that left during it went with the first. That is **open**.
+**A variant that the second fix missed.** `member_moved_after_a_removal_vanishes`: the wait was counted for the catalog, so a member that left during it went with the first.
 Counting the wait for each member mended it, and was undone. In a steady run of removals every check then had a waiting member, so no version was ever finished. A confirmation never ended and allowed any number of removals (`confirmation_lets_catalog_be_emptied`), and the back-off grew (`last_of_many_removals_waits_for_retry`).
-The way left to try is to wait inside the check, keep the version that was read, and finish it once the other catalogs have been read. If another catalog's primary is silent, a removal now comes about a minute late.
+[The third fix](member_moved_after_a_removal_vanishes.md) waits inside the check.
 
 ## What the independent checks tried
 

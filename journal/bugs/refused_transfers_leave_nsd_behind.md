@@ -1,7 +1,15 @@
-# NSD falls behind when it asks for more than 64 transfers at once
+# NSD stayed behind after asking for many transfers at once
 
-Script: `refused_transfers_leave_nsd_behind`, in `checks/known/`. Found by the independent check of the clients and connectors. **Open.** No fix has been tried yet.
+Script: `refused_transfers_leave_nsd_behind`. Found by the independent check of the clients and connectors.
 
-**How it shows.** NSD, with its default settings, is a secondary of Earth for 1,000 small zones. Each zone gets 100 new records while NSD is down, and then NSD starts on its old files. (A burst of NOTIFYs has the same effect in some runs.) NSD asks for many transfers at once, and the gateway answers REFUSED to all past 64, though each takes milliseconds. So those zones keep their old records at NSD until its own retry timer runs out.
+**How it showed.** NSD asked for 1,000 zones as it started. Those past 64 were refused, and stayed old until its own retry timer ran out.
 
-**Cause, from reading.** Transfers.serve refuses at MAX_AT_ONCE and has no queue, and no NOTIFY follows a refusal.
+**Cause.** The limit is promised, but nothing told a secondary when to come back.
+
+**Fix.** `Transfers` notes each zone that it turns away. When a place is freed, `Notifier` announces those zones again.
+
+**Test.** `TransfersTest.stalledClientsAreLimitedAndTheirPlacesComeBack` now also expects the invitation, and not before there is room.
+
+**Cost.** Every secondary of such a zone gets one more NOTIFY. A secondary that was never added with `secondary add` gets none, and waits for its timer.
+
+**Way not taken.** A queue would serve all of them, but the promise says that more than 64 are refused.

@@ -18,9 +18,7 @@ A doubted source is still asked for its SOA first, so a primary that stays behin
 - The alarm could have been the mark. But a restore usually has a silent spell, whose alarm replaces it. For the same reason a failure no longer replaces an unreported "behind" in the leader's queue.
 - Doubting every source on entering format 4 would mend zones that 0.3 left wrong. It would also merge the serials of every busy primary at each upgrade, so the changelog gives the step instead.
 
-**What is left.** A primary that goes back and passes our serial between two checks, with the same SOA fields and an IXFR that fits, leaves no evidence short of a whole comparison.
-
-**Test of what is open.** `external.xfr.KnownBugsTest.aPrimaryThatWentBackUnseenLeavesNoWrongRecord` shows `primary-back-between-checks`.
+A primary that goes back and passes our serial between two checks [has its own file](primary-back-between-checks.md).
 
 ## What the independent checks tried
 

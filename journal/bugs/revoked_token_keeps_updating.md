@@ -23,7 +23,7 @@ An order or a batch that the log already has is still carried out.
 
 **A bug that the fix caused.** `revoked_update_says_nothing_was_saved`: the reply was a 401, whose body the JDK's client drops, so `update` printed "Saved 0" after 10,000 were saved. It is now a 403 (`RevocationTest`). The reply's `line` could also name a line that was saved, and now names the next.
 
-**What is left.** An export over HTTP/1.0 has no last chunk, so one that is cut off, by a revocation or anything else, passes for whole.
+An export over HTTP/1.0 that was cut off still passed for whole; [that has its own file](cut-export-over-http-1-0.md).
 
 **Test of what is open.** `serve.http.KnownBugsTest.aStreamThatIsCutOffDoesNotLookLikeAWholeOne` shows `cut-export-over-http-1-0`, and found the same over HTTP/1.1 with `Connection: close`.
 

@@ -4,7 +4,9 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,6 +55,9 @@ public final class Agenda {
   /** For each name under way, whether it was asked for again meanwhile. */
   private final Map<Name, Boolean> running = new HashMap<>();
 
+  /** The names whose next job begins a new count of failures. */
+  private final Set<Name> restarted = new HashSet<>();
+
   /** How far the clock has been set back. Slots are timed without that, so none waits it out. */
   private long setBack;
 
@@ -89,6 +94,12 @@ public final class Agenda {
     }
   }
 
+  /** Makes a name due at once, for a job that earlier failures do not count against. */
+  void restart(Name name) {
+    restarted.add(name);
+    add(name, AT_ONCE);
+  }
+
   /** Forgets a name that waits. A job that is under way decides for itself. */
   public void remove(Name name) {
     Slot old = waiting.remove(name);
@@ -109,8 +120,9 @@ public final class Agenda {
       queue.remove(slot);
       waiting.remove(slot.name);
       running.put(slot.name, false);
-      job.start(slot.name, slot.failures)
-          .thenAcceptAsync(next -> finish(slot, next), replica.loop());
+      int failures = restarted.remove(slot.name) ? 0 : slot.failures;
+      job.start(slot.name, failures)
+          .thenAcceptAsync(next -> finish(slot.name, failures, next), replica.loop());
     }
   }
 
@@ -119,16 +131,16 @@ public final class Agenda {
     closed = true;
   }
 
-  private void finish(Slot slot, Next next) {
-    int failures = next.failed ? slot.failures + 1 : 0;
+  private void finish(Name name, int earlierFailures, Next next) {
+    int failures = next.failed ? earlierFailures + 1 : 0;
     long now = now();
-    if (Boolean.TRUE.equals(running.remove(slot.name))) {
-      put(slot.name, AT_ONCE, failures);
+    if (Boolean.TRUE.equals(running.remove(name))) {
+      put(name, AT_ONCE, failures);
     } else if (next.failed) {
-      long backOff = FIRST_RETRY_MS << Math.min(slot.failures, MAX_DOUBLINGS);
-      put(slot.name, now + Math.min(next.delayMs, backOff), failures);
+      long backOff = FIRST_RETRY_MS << Math.min(earlierFailures, MAX_DOUBLINGS);
+      put(name, now + Math.min(next.delayMs, backOff), failures);
     } else if (next.delayMs >= 0) {
-      put(slot.name, now + next.delayMs, 0);
+      put(name, now + next.delayMs, 0);
     }
     run();
   }

@@ -1,24 +1,29 @@
 package interisland.external.xfr;
 
 import interisland.dns.Name;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has every other catalog checked before one removes a member, since the member may have moved
- * there. It is not replicated. The state loop owns it.
+ * Has every other catalog checked between the reading of one and its removal of a member, since the
+ * member may have moved there. One check waits at a time, so none waits for one that waits for it.
+ * It is not replicated. The state loop owns it.
  */
 final class CatalogRounds {
+  private record Wait(long since, Set<Name> unread, CompletableFuture<Boolean> over) {}
+
   private final Consumer<Name> makeDue;
 
-  /** For each catalog, the turn at which its last finished check began. */
-  private final Map<Name, Long> checked = new HashMap<>();
+  /** The catalogs that put a removal off because another's check was waiting. */
+  private final Set<Name> queued = new LinkedHashSet<>();
 
-  /** For each catalog whose removal waits, the turn at which that began. */
-  private final Map<Name, Long> waiting = new HashMap<>();
-
+  private @Nullable Wait wait;
   private long turn;
 
   CatalogRounds(Consumer<Name> makeDue) {
@@ -29,20 +34,46 @@ final class CatalogRounds {
     return ++turn;
   }
 
-  /** A check that failed counts too, so that a silent primary holds up no other's catalog. */
-  void finished(Name catalog, long beganAt, boolean taken) {
-    checked.put(catalog, beganAt);
-    if (taken) {
-      waiting.remove(catalog);
+  boolean isTaken() {
+    return wait != null;
+  }
+
+  /** Has the catalog checked again once the present wait is over. */
+  void queue(Name catalog) {
+    queued.add(catalog);
+  }
+
+  /** Ends once each of these has had a check that began after now. No other wait may be on. */
+  CompletableFuture<?> afterChecksOf(List<Name> others) {
+    Wait next = new Wait(nextTurn(), new HashSet<>(others), new CompletableFuture<>());
+    wait = next;
+    others.forEach(makeDue);
+    return next.over;
+  }
+
+  /** A failure of its primary counts too, so that a silent one holds up no other's catalog. */
+  void checked(Name catalog, long beganAt) {
+    if (wait != null && beganAt > wait.since) {
+      wait.unread.remove(catalog);
     }
   }
 
-  /** Whether the others have been checked since this catalog first asked. */
-  boolean mayRemove(Name catalog, List<Name> others) {
-    long since = waiting.computeIfAbsent(catalog, _ -> nextTurn());
-    List<Name> unread =
-        others.stream().filter(other -> checked.getOrDefault(other, 0L) < since).toList();
-    unread.forEach(makeDue);
-    return unread.isEmpty();
+  /** Ends the wait if it is only for catalogs that have been checked, or are no longer followed. */
+  void review(Predicate<Name> isCatalog) {
+    Wait present = wait;
+    if (present != null && present.unread.stream().noneMatch(isCatalog)) {
+      wait = null;
+      present.over.complete(true);
+      queued.forEach(makeDue);
+      queued.clear();
+    }
+  }
+
+  /** The lead has changed, so the checks that were asked for may never come. */
+  void abandon() {
+    if (wait != null) {
+      wait.over.completeExceptionally(FollowedZones.overtaken());
+      wait = null;
+    }
   }
 }

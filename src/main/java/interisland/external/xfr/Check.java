@@ -35,10 +35,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
-import org.xbill.DNS.SOARecord;
-import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 /**
@@ -61,6 +58,7 @@ final class Check {
   private final Replica replica;
   private final Upstream upstream;
   private final CatalogRounds rounds;
+  private final SoaQueries soas;
   private final DnsClient client;
   private final Source source;
   private final Name apex;
@@ -68,14 +66,22 @@ final class Check {
   /** Whatever the primary says was true at this time or later. */
   final long beganAt;
 
-  Check(Replica replica, Upstream upstream, CatalogRounds rounds, DnsClient client, Source source) {
+  /** Its place among the checks of this node. */
+  final long turn;
+
+  /** Whether it has asked for the whole zone. */
+  boolean copied;
+
+  Check(Replica replica, Upstream upstream, CatalogRounds rounds, SoaQueries soas, Source source) {
     this.rounds = rounds;
     this.replica = replica;
     this.upstream = upstream;
-    this.client = client;
+    this.soas = soas;
+    client = soas.client;
     this.source = source;
     apex = source.apex();
     beganAt = replica.clock().now();
+    turn = rounds.nextTurn();
   }
 
   /**
@@ -83,34 +89,73 @@ final class Check {
    *
    * @param held null if the zone has yet to be copied whole
    * @param doubted whether the primary's serials may stand for other records than ours do
+   * @param audited whether to compare the zone whole though nothing is in doubt
    */
-  CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted) {
+  CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted, boolean audited) {
     if (held == null) {
       return takeWhole();
     }
-    return client
-        .ask(source.primary(), client.newQuery(apex, Type.SOA))
+    return soas.ask(source.primary(), held)
         .thenComposeAsync(
-            reply -> {
-              Rr theirs = soaIn(reply);
+            theirs -> {
               boolean same = isSame(Serials.of(theirs), Serials.of(held));
-              if (same && !doubted && Arrays.equals(theirs.data(), held.data())) {
-                return completedFuture(true);
+              boolean equal = same && Arrays.equals(theirs.data(), held.data());
+              if (doubted || (!equal && (same || source.catalog()))) {
+                return takeWhole();
               }
-              return same || doubted || source.catalog() ? takeWhole() : takeChanges(held);
+              Supplier<CompletableFuture<Boolean>> usual =
+                  () -> equal ? completedFuture(true) : takeChanges(held);
+              return audited ? audit(held, usual) : usual.get();
             },
             replica.loop());
   }
 
-  private Rr soaIn(Message reply) {
-    for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
-      if (record instanceof SOARecord soa
-          && Name.of(soa.getName()).equals(apex)
-          && reply.getHeader().getFlag(Flags.AA)) {
-        return Rr.of(soa);
-      }
+  /** Whether a failure is the trouble of this island's own log, and not the primary's. */
+  static boolean isOurs(Throwable failure) {
+    return DnsClient.cause(failure) instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.UNAVAILABLE;
+  }
+
+  /**
+   * Compares the zone whole, after taking each serial up to that of the copy. A primary that gives
+   * no copy is checked in the usual way.
+   */
+  private CompletableFuture<Boolean> audit(Rr held, Supplier<CompletableFuture<Boolean>> usual) {
+    return copy()
+        .thenApply(Optional::of)
+        .exceptionally(
+            failure -> {
+              LOG.warn(
+                  "{} cannot be compared with its primary's copy: {}",
+                  apex,
+                  DnsClient.explain(failure));
+              return Optional.empty();
+            })
+        .thenComposeAsync(
+            theirs ->
+                theirs.isEmpty()
+                    ? usual.get()
+                    : catchUp(held, Serials.of(requireNonNull(theirs.get().soa())))
+                        .thenComposeAsync(_ -> adopt(theirs.get(), true), replica.loop()),
+            replica.loop());
+  }
+
+  /** Takes the deltas up to a serial, if the primary has them. Otherwise the copy must do. */
+  private CompletableFuture<Boolean> catchUp(Rr held, int serial) {
+    if (source.catalog() || !Serials.isNewer(serial, Serials.of(held))) {
+      return completedFuture(false);
     }
-    throw DnsClient.unsound("it is not authoritative for the zone");
+    return transfer(SoaQueries.ixfr(client, held), OptionalInt.of(Serials.of(held)))
+        .thenComposeAsync(
+            result -> {
+              List<Delta> all = result instanceof Deltas deltas ? deltas.deltas() : List.of();
+              int count = all.stream().map(Delta::serial).toList().indexOf(serial) + 1;
+              return advance(Serials.of(held), all.subList(0, count));
+            },
+            replica.loop())
+        .exceptionallyCompose(
+            failure ->
+                isOurs(failure) ? CompletableFuture.failedFuture(failure) : completedFuture(false));
   }
 
   /** False if theirs is newer. */
@@ -123,23 +168,20 @@ final class Check {
 
   private CompletableFuture<Boolean> takeChanges(Rr held) {
     int ours = Serials.of(held);
-    Message query = client.newQuery(apex, Type.IXFR);
-    query.addRecord(held.toDnsjava(), Section.AUTHORITY);
-    return transfer(query, OptionalInt.of(ours))
+    return transfer(SoaQueries.ixfr(client, held), OptionalInt.of(ours))
         .thenComposeAsync(
             result ->
                 switch (result) {
                   case NothingNewer _ ->
                       throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
-                  case Whole whole -> adopt(whole.zone());
+                  case Whole whole -> adopt(whole.zone(), false);
                   case Deltas deltas -> advance(ours, deltas.deltas());
                 },
             replica.loop())
         .exceptionallyComposeAsync(
             failure -> {
-              if (DnsClient.cause(failure) instanceof Refusal refusal
-                  && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
-                return CompletableFuture.failedFuture(refusal);
+              if (isOurs(failure)) {
+                return CompletableFuture.failedFuture(failure);
               }
               LOG.info(
                   "IXFR of {} from {} failed, so trying AXFR: {}",
@@ -152,8 +194,13 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> takeWhole() {
+    return copy().thenComposeAsync(theirs -> adopt(theirs, false), replica.loop());
+  }
+
+  private CompletableFuture<Zone> copy() {
+    copied = true;
     return transfer(client.newQuery(apex, Type.AXFR), OptionalInt.empty())
-        .thenComposeAsync(result -> adopt(((Whole) result).zone()), replica.loop());
+        .thenApply(result -> ((Whole) result).zone());
   }
 
   private CompletableFuture<Result> transfer(Message query, OptionalInt from) {
@@ -161,7 +208,8 @@ final class Check {
     return client.stream(source.primary(), query, reader::read).thenApply(_ -> reader.result());
   }
 
-  private CompletableFuture<Boolean> adopt(Zone theirs) {
+  /** If an audit finds no difference, it needs no command of its own. */
+  private CompletableFuture<Boolean> adopt(Zone theirs, boolean audit) {
     if (source.catalog()) {
       return inBackground(() -> CatalogZone.members(theirs, source))
           .thenComposeAsync(
@@ -179,8 +227,9 @@ final class Check {
                     Serials.of(requireNonNull(theirs.soa())),
                     Serials.of(requireNonNull(ours.soa()))));
     return inBackground(
-            () -> afresh ? List.of(install(theirs)) : replace(requireNonNull(ours), theirs))
-        .thenCompose(this::proposeInTurn);
+            () -> afresh ? List.of(install(theirs)) : replace(requireNonNull(ours), theirs, audit))
+        .thenCompose(
+            commands -> commands.isEmpty() ? completedFuture(true) : proposeInTurn(commands));
   }
 
   private UpstreamCommand install(Zone theirs) {
@@ -189,16 +238,17 @@ final class Check {
     return new UpstreamCommand.Install(source, parts, beganAt);
   }
 
-  private List<UpstreamCommand> replace(Zone ours, Zone theirs) {
+  private List<UpstreamCommand> replace(Zone ours, Zone theirs, boolean audit) {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, false);
     if (same && delta.isPresent()) {
       throw new Behind(RefreshFailure.DIFFERENT);
     }
-    return delta.isPresent()
-        ? commands(Serials.of(soa), List.of(delta.get()), ours)
-        : List.of(advance(Serials.of(soa), List.of(), true));
+    if (delta.isPresent()) {
+      return commands(Serials.of(soa), List.of(delta.get()), ours);
+    }
+    return audit ? List.of() : List.of(advance(Serials.of(soa), List.of(), true));
   }
 
   private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
@@ -274,15 +324,24 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
-    List<UpstreamCommand> commands =
-        new Enrolment(replica, upstream, rounds, source).commands(soa, members, beganAt);
-    boolean whole = commands.stream().anyMatch(UpstreamCommand.Catalogued.class::isInstance);
+    Enrolment enrolment = new Enrolment(replica, upstream, source);
+    List<UpstreamCommand> commands = enrolment.commands(soa, members, beganAt, rounds.isTaken());
+    if (enrolment.possibleHeirs.isEmpty()) {
+      return proposeInTurn(commands);
+    }
+    if (!rounds.isTaken()) {
+      return rounds
+          .afterChecksOf(enrolment.possibleHeirs)
+          .thenCompose(_ -> proposeInTurn(commands));
+    }
+    rounds.queue(apex);
     return proposeInTurn(commands)
-        .thenCompose(
-            done ->
-                whole
-                    ? completedFuture(done)
-                    : CompletableFuture.failedFuture(FollowedZones.overtaken()));
+        .thenComposeAsync(
+            _ -> {
+              rounds.checked(apex, turn);
+              return CompletableFuture.failedFuture(FollowedZones.overtaken());
+            },
+            replica.loop());
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

@@ -7,10 +7,11 @@ import interisland.dns.access.TsigKey;
 import java.io.IOException;
 import java.net.PortUnreachableException;
 import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -68,16 +69,14 @@ public record DnsClient(Dialer dialer, Clock clock) {
                 request.check(reply, bytes);
                 return CompletableFuture.completedFuture(reply);
               }
-              AtomicReference<Message> whole = new AtomicReference<>(reply);
-              return stream(
-                      server,
-                      query,
-                      message -> {
-                        whole.set(message);
-                        return true;
-                      })
-                  .thenApply(_ -> whole.get());
+              return askOverTcp(server, query);
             });
+  }
+
+  /** Gives the first reply, and reads no other. */
+  CompletableFuture<Message> askOverTcp(Server server, Message query) {
+    List<Message> replies = new ArrayList<>();
+    return stream(server, query, replies::add).thenApply(_ -> replies.getFirst());
   }
 
   /** Hands replies to a reader until it says true. Only then are all known to be authentic. */

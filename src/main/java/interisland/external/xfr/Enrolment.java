@@ -18,12 +18,13 @@ final class Enrolment {
 
   private final Replica replica;
   private final Upstream upstream;
-  private final CatalogRounds rounds;
   private final Source catalog;
   private final List<UpstreamCommand> commands = new ArrayList<>();
 
-  Enrolment(Replica replica, Upstream upstream, CatalogRounds rounds, Source catalog) {
-    this.rounds = rounds;
+  /** The catalogs to which a member that leaves in this version may have moved. */
+  final List<Name> possibleHeirs = new ArrayList<>();
+
+  Enrolment(Replica replica, Upstream upstream, Source catalog) {
     this.replica = replica;
     this.upstream = upstream;
     this.catalog = catalog;
@@ -31,9 +32,12 @@ final class Enrolment {
 
   /**
    * Call it once. It takes the members that need no change out of the map. The last command is a
-   * {@link UpstreamCommand.Catalogued}, unless a removal waits for other catalogs to be checked.
+   * {@link UpstreamCommand.Catalogued}, unless a removal is put off.
+   *
+   * @param putOff whether to leave out a removal that has {@link #possibleHeirs}
    */
-  List<UpstreamCommand> commands(Rr soa, SortedMap<Name, Source> members, long confirmedAt) {
+  List<UpstreamCommand> commands(
+      Rr soa, SortedMap<Name, Source> members, long confirmedAt, boolean putOff) {
     Name apex = catalog.apex();
     boolean emptied = members.isEmpty();
     List<Name> removed = new ArrayList<>();
@@ -57,13 +61,14 @@ final class Enrolment {
       }
     }
     Hold held = null;
-    boolean waits = false;
     if (upstream.departures.mustHold(apex, leaving, present, emptied)) {
       held = new Hold(leaving.size(), leaving.getFirst());
-    } else if (leaving.isEmpty() || rounds.mayRemove(apex, others)) {
+    } else if (!leaving.isEmpty()) {
+      possibleHeirs.addAll(others);
+    }
+    boolean unfinished = putOff && !possibleHeirs.isEmpty();
+    if (held == null && !unfinished) {
       removed.addAll(leaving);
-    } else {
-      waits = true;
     }
     List<Source> added = new ArrayList<>();
     List<String> obstacles = new ArrayList<>();
@@ -86,7 +91,7 @@ final class Enrolment {
     for (List<Source> some : batches(added)) {
       commands.add(new UpstreamCommand.Enrol(catalog, List.of(), some, revision()));
     }
-    if (waits) {
+    if (unfinished) {
       return commands;
     }
     String ignored =

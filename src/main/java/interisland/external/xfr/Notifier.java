@@ -4,7 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.cluster.state.Replica;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
-import interisland.dns.ZonePattern;
+import interisland.dns.access.Access;
 import interisland.replication.feed.Feeds;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -43,12 +43,15 @@ public final class Notifier {
   private final Upstream upstream;
   private final Views views;
   private final DnsClient client;
+  private final Access access;
   private final Map<Secondary, Agenda> agendas = new LinkedHashMap<>();
   private Set<Name> changed = new LinkedHashSet<>();
   private long reloads;
 
   /** Make it once the log runs. */
-  public Notifier(Replica replica, Upstream upstream, Views views, DnsClient client) {
+  public Notifier(
+      Replica replica, Upstream upstream, Views views, DnsClient client, Access access) {
+    this.access = access;
     this.replica = replica;
     this.upstream = upstream;
     this.views = views;
@@ -64,6 +67,10 @@ public final class Notifier {
             changed(apex);
           }
         });
+    start(ledger);
+  }
+
+  void start(Ledger ledger) {
     ledger.listen(
         new Ledger.Listener() {
           @Override
@@ -79,8 +86,8 @@ public final class Notifier {
     replica.loop().repeat(PAUSE_MS, this::tick);
   }
 
-  /** The zone has a new serial, or may be shown again. */
-  private void changed(Name apex) {
+  /** The zone has a new serial or may be shown again, or a secondary could not take it. */
+  public void changed(Name apex) {
     if (!agendas.isEmpty()) {
       changed.add(apex);
     }
@@ -98,7 +105,7 @@ public final class Notifier {
     changed = new LinkedHashSet<>();
     for (Secondary secondary : listed) {
       Agenda agenda = agendas.computeIfAbsent(secondary, this::begin);
-      zones.forEach(apex -> add(agenda, secondary, apex, Agenda.AT_ONCE));
+      zones.stream().filter(secondary::takes).forEach(agenda::restart);
       agenda.run();
     }
   }
@@ -109,14 +116,11 @@ public final class Notifier {
         new Agenda(
             replica, AT_ONCE_A_SECONDARY, (apex, failures) -> send(secondary, apex, failures));
     long now = replica.clock().now();
-    replica.zones().snapshot().all().forEach(zone -> add(agenda, secondary, zone.apex(), now));
+    replica.zones().snapshot().all().stream()
+        .map(Zone::apex)
+        .filter(secondary::takes)
+        .forEach(apex -> agenda.add(apex, now));
     return agenda;
-  }
-
-  private static void add(Agenda agenda, Secondary secondary, Name apex, long at) {
-    if (ZonePattern.anyMatches(secondary.zones(), apex)) {
-      agenda.add(apex, at);
-    }
   }
 
   private CompletableFuture<Agenda.Next> send(Secondary secondary, Name apex, int failures) {
@@ -134,10 +138,7 @@ public final class Notifier {
                   secondary.server(),
                   DnsClient.explain(failure));
               // A refusal is a reply: that secondary does not follow this zone from this node.
-              boolean replied =
-                  DnsClient.cause(failure) instanceof Refusal refusal
-                      && refusal.reason() == Refusal.Reason.INVALID;
-              return replied || failures + 1 >= MAX_ATTEMPTS
+              return isRejection(failure) || failures + 1 >= MAX_ATTEMPTS
                   ? Agenda.Next.NEVER
                   : new Agenda.Next(LONGEST_RETRY_MS, true);
             },
@@ -152,6 +153,28 @@ public final class Notifier {
     notify.getHeader().setOpcode(Opcode.NOTIFY);
     notify.getHeader().setFlag(Flags.AA);
     notify.addRecord(Objects.requireNonNull(zone.soa()).toDnsjava(), Section.ANSWER);
-    return client.ask(secondary.server(), notify);
+    Server stored = secondary.server();
+    Server renewed = withPresentKey(stored);
+    return client
+        .ask(stored, notify)
+        .exceptionallyCompose(
+            failure ->
+                isRejection(failure) && !renewed.equals(stored)
+                    ? client.ask(renewed, notify)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The log has a copy of the key, whose secret may since have changed in the secrets file. */
+  private Server withPresentKey(Server server) {
+    return server
+        .tsig()
+        .flatMap(key -> access.key(key.name()))
+        .map(key -> Server.of(server.socket(), key))
+        .orElse(server);
+  }
+
+  private static boolean isRejection(Throwable failure) {
+    return DnsClient.cause(failure) instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.INVALID;
   }
 }

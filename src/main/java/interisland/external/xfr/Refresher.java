@@ -18,6 +18,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +51,7 @@ public final class Refresher implements Notifications {
   private static final int IGNORED_A_TICK = 100;
   private static final long LEAST_TIMER_MS = 1000;
   private static final long RETRY_WITHOUT_SOA_MS = 60_000;
+  private static final long LEAST_AUDIT_PERIOD_MS = 3_600_000;
   private static final int REFRESH_FROM_END = 16;
   private static final int RETRY_FROM_END = 12;
 
@@ -70,10 +73,13 @@ public final class Refresher implements Notifications {
    */
   private final Set<Name> doubted = new HashSet<>();
 
+  /** When each source was last taken whole, if that was in this lead. */
+  private final Map<Name, Long> copiedAt = new HashMap<>();
+
   private final CatalogRounds rounds;
   private final LeaderTask reporting;
   private @Nullable Name lastIgnored;
-  private @Nullable DnsClient client;
+  private @Nullable SoaQueries soas;
 
   /** The state's count of reloads when this node began to lead, or -1. */
   private long leadingSince = -1;
@@ -91,7 +97,7 @@ public final class Refresher implements Notifications {
 
   /** Call it once the log runs. */
   public void start(DnsClient dnsClient) {
-    client = dnsClient;
+    soas = new SoaQueries(dnsClient);
     reportedAt = replica.loop().nanos();
     replica.loop().repeat(TICK_MS, this::tick);
   }
@@ -133,12 +139,16 @@ public final class Refresher implements Notifications {
       agendas.values().forEach(Agenda::close);
       agendas.clear();
       unreported.clear();
+      rounds.abandon();
+      copiedAt.clear();
       long now = replica.clock().now();
       if (leadingSince >= 0) {
         upstream.sources().forEach(source -> schedule(source, now));
       }
     }
     passOn();
+    rounds.review(
+        apex -> Optional.ofNullable(upstream.source(apex)).filter(Source::catalog).isPresent());
     if (leadingSince >= 0) {
       reviewIgnored();
     }
@@ -194,6 +204,7 @@ public final class Refresher implements Notifications {
   private CompletableFuture<Agenda.Next> check(String primary, Name apex) {
     Source source = upstream.source(apex);
     if (source == null || !source.primary().toString().equals(primary)) {
+      copiedAt.remove(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     Rr held = standing(source).soa();
@@ -201,21 +212,23 @@ public final class Refresher implements Notifications {
         doubted.contains(apex)
             || upstream.isDoubted(apex)
             || Upstream.isBehind(standing(source).trouble());
-    long turn = rounds.nextTurn();
-    Check check = new Check(replica, upstream, rounds, Objects.requireNonNull(client), source);
+    Check check = new Check(replica, upstream, rounds, Objects.requireNonNull(soas), source);
     return CompletableFuture.completedFuture(check)
-        .thenCompose(_ -> check.run(held, inDoubt))
+        .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt)))
         .handleAsync(
             (confirmed, failure) -> {
               if (!source.equals(upstream.source(apex))) {
                 return Agenda.Next.NEVER;
               }
-              if (source.catalog()) {
-                rounds.finished(apex, turn, failure == null);
+              if (failure == null || !Check.isOurs(failure)) {
+                rounds.checked(apex, check.turn);
               }
               if (failure != null) {
                 note(source, failure, check.beganAt);
                 return new Agenda.Next(timer(source, RETRY_FROM_END), true);
+              }
+              if (check.copied) {
+                copiedAt.put(apex, check.beganAt);
               }
               if (inDoubt) {
                 doubted.remove(apex);
@@ -230,12 +243,29 @@ public final class Refresher implements Notifications {
             replica.loop());
   }
 
+  /**
+   * A primary can go back and pass our serial between two checks, which only its records show. So
+   * each zone is compared whole once in its bound. A leader that has yet to do so waits for a time
+   * that the zone's name fixes, so that changes of leader neither put it off for good nor hasten
+   * it.
+   */
+  private boolean isAuditDue(Source source, long now) {
+    Upstream.Standing standing = standing(source);
+    long period = Math.max(LEAST_AUDIT_PERIOD_MS, standing.staleAfterMs());
+    Long last = copiedAt.get(source.apex());
+    if (last != null && last <= now) {
+      return now - last >= period;
+    }
+    long phase =
+        Math.floorMod(new SplittableRandom(source.apex().toString().hashCode()).nextLong(), period);
+    return (now + phase) / period > (standing.confirmedAt() + phase) / period;
+  }
+
   private void note(Source source, Throwable failure, long at) {
-    Throwable cause = DnsClient.cause(failure);
-    // Our own log's trouble is not the primary's.
-    if (cause instanceof Refusal refusal && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+    if (Check.isOurs(failure)) {
       return;
     }
+    Throwable cause = DnsClient.cause(failure);
     RefreshFailure.Kind kind =
         switch (cause) {
           case IOException _ -> RefreshFailure.Kind.UNREACHABLE;

@@ -70,6 +70,7 @@ public final class Gateway {
   private final Environment around;
   private final Ports ports;
   private final ClusterNode cluster;
+  private final Transfers transfers;
   private final Fence fence;
   private final Island island;
   private final Updater updater;
@@ -118,7 +119,7 @@ public final class Gateway {
     cluster.onAstray(fence::withhold);
     island.tickets().useSecret(secret);
     counter = new TicketReader(island.tickets(), fence);
-    Transfers transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
+    transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
     refresher = new Refresher(state, island.upstream());
     SignedRequests exchange =
         new KeyedExchange(
@@ -201,8 +202,10 @@ public final class Gateway {
         .thenRunAsync(
             () -> {
               refresher.start(client);
-              new Notifier(island.state(), island.upstream(), fence, client)
-                  .start(island.ledger(), island.feeds());
+              Notifier notifier =
+                  new Notifier(island.state(), island.upstream(), fence, client, identity.access());
+              notifier.start(island.ledger(), island.feeds());
+              transfers.onRoom(notifier::changed);
               new Fetchers(island.state(), island.outside(), client).start();
             },
             around.state());

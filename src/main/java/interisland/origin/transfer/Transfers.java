@@ -14,14 +14,17 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
@@ -40,6 +43,11 @@ public final class Transfers {
   private final Executor background;
   private final Semaphore places = new Semaphore(MAX_AT_ONCE);
 
+  /** The zones whose transfer was refused for want of a place, oldest first. Guards itself. */
+  private final Set<Name> turnedAway = new LinkedHashSet<>();
+
+  private volatile Consumer<Name> onRoom = _ -> {};
+
   public Transfers(Views views, Ledger ledger, Executor stateLoop, Executor background) {
     this.views = views;
     this.ledger = ledger;
@@ -47,10 +55,15 @@ public final class Transfers {
     this.background = background;
   }
 
+  /** The listener hears, on the state loop, of each zone that was turned away and now has room. */
+  public void onRoom(Consumer<Name> listener) {
+    onRoom = listener;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
   CompletableFuture<?> serve(KeyedRequest request) {
     OptionalInt serial = clientSerial(request);
-    if (!places.tryAcquire()) {
+    if (!takePlace(request.apex())) {
       throw new Refusal(
           Refusal.Reason.TOO_MANY, MAX_AT_ONCE + " transfers are under way; ask again");
     }
@@ -62,7 +75,29 @@ public final class Transfers {
             (_, failure) ->
                 failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure))
         .thenCompose(sent -> sent)
-        .whenComplete((_, _) -> places.release());
+        .whenComplete((_, _) -> leavePlace());
+  }
+
+  private boolean takePlace(Name apex) {
+    synchronized (turnedAway) {
+      boolean taken = places.tryAcquire();
+      if (!taken && views.latest().zones().get(apex) != null) {
+        turnedAway.add(apex);
+      }
+      return taken;
+    }
+  }
+
+  private void leavePlace() {
+    List<Name> zones;
+    synchronized (turnedAway) {
+      places.release();
+      zones = List.copyOf(turnedAway);
+      turnedAway.clear();
+    }
+    if (!zones.isEmpty()) {
+      stateLoop.execute(() -> zones.forEach(onRoom));
+    }
   }
 
   private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {

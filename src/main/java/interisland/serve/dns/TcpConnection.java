@@ -40,6 +40,9 @@ final class TcpConnection implements SignedRequests.Replies {
   /** What a request or a reply holds beside its bytes. */
   private static final int OVERHEAD_BYTES = 128;
 
+  /** Little enough that the slowest client reads a signed message within TSIG's fudge. */
+  private static final int SOCKET_BYTES = 128 << 10;
+
   private static final int MAX_MESSAGE_BYTES = 0xffff;
 
   /** The bytes begin with the message's length. */
@@ -53,6 +56,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final AtomicLong unsent = new AtomicLong();
   private final AtomicInteger underWay = new AtomicInteger();
   private final AtomicBoolean due = new AtomicBoolean();
+  private final AtomicBoolean nudged = new AtomicBoolean();
   private volatile long progressAt = System.nanoTime();
 
   // The connection's lock guards these, so that any thread can empty them as it closes.
@@ -83,6 +87,17 @@ final class TcpConnection implements SignedRequests.Replies {
     }
   }
 
+  /**
+   * Has the worker try a socket that was full. Linux reports room only once a third of it is free,
+   * which takes a slow client longer than it may be idle.
+   */
+  void nudge() {
+    if (unsent.get() > 0) {
+      nudged.set(true);
+      wake();
+    }
+  }
+
   /** From the worker: the socket has something to read, or room to write. */
   void ready() {
     try {
@@ -104,6 +119,7 @@ final class TcpConnection implements SignedRequests.Replies {
   void advance() {
     due.set(false);
     try {
+      socketFull &= !nudged.getAndSet(false);
       write();
       takeRequests();
       // A client that has only closed its own side still gets its replies.
@@ -122,6 +138,7 @@ final class TcpConnection implements SignedRequests.Replies {
 
   private SelectionKey register() throws IOException {
     if (key == null) {
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BYTES);
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
       key = channel.register(worker.selector, 0, this);
     }

@@ -109,6 +109,7 @@ final class TcpListener implements AutoCloseable {
         connections.keySet().stream()
             .filter(connection -> connection.idleNanos(now) > limits.idle().toNanos())
             .forEach(TcpConnection::drop);
+        connections.keySet().forEach(TcpConnection::nudge);
       }
     }
     connections.keySet().forEach(TcpConnection::close);

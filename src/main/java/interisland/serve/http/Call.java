@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -452,9 +453,16 @@ public final class Call implements AutoCloseable {
 
   /**
    * Begins a reply of 200 and any length. A client that stops reading, or loses its grant, is cut
-   * off.
+   * off. Only a last chunk or frame tells it that the reply is whole, and HTTP/1.0 has neither.
    */
   public OutputStream stream(String contentType) {
+    HttpVersion version = request.getConnectionMetaData().getHttpVersion();
+    if (version == HttpVersion.HTTP_1_1) {
+      // Jetty would leave the chunks out if the client asks it to close the connection.
+      setHeader("Transfer-Encoding", "chunked");
+    } else if (version != HttpVersion.HTTP_2) {
+      throw invalid("use HTTP/1.1 or HTTP/2: in HTTP/1.0 a reply that is cut off looks whole");
+    }
     begin(200, contentType);
     OutputStream guarded =
         new FilterOutputStream(Content.Sink.asOutputStream(response)) {

@@ -303,6 +303,62 @@ class CatalogTest {
   }
 
   @Test
+  void aMemberThatMovesWhileAnothersRemovalWaitsStaysServed() {
+    rig.serve("three.earth.", 5);
+    String three = "c.zones.cat. 0 IN PTR three.earth.";
+    String four = "d.zones.cat. 0 IN PTR four.earth.";
+    String five = "e.zones.cat. 0 IN PTR five.earth.";
+    publish(2, VERSION, ONE, TWO, three, four, five);
+    publishOther(1);
+    Head before = one().head();
+    long asked = requestsFor("other.");
+
+    rig.serve("cat.", 3, VERSION, ONE, TWO, four, five);
+    rig.refresher.take(Name.of("cat."), Rig.PRIMARY.socket().getAddress());
+    while (requestsFor("other.") == asked) {
+      rig.scheduler.runFor(1);
+    }
+    rig.serve("other.", 2, "version.other. 0 IN TXT 2", "one.zones.other. 0 IN PTR one.earth.");
+    publish(4, VERSION, TWO, four, five);
+
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+    assertThat(one().head()).isEqualTo(before);
+    assertThat(rig.upstream.source(one().apex()))
+        .matches(source -> source.isMemberOf(Name.of("other.")));
+  }
+
+  @Test
+  void twoCatalogsThatSwapMembersDoNotWaitForEachOther() {
+    publishOther(1, "two");
+    Head before = one().head();
+    rig.serve("cat.", 2, VERSION, TWO);
+    rig.refresher.take(Name.of("cat."), Rig.PRIMARY.socket().getAddress());
+    publishOther(2, "one");
+    rig.scheduler.runFor(10_000);
+
+    assertThat(one().head()).isEqualTo(before);
+    assertThat(rig.upstream.source(Name.of("two.earth.")))
+        .matches(source -> source.isMemberOf(Name.of("cat.")));
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aRemovalDoesNotWaitForACatalogThatIsNoLongerFollowed() {
+    publishOther(1);
+    rig.dialer.hangs = request -> request.getQuestion().getName().toString().equals("other.");
+    publish(2, VERSION, TWO);
+    assertThat(zones()).contains("one.earth.");
+    rig.order(new UpstreamCommand.Unfollow(Name.of("other."), false));
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
+  private long requestsFor(String zone) {
+    return rig.dialer.requests.stream()
+        .filter(request -> request.getQuestion().getName().toString().equals(zone))
+        .count();
+  }
+
+  @Test
   void aCatalogThatFailsHoldsUpNoRemovalOfAnother() {
     publishOther(1);
     rig.zones.remove(Name.of("other."));

@@ -9,6 +9,7 @@ import interisland.dns.Rr;
 import interisland.zone.file.RecordText;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,5 +117,71 @@ class ChangedSourceTest {
         .map(Name::toString)
         .sorted()
         .toList();
+  }
+
+  /** Between two checks it is restored to serial 1, and gains other names up to serial 5. */
+  @Test
+  void aPrimaryThatWentBackUnseenIsFoundOutWithinTheBound() {
+    String later = "later.earth. 60 IN A 10.0.0.3";
+    Rig unseen = new Rig();
+    unseen.serve("earth.", 4, "old.earth. 60 IN A 10.0.0.1");
+    unseen.follow("earth.", false);
+    unseen.serve("earth.", 5, "new.earth. 60 IN A 10.0.0.2", later);
+    unseen.transfers.put(Type.IXFR, Rig.records(5, 4, 5, later, 5));
+    unseen.notifyOf("earth.");
+
+    unseen.scheduler.runFor(Rig.BOUND_MS + Rig.REFRESH_MS);
+    assertThat(unseen.alarms()).containsExactly("primary-behind");
+
+    unseen.serve("earth.", 6, "new.earth. 60 IN A 10.0.0.2", later);
+    unseen.notifyOf("earth.");
+    assertThat(Stream.of("old", "new", "later"))
+        .filteredOn(host -> unseen.earth().exists(Name.of(host + ".earth.")))
+        .containsExactly("new", "later");
+    assertThat(unseen.alarms()).isEmpty();
+  }
+
+  @Test
+  void aSoundZoneIsComparedOnceInItsBound() {
+    Rig sound = new Rig();
+    sound.serve("earth.", 4);
+    sound.follow("earth.", false);
+    sound.scheduler.runFor(3 * (Rig.BOUND_MS + Rig.REFRESH_MS));
+    assertThat(sound.dialer.count(Type.AXFR)).isEqualTo(1 + 3);
+    assertThat(sound.alarms()).isEmpty();
+  }
+
+  /** The IXFR comes after the copy, so it can lead past it. */
+  @Test
+  void aComparisonMergesNoSerials() {
+    String first = "a.earth. 60 IN A 10.0.0.1";
+    String second = "b.earth. 60 IN A 10.0.0.2";
+    Rig busy = new Rig();
+    busy.serve("earth.", 1);
+    busy.follow("earth.", false);
+    long sequence = busy.earth().head().sequence();
+    busy.serve("earth.", 3, first, second);
+    busy.transfers.put(Type.IXFR, Rig.records(4, 1, 2, first, 2, 3, second, 3, first, 4, 4));
+
+    busy.skippedMs += Rig.BOUND_MS;
+    busy.scheduler.runFor(3000);
+
+    assertThat(busy.dialer.count(Type.AXFR)).isEqualTo(2);
+    assertThat(busy.serial()).isEqualTo(3);
+    assertThat(busy.earth().head().sequence()).isEqualTo(sequence + 2);
+    assertThat(busy.alarms()).isEmpty();
+  }
+
+  @Test
+  void aPrimaryThatNoLongerGivesACopyIsStillFollowed() {
+    Rig shy = new Rig();
+    shy.serve("earth.", 1);
+    shy.follow("earth.", false);
+    shy.serve("earth.", 2);
+    shy.transfers.put(Type.AXFR, List.of());
+    shy.transfers.put(Type.IXFR, Rig.records(2, 1, 2, 2));
+    shy.skippedMs += Rig.BOUND_MS;
+    shy.scheduler.runFor(3000);
+    assertThat(shy.serial()).isEqualTo(2);
   }
 }

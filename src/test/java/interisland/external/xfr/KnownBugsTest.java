@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -64,26 +63,6 @@ class KnownBugsTest {
   @KnownBug("K73")
   void aLargeFirstCopyIsSpreadOverMoreLogEntriesThanASmallOne() {
     assertThat(entriesForFirstCopy(100_000)).as("K73").isGreaterThan(entriesForFirstCopy(1));
-  }
-
-  /** Between two checks it is restored to serial 1, and gains other names up to serial 5. */
-  @Test
-  @KnownBug("primary-back-between-checks")
-  void aPrimaryThatWentBackUnseenLeavesNoWrongRecord() {
-    String later = "later.earth. 60 IN A 10.0.0.3";
-    Rig rig = new Rig();
-    rig.serve("earth.", 4, "old.earth. 60 IN A 10.0.0.1");
-    rig.follow("earth.", false);
-
-    rig.serve("earth.", 5, "new.earth. 60 IN A 10.0.0.2", later);
-    rig.transfers.put(Type.IXFR, Rig.records(5, 4, 5, later, 5));
-    rig.notifyOf("earth.");
-    rig.scheduler.runFor(2 * Rig.BOUND_MS);
-    assertThat(rig.serial()).isEqualTo(5);
-    assertThat(Stream.of("old", "new", "later"))
-        .filteredOn(host -> rig.earth().exists(Name.of(host + ".earth.")))
-        .as("primary-back-between-checks")
-        .containsExactly("new", "later");
   }
 
   private static long entriesForFirstCopy(int names) {

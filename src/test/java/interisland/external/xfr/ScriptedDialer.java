@@ -21,6 +21,8 @@ public final class ScriptedDialer implements Dialer {
   /** The requests that get no outcome until {@link #timeOut}. */
   public Predicate<Message> hangs = _ -> false;
 
+  public boolean dropsUdp;
+
   private final List<CompletableFuture<?>> hanging = new ArrayList<>();
 
   /** Ends up to so many of them, oldest first. */
@@ -55,6 +57,9 @@ public final class ScriptedDialer implements Dialer {
   @Override
   public CompletableFuture<byte[]> overUdp(
       InetSocketAddress server, byte[] request, boolean asServer) {
+    if (dropsUdp) {
+      return CompletableFuture.failedFuture(new SocketTimeoutException("no reply over UDP"));
+    }
     List<byte[]> replies = new ArrayList<>();
     return overTcp(server, request, replies::add).thenApply(_ -> replies.getFirst());
   }

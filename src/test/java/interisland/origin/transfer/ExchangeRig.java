@@ -50,6 +50,8 @@ final class ExchangeRig {
       new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
   KeyedExchange.Updates updater = (_, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
+  final Transfers transfers =
+      new Transfers(replica, ledger, replica.state.loop(), replica.state.background());
   final KeyedExchange exchange =
       new KeyedExchange(
           new Access(
@@ -65,7 +67,7 @@ final class ExchangeRig {
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
           (message, connection) -> updater.update(message, connection),
-          new Transfers(replica, ledger, replica.state.loop(), replica.state.background()),
+          transfers,
           Notifications.NONE,
           scheduler.newHost(),
           Clock.systemUTC(),

@@ -19,6 +19,7 @@ import interisland.origin.update.Updater;
 import interisland.zone.Zone;
 import java.io.IOException;
 import java.time.Clock;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -224,6 +225,8 @@ class TransfersTest {
   @Test
   void stalledClientsAreLimitedAndTheirPlacesComeBack() throws IOException {
     rig.create(1, List.of());
+    List<Name> invited = new ArrayList<>();
+    rig.transfers.onRoom(invited::add);
     CompletableFuture<Object> stalled = new CompletableFuture<>();
     for (int i = 0; i < Transfers.MAX_AT_ONCE; i++) {
       Message request = query("earth.", Type.AXFR);
@@ -239,8 +242,10 @@ class TransfersTest {
               });
     }
     assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.REFUSED);
+    assertThat(invited).isEmpty();
     stalled.completeExceptionally(new Refusal(Refusal.Reason.UNAVAILABLE, "gone"));
     rig.scheduler.runFor(1);
+    assertThat(invited).containsExactly(ExchangeRig.EARTH);
     assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.NOERROR);
   }
 }

@@ -312,6 +312,38 @@ class DnsServerTest {
     }
   }
 
+  /** Without a bound on the socket, a megabyte would have to leave before anything counted. */
+  @Test
+  void aClientThatTakesAFewRepliesIsNotIdle() throws Exception {
+    var limits = new TcpListener.Limits(100, 100, Duration.ofSeconds(20));
+    try (SocketIsland island = new SocketIsland(1, "127.0.0.1", Access.PRIVATE_NETWORKS, limits);
+        Socket slow = new Socket()) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      Counters counters = node.answerer.counters();
+      slow.setReceiveBufferSize(4096);
+      slow.connect(node.address());
+      for (int i = 0; i < 200; i++) {
+        send(slow, query("big.earth.", Type.TXT));
+      }
+      receive(slow);
+      long answered;
+      do {
+        answered = counters.get(Counters.Event.ANSWERED);
+        Thread.sleep(200);
+      } while (counters.get(Counters.Event.ANSWERED) > answered);
+      assertThat(answered).as("replies of 50 kB that are made ahead of the client").isLessThan(20);
+
+      for (int i = 0; i < 4; i++) {
+        receive(slow);
+      }
+      while (counters.get(Counters.Event.ANSWERED) == answered
+          && counters.get(Counters.Event.TCP_DROPPED) == 0) {
+        Thread.sleep(20);
+      }
+      assertThat(counters.get(Counters.Event.TCP_DROPPED)).isZero();
+    }
+  }
+
   @Test
   void atTheLimitTheIdlestConnectionMakesRoom() throws Exception {
     var limits = new TcpListener.Limits(100, 2, Duration.ofMinutes(1));

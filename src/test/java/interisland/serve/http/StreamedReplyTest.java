@@ -3,7 +3,6 @@ package interisland.serve.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.access.Access;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,19 +14,18 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in the HTTP server. Each test asserts what is right. */
-class KnownBugsTest {
+class StreamedReplyTest {
   private static final String FIRST = "a.earth. 60 IN A 10.0.0.1\n";
 
   /** A refusal, a stated length or a reset would each let a client tell the two apart. */
   @Test
-  @KnownBug("cut-export-over-http-1-0")
   void aStreamThatIsCutOffDoesNotLookLikeAWholeOne() throws IOException {
     assertThat(download("HTTP/1.1", true)).contains(FIRST);
     assertThat(passesForWhole("HTTP/1.1")).isFalse();
     assertThat(List.of(passesForWhole("HTTP/1.0"), passesForWhole("HTTP/1.1\r\nConnection: close")))
-        .as("cut-export-over-http-1-0")
         .containsOnly(false);
+    assertThat(download("HTTP/1.1\r\nConnection: close", false)).endsWith(FIRST + "\r\n0\r\n\r\n");
+    assertThat(download("HTTP/1.0", false)).contains(" 400 ", "use HTTP/1.1");
   }
 
   private static boolean passesForWhole(String protocol) throws IOException {

@@ -1,0 +1,18 @@
+# A primary that went back unseen left wrong records for good
+
+Test id: `primary-back-between-checks`. Found by reading, while mending [a restored primary](restored_primary_leaves_wrong_records.md).
+
+**How it showed.** Between two checks a primary was restored, and passed our serial again with other records. Its IXFR fitted, so the zone kept the wrong records, and was confirmed as fresh for ever.
+
+**Cause.** Nothing compared the records unless a serial or an SOA gave a reason.
+
+**Fix.** Each followed zone and catalog is compared whole once in its staleness bound, but not more often than hourly (`Refresher.isAuditDue`, `Check.audit`). The check takes the AXFR first, then the IXFR's deltas up to that copy's serial, so a busy primary's serials are not merged.
+A difference at the same serial raises `primary-behind`: the zone ages, and the primary's next serial or `rewind` mends it. If the AXFR fails, the usual check goes on, and the log says so.
+
+**What has no fix.** Until that comparison the records are wrong and look fresh. The SOA and the IXFR are the same, byte for byte, as those of a primary that never went back, so only a whole transfer at every check could tell sooner.
+
+**Tests.** Four in `ChangedSourceTest`; `aPrimaryThatWentBackUnseenIsFoundOutWithinTheBound` had no alarm without the fix. It replaces the expected failure, which asked for other records under an unchanged serial. That would break the promise that a serial stands for one set of records.
+
+**Cost.** One AXFR of each followed zone in two days, by default. That zone's next change waits for it.
+
+**First attempt.** The time came from the zone's name alone, and an equal copy was confirmed by a command of its own. Two existing tests refused that: a zone could be copied again minutes after a copy, and 1,200 confirmations no longer shared log entries. The leader now remembers its own last copy, and an audit that finds nothing is reported like any other check.

@@ -1,0 +1,13 @@
+# A primary that refused queries was copied once
+
+Script: `refused_soa_query_stops_following`. Found by the check of existing DNS servers.
+
+**How it showed.** A hidden BIND allowed transfers but not queries. `primary add` worked, and no change ever arrived.
+
+**Cause.** Each check ended at the refusal of its SOA query.
+
+**Fix.** `SoaQueries` then asks for an IXFR, and takes the SOA that opens it. The rest of the check is unchanged, so an older serial is still noticed.
+
+**Test.** `SoaQueriesTest.aPrimaryThatRefusesQueriesIsFollowed` stayed at serial 1 without the fix.
+
+**Cost.** With such a primary, each change starts one IXFR that is dropped after its first message.

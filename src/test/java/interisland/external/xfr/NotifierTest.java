@@ -1,0 +1,62 @@
+package interisland.external.xfr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Access;
+import interisland.dns.access.TsigKey;
+import java.net.InetSocketAddress;
+import java.time.Clock;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIG;
+
+class NotifierTest {
+  private static final InetSocketAddress SECONDARY = new Server("192.0.2.2", 53, null).socket();
+
+  private final Rig rig = new Rig();
+  private final ScriptedDialer secondary = new ScriptedDialer();
+
+  private void start(@Nullable TsigKey stored, TsigKey... present) {
+    rig.serve("earth.", 1);
+    rig.follow("earth.", false);
+    Access access = new Access(List.of(), List.of(present), List.of());
+    DnsClient client = new DnsClient(secondary, Clock.systemUTC());
+    new Notifier(rig.replica.state, rig.upstream, rig.replica, client, access).start(rig.ledger);
+    rig.order(
+        new UpstreamCommand.AddSecondary(
+            new Secondary(Server.of(SECONDARY, stored), List.of(ZonePattern.ALL))));
+  }
+
+  @Test
+  void eachChangeIsTriedTenTimes() {
+    start(null);
+    while (secondary.requests.size() < 9) {
+      rig.scheduler.runFor(1000);
+    }
+    rig.serve("earth.", 2);
+    rig.notifyOf("earth.");
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(secondary.requests).hasSize(9 + 10);
+  }
+
+  @Test
+  void aRejectedNotifyIsSignedWithTheSecretThatItsKeyHasNow() {
+    TsigKey renewed = key("B");
+    secondary.script = request -> List.of(ScriptedDialer.reply(request, Rcode.NOTAUTH, List.of()));
+    start(key("A"), renewed);
+
+    TSIG verifier = new TSIG(TSIG.HMAC_SHA256, renewed.name().toDnsjava(), renewed.secret());
+    assertThat(secondary.requests)
+        .map((Message request) -> verifier.verify(request, request.toWire(), null))
+        .containsExactly(Rcode.BADSIG, Rcode.NOERROR);
+  }
+
+  private static TsigKey key(String letter) {
+    return TsigKey.parse("hmac-sha256:ops.:" + letter.repeat(40), Set.of(), List.of());
+  }
+}
