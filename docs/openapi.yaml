@@ -209,7 +209,7 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates made since the last load."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:

@@ -1,6 +1,6 @@
 # A later change inherited an earlier one's failed NOTIFYs
 
-Script: `later_change_gets_one_notify`. Found by reading the code behind the promise of ten tries.
+Script: `later_change_gets_one_notify`. Found by the check of existing DNS servers.
 
 **How it showed.** A change that came after nine failed NOTIFYs was tried once, and the secondary stayed behind until its REFRESH.
 

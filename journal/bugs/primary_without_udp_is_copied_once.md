@@ -1,6 +1,6 @@
 # A primary that was reached only by TCP was copied once
 
-Script: `primary_without_udp_is_copied_once`. Found by the check of existing DNS servers.
+Script: `primary_without_udp_is_copied_once`. Found by trials of public bug reports.
 
 **How it showed.** Behind a firewall that drops UDP, `primary add` worked, and no change ever arrived.
 

@@ -1,6 +1,6 @@
 # A primary that refused queries was copied once
 
-Script: `refused_soa_query_stops_following`. Found by the check of existing DNS servers.
+Script: `refused_soa_query_stops_following`. Found by trials of public bug reports.
 
 **How it showed.** A hidden BIND allowed transfers but not queries. `primary add` worked, and no change ever arrived.
 

@@ -4,12 +4,12 @@ Script: `refused_transfers_leave_nsd_behind`. Found by the independent check of 
 
 **How it showed.** NSD asked for 1,000 zones as it started. Those past 64 were refused, and stayed old until its own retry timer ran out.
 
-**Cause.** The limit is promised, but nothing told a secondary when to come back.
+**Cause.** The refusal came at once, though each transfer took milliseconds, and nothing told a secondary when to come back.
 
-**Fix.** `Transfers` notes each zone that it turns away. When a place is freed, `Notifier` announces those zones again.
+**Fix.** In `TransferPlaces` a request waits up to 3 s for one of the 64 places, and is refused only then. When there is room again, `Notifier` announces the zones that were refused.
 
-**Test.** `TransfersTest.stalledClientsAreLimitedAndTheirPlacesComeBack` now also expects the invitation, and not before there is room.
+**Tests.** `TransfersTest.aBurstOfShortTransfersIsServedWhole`, and `stalledClientsAreLimitedAndTheirPlacesComeBack`, which now also expects the announcement.
 
-**Cost.** Every secondary of such a zone gets one more NOTIFY. A secondary that was never added with `secondary add` gets none, and waits for its timer.
+**Cost.** A refusal comes 3 s later, and every transfer begins with a turn of the state loop.
 
-**Way not taken.** A queue would serve all of them, but the promise says that more than 64 are refused.
+**First attempt.** The NOTIFY alone left the script failing, with 443 zones behind. Its NSD was never added with `secondary add`, which the manual allows.

@@ -1,6 +1,6 @@
 # A changed TSIG secret silenced NOTIFY
 
-Script: `rotated_key_silences_notify`. Found by the check of existing DNS servers.
+Script: `rotated_key_silences_notify`. Found by trials of public bug reports.
 
 **How it showed.** A key's secret was changed in the secrets file and at the secondary. NOTIFY was still signed with the old one, and nothing said so.
 

@@ -1,6 +1,6 @@
 # A slow secondary's transfer was cut
 
-Script: `slow_reader_loses_transfer`. Found by the check of existing DNS servers.
+Script: `slow_reader_loses_transfer`. Found by trials of public bug reports.
 
 **How it showed.** A client that read an AXFR at a steady 50 kB/s was closed as idle after 10 s.
 

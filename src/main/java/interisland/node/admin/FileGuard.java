@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
 record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneRoutes.class);
 
-  /** Refuses a load that would undo an update made since the last one. */
+  /**
+   * Refuses a load that would undo an update. One that a later load kept counts too, since this
+   * file may be older than that one.
+   */
   void checkLoad(Zone held, Zone file, Delta load) {
     // Each round through the log gives updates more time to overtake the load. This node has all
     // that led to the view, and may lack only the note of a load, which can only allow more.
@@ -48,19 +51,29 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
     }
     ZoneHistory history = new ZoneHistory(state, ledger, held.apex());
     OptionalLong loaded = state.read(() -> filed.loaded(held));
-    long from = Math.max(loaded.orElse(0), history.oldest());
+    FiledVersions.Loads loads = state.read(() -> filed.loads(held));
+    long from = Math.max(loads.after(), history.oldest());
     boolean kept =
         history.walk(
             from,
             held.head().sequence(),
             step -> {
-              undone.compare(step);
-              for (int index = 0; index < step.pieces(); index++) {
-                undone.compare(history.piece(step, index));
+              if (!loads.steps().contains(step.sequence())) {
+                undone.compare(step);
+                for (int index = 0; index < step.pieces(); index++) {
+                  undone.compare(history.piece(step, index));
+                }
               }
             });
-    undone.requireNone(
-        kept && loaded.equals(OptionalLong.of(from)), Serials.of(requireNonNull(file.soa())));
+    undone.requireNone(kept && from <= loaded.orElse(-1), Serials.of(requireNonNull(file.soa())));
+  }
+
+  void noteLoad(Zone before, boolean changed) {
+    long sequence = before.head().sequence();
+    note(
+        before,
+        changed ? sequence + 1 : sequence,
+        changed ? OwnZoneCommand.Filing.LOADED : OwnZoneCommand.Filing.MATCHED);
   }
 
   /** Refuses to remove a zone that has moved, unless a file has its last update. */

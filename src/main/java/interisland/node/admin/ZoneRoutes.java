@@ -216,7 +216,7 @@ public final class ZoneRoutes implements RouteGroup {
         throw refusal;
       }
       if (!dryRun) {
-        guard.note(held, held.head().sequence() + (delta.isPresent() ? 1 : 0), Filing.LOADED);
+        guard.noteLoad(held, delta.isPresent());
       }
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));

@@ -3,6 +3,7 @@ package interisland.origin.transfer;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.time.Loop;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Delta;
@@ -14,16 +15,13 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
@@ -41,63 +39,42 @@ public final class Transfers {
   private final Ledger ledger;
   private final Executor stateLoop;
   private final Executor background;
-  private final Semaphore places = new Semaphore(MAX_AT_ONCE);
+  private final TransferPlaces places;
 
-  /** The zones whose transfer was refused for want of a place, oldest first. Guards itself. */
-  private final Set<Name> turnedAway = new LinkedHashSet<>();
-
-  private volatile Consumer<Name> onRoom = _ -> {};
-
-  public Transfers(Views views, Ledger ledger, Executor stateLoop, Executor background) {
+  public Transfers(Views views, Ledger ledger, Loop stateLoop, Executor background) {
     this.views = views;
     this.ledger = ledger;
     this.stateLoop = stateLoop;
     this.background = background;
+    places = new TransferPlaces(stateLoop, MAX_AT_ONCE);
   }
 
-  /** The listener hears, on the state loop, of each zone that was turned away and now has room. */
+  /** On the state loop. The listener hears of each zone that was turned away and now has room. */
   public void onRoom(Consumer<Name> listener) {
-    onRoom = listener;
+    places.onRoom = listener;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
   CompletableFuture<?> serve(KeyedRequest request) {
     OptionalInt serial = clientSerial(request);
-    if (!takePlace(request.apex())) {
-      throw new Refusal(
-          Refusal.Reason.TOO_MANY, MAX_AT_ONCE + " transfers are under way; ask again");
-    }
     return views
         .read()
+        .thenApply(view -> wholeZone(view, request.apex()))
         .thenComposeAsync(
-            view -> serve(request, wholeZone(view, request.apex()), serial), background)
-        .handle(
+            zone ->
+                places
+                    .take(zone.apex())
+                    .thenCompose(
+                        _ ->
+                            CompletableFuture.completedFuture(zone)
+                                .thenComposeAsync(_ -> serve(request, zone, serial), background)
+                                .whenCompleteAsync((_, _) -> places.leave(), stateLoop)),
+            stateLoop)
+        .handleAsync(
             (_, failure) ->
-                failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure))
-        .thenCompose(sent -> sent)
-        .whenComplete((_, _) -> leavePlace());
-  }
-
-  private boolean takePlace(Name apex) {
-    synchronized (turnedAway) {
-      boolean taken = places.tryAcquire();
-      if (!taken && views.latest().zones().get(apex) != null) {
-        turnedAway.add(apex);
-      }
-      return taken;
-    }
-  }
-
-  private void leavePlace() {
-    List<Name> zones;
-    synchronized (turnedAway) {
-      places.release();
-      zones = List.copyOf(turnedAway);
-      turnedAway.clear();
-    }
-    if (!zones.isEmpty()) {
-      stateLoop.execute(() -> zones.forEach(onRoom));
-    }
+                failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure),
+            background)
+        .thenCompose(sent -> sent);
   }
 
   private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {

@@ -4,10 +4,13 @@ import interisland.base.codec.Cbor;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.origin.zones.OwnZoneCommand.Filed;
-import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each own zone, the last versions that the operator is known to have in a file. What came
@@ -17,8 +20,31 @@ public final class FiledVersions {
   /** Stands for a version that is not in the zone's present history. */
   private static final long NONE = -1;
 
-  /** Sequences in the history of one epoch. */
-  private record Row(long epoch, long loaded, long exported) {}
+  private static final int LOADS_KEPT = 100;
+
+  /**
+   * Tells loads from updates in a zone's history.
+   *
+   * @param after the sequence after which every load that changed the zone is among the steps
+   */
+  public record Loads(long after, List<Long> steps) {
+    private Loads with(long step) {
+      if (step <= after || steps.contains(step)) {
+        return this;
+      }
+      List<Long> all = Stream.concat(steps.stream(), Stream.of(step)).sorted().toList();
+      return all.size() > LOADS_KEPT
+          ? new Loads(all.getFirst(), all.subList(1, all.size()))
+          : new Loads(after, all);
+    }
+  }
+
+  /**
+   * Sequences in the history of one epoch.
+   *
+   * @param loads null until the zone is first added or loaded in it
+   */
+  private record Row(long epoch, long loaded, long exported, @Nullable Loads loads) {}
 
   private final Replica replica;
 
@@ -32,6 +58,10 @@ public final class FiledVersions {
     return loaded == NONE ? OptionalLong.empty() : OptionalLong.of(loaded);
   }
 
+  public Loads loads(Zone zone) {
+    return Objects.requireNonNullElse(row(zone).loads, new Loads(0, List.of()));
+  }
+
   /** Whether the zone's present version has been exported or loaded. */
   public boolean isInAFile(Zone zone) {
     Row row = row(zone);
@@ -39,18 +69,24 @@ public final class FiledVersions {
   }
 
   void begin(Zone zone, long sequence) {
-    put(zone.apex(), new Row(zone.head().epoch(), sequence, NONE));
+    Loads loads = sequence == zone.head().sequence() ? new Loads(sequence, List.of()) : null;
+    put(zone.apex(), new Row(zone.head().epoch(), sequence, NONE, loads));
   }
 
   void note(Zone zone, Filed filed) {
     Head head = zone.head();
     if (filed.epoch() == head.epoch() && filed.sequence() <= head.sequence()) {
       Row row = row(zone);
+      long at = filed.sequence();
+      Loads loads = Objects.requireNonNullElse(row.loads, new Loads(at, List.of()));
+      long loaded = Math.max(row.loaded, at);
       put(
           zone.apex(),
-          filed.how() == Filing.LOADED
-              ? new Row(row.epoch, Math.max(row.loaded, filed.sequence()), row.exported)
-              : new Row(row.epoch, row.loaded, Math.max(row.exported, filed.sequence())));
+          switch (filed.how()) {
+            case LOADED -> new Row(row.epoch, loaded, row.exported, loads.with(at));
+            case MATCHED -> new Row(row.epoch, loaded, row.exported, loads);
+            case EXPORTED -> new Row(row.epoch, row.loaded, Math.max(row.exported, at), row.loads);
+          });
     }
   }
 
@@ -64,8 +100,8 @@ public final class FiledVersions {
   private Row row(Zone zone) {
     long epoch = zone.head().epoch();
     byte[] stored = replica.store().get(key(zone.apex()));
-    Row row = stored == null ? new Row(epoch, 0, NONE) : Cbor.decode(stored, Row.class);
-    return row.epoch == epoch ? row : new Row(epoch, NONE, NONE);
+    Row row = stored == null ? new Row(epoch, 0, NONE, null) : Cbor.decode(stored, Row.class);
+    return row.epoch == epoch ? row : new Row(epoch, NONE, NONE, null);
   }
 
   private void put(Name apex, Row row) {

@@ -44,9 +44,10 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
   /** In format 4: this version of the zone is in a file that the operator has. */
   record Filed(Name apex, long epoch, long sequence, Filing how) implements OwnZoneCommand {}
 
-  /** Whether the version came from its file, or went to it. */
+  /** Whether the version came from its file, was equal to it already, or went to it. */
   enum Filing {
     LOADED,
+    MATCHED,
     EXPORTED
   }
 

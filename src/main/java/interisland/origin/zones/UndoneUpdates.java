@@ -15,7 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Finds what a load would undo of the updates since the last. Any one thread may use it. */
+/** Finds what a load would undo of the updates before it. Any one thread may use it. */
 public final class UndoneUpdates {
   private static final int MOST_LISTED = 20;
 
@@ -68,7 +68,7 @@ public final class UndoneUpdates {
     if (!undone.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the file would undo %,d change(s) that updates have made to %s since it was last loaded. Edit a fresh `zone export`, or undo them with --force:%s%s"
+          "the file would undo %,d change(s) that updates have made to %s. Edit a fresh `zone export`, or undo them with --force:%s%s"
               .formatted(
                   undone.size(),
                   held.apex(),

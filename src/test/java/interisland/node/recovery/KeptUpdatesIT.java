@@ -37,6 +37,23 @@ class KeptUpdatesIT {
   }
 
   @Test
+  void anUpdateThatOneLoadKeptIsStillGuardedFromTheNext() throws Exception {
+    try (Drill drill = Drill.alone("load-after-load", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", Files.writeString(drill.file("same"), export)).ok();
+      Path edited = Files.writeString(drill.file("edited"), export + "a.farm.earth. 60 TXT a\n");
+      lab.command("zone", "load", edited).ok();
+
+      assertThat(lab.command("zone", "load", farm(drill, 100, BARN)).err())
+          .contains("undo 1 change", "- " + LAPTOP);
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
+    }
+  }
+
+  @Test
   void soIsOneThatMayBecauseARestoreHasCutTheHistoryShort() throws Exception {
     try (Drill drill = Drill.alone("load-after-restore", 1)) {
       RunningLab lab = drill.lab();

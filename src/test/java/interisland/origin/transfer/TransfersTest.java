@@ -248,4 +248,30 @@ class TransfersTest {
     assertThat(invited).containsExactly(ExchangeRig.EARTH);
     assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.NOERROR);
   }
+
+  @Test
+  void aBurstOfShortTransfersIsServedWhole() throws IOException {
+    rig.create(1, List.of());
+    CompletableFuture<Object> taken = new CompletableFuture<>();
+    List<Integer> rcodes = new ArrayList<>();
+    for (int i = 0; i < 3 * Transfers.MAX_AT_ONCE; i++) {
+      Message request = query("earth.", Type.AXFR);
+      KEY.apply(request, null);
+      var _ =
+          rig.exchange.handle(
+              request.toWire(),
+              new ExchangeRig.Client() {
+                @Override
+                public CompletableFuture<?> send(byte[] message) {
+                  rcodes.add(message[3] & 0xf);
+                  return taken;
+                }
+              });
+    }
+    rig.scheduler.runFor(100);
+    assertThat(rcodes).hasSize(Transfers.MAX_AT_ONCE);
+    taken.complete(true);
+    rig.scheduler.runFor(100);
+    assertThat(rcodes).hasSize(3 * Transfers.MAX_AT_ONCE).containsOnly(Rcode.NOERROR);
+  }
 }
