@@ -1,9 +1,16 @@
-# A type that was never fetched is denied
+# A type that was never fetched was denied
 
-K19, from the project's own records. **Open.** `OutsideTest.aTypeThatWasNotFetchedIsNotDeniedThoughAllTheOthersWere` shows it, and is expected to fail.
+K19, from the project's own records.
 
-**How it shows.** A server gives NXDOMAIN for each type that a name lacks, against RFC 8020. If the name has only a type that the gateway does not fetch, the gateway denies that type too.
+**How it showed.** A server gives NXDOMAIN for each type that a name lacks, against RFC 8020. If the name had only a type that the gateway does not fetch, the gateway denied that type too.
 
-**Cause.** A denial has no list of the types that it speaks for.
+**Cause.** A denial had no list of the types that it speaks for.
 
-**What was considered.** Giving a denial that list, as an existing name has, is a small change. But the denial that stands in for a name in a hidden zone would need the same list. Otherwise another island could tell a hidden name from one that does not exist, by asking for an unfetched type. That second half has not been written, so neither was applied.
+**Fix.** From format 4 it has that list, as an existing name does. The denial that stands in for a name in a hidden zone comes from the same method, `WayOut.denial`.
+Otherwise another island could tell a hidden name from one that does not exist, by asking for an unfetched type. The stand-ins are told again on entering format 4, and when the fetched types change.
+
+**Tests.** In `OutsideTest`, `aTypeThatWasNotFetchedIsNotDeniedThoughAllTheOthersWere` and `aHiddenNameIsDeniedForTheSameTypesAsOneThatDoesNotExist`. Without the fix both get NXDOMAIN.
+`anAliasExistsThoughItsTargetDoesNot` had expected NXDOMAIN for an unfetched type. It now expects that for a fetched one, and no denial for the other.
+
+**Cost.** An outside name that really does not exist gets SERVFAIL for an unfetched type, and for ANY. Each denial is about 35 bytes longer.
+Denials that are already held get their list at their next refresh. An island of 0.3 ignores the list.

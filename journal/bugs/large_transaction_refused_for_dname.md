@@ -17,7 +17,7 @@ where a signed zone with a DNAME at its apex may rightly have NSEC3 names.
 
 **Cost.** The last step reads one row for each DNAME that was in doubt.
 
-**Test of what is open.** `zone.KnownBugsTest.aZoneFileWithNamesBelowADnameAtItsApexIsRefused` shows `apex-dname-in-a-file`.
+`ZoneBuilder` was [mended later](apex-dname-in-a-file.md).
 
 ## What the independent checks tried
 

@@ -12,11 +12,9 @@ Script: `merged_zone_is_denied_in_a_drain`. Found by the independent check of th
 
 **Cost.** Names of a removed or hidden zone miss, and are not denied, until the zone above has caught up.
 
-**A failed attempt.** The first version removed all spent remnants in one log entry, and `LongListTest` saw 2,118 zones change at once. Many now go in slices. That test also requires that an adoption drops a zone at once, so a new epoch leaves no remnant. A zone that was merged before its origin was restored can therefore still be denied between the adoption and the copy of the zone above.
+**A failed attempt.** The first version removed all spent remnants in one log entry, and `LongListTest` saw 2,118 zones change at once. Many now go in slices. That test also requires that an adoption drops a zone at once, so a new epoch left no remnant. That was [mended later](merged-zone-in-adoption.md).
 
 **Rejected.** Withholding the zone above would make all its names miss for a whole drain. Serving the child meanwhile would go on showing a zone that may have been hidden.
-
-**Test of what is open.** `simulation.KnownBugsTest.theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption` shows `merged-zone-in-adoption`.
 
 ## What the independent checks tried
 

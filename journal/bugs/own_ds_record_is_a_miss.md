@@ -1,7 +1,13 @@
-# An island misses its own DS record until it has heard from the child's island
+# An island missed its own DS record until it had heard from the child's island
 
-Script: `own_ds_record_is_a_miss`, in `checks/known/`. Found by the independent check of the clients and connectors. **Open.** No fix has been tried yet.
+Script: `own_ds_record_is_a_miss`. Found by the independent check of the clients and connectors.
 
-**How it shows.** Earth owns the zone sol., which delegates tharsis.sol. with a DS record. Tharsis has that suffix, and the link is down. A host at Earth asks for the DS set of tharsis.sol., which is a record of Earth's own zone. It gets SERVFAIL and a ticket for as long as the link is down, and Tharsis is asked for a record that it cannot have.
+**How it showed.** Earth owns the zone sol., which delegates tharsis.sol. with a DS record. Tharsis has that suffix, and the link is down. A host at Earth asks for the DS set of tharsis.sol., which is a record of Earth's own zone. It gets SERVFAIL and a ticket for as long as the link is down, and Tharsis is asked for a record that it cannot have.
 
-**Cause, from reading.** Walk.zoneFor looks for the parent only if the child's zone is known here. Zones.enclosing gives null at another island's suffix until its zone list has come, which makes the lookup a miss.
+**Cause.** `Walk.zoneFor` looked for the parent only if the child's zone was known here.
+
+**Fix.** It also looks at a name that is an island's suffix. This shares its rule with [the child's side](ds_denied_before_parent_is_known.md).
+
+**Test.** `ZoneAboveTest.aParentsIslandHasTheDsSetThoughItKnowsNothingOfTheChilds`. Without the fix it misses.
+
+**Cost.** None.

@@ -30,7 +30,7 @@ A longer run then broke the first version: in seed 88 the new origin's clock was
 **Cost.** A zone that is given up for good misses until ten minutes after its removal, and only then is denied. One whose old origin never removes it misses until that party is removed.
 The first miss under a moved suffix can take a round trip more. The mark stays in the old origin's list, and is counted there, until the suffix returns.
 
-**Test of what is open.** `simulation.KnownBugsTest.aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove` shows `removed-before-the-move`. An island that hears of the removal first gives REFUSED, and then NXDOMAIN once it has heard of the move.
+A removal that leaves no mark has [its own entry](removed-before-the-move.md).
 
 ## What the independent checks tried
 

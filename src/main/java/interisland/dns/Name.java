@@ -38,8 +38,16 @@ public final class Name implements Comparable<Name> {
     this.hash = hash(wire, 0, wire.length);
   }
 
-  /** Parses presentation form. The final dot is optional. */
+  /**
+   * Parses presentation form. The final dot is optional. Text outside ASCII is refused, as it may
+   * mean an IDNA name or the bytes of UTF-8.
+   */
   public static Name of(String text) {
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(text)) {
+      throw Refusal.invalid(
+          "not a domain name: '%s' is not ASCII; write an international name in its xn-- form, and any other byte as \\DDD"
+              .formatted(text));
+    }
     try {
       return of(org.xbill.DNS.Name.fromString(text, org.xbill.DNS.Name.root));
     } catch (TextParseException e) {

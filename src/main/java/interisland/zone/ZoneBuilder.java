@@ -81,7 +81,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
     ZoneRules.checkSoa(apex, soa);
     waiting.forEach(this::store);
     for (Name owner : dnames) {
-      if (fault == null && contents.writer().latest().read(owner, node) && node.children() > 0) {
+      if (fault == null && hasNamesBelow(owner)) {
         fault = Admission.namesBelowDname(owner);
         faultyOwner = owner;
       }
@@ -99,6 +99,23 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
   /** The name whose records {@link #finish} refused. */
   public Name faultyOwner() {
     return faultyOwner == null ? apex : faultyOwner;
+  }
+
+  /** The table does not count the apex's children. NSEC3 names may lie there (RFC 6672, 2.3). */
+  private boolean hasNamesBelow(Name owner) {
+    NameTable table = contents.writer().latest();
+    if (!owner.equals(apex)) {
+      return table.read(owner, node) && node.children() > 0;
+    }
+    for (Name name : table.names(Node::hasRecords)) {
+      if (!name.equals(apex)
+          && table.read(name, node)
+          && !node.records(name).stream()
+              .allMatch(each -> each.type() == Type.NSEC3 || each.type() == Type.RRSIG)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void endRun() {

@@ -31,6 +31,21 @@ public interface Zones {
 
   @Nullable Claim claim(byte[] name, int from, int to);
 
+  /** Whether another island may have a zone for the name that we have not heard of. */
+  default boolean isUnlisted(byte[] name, int from, int to) {
+    Claim claim = claim(name, from, to);
+    return claim != null
+        && (claim.awaited() || (!claim.listed() && confirmedAt(claim.island()) != ALWAYS));
+  }
+
+  /** Whether a zone that is between two origins is nearer to the name than the enclosing one. */
+  default boolean isAwaited(byte[] name, int length, @Nullable Zone enclosing) {
+    Claim claim = claim(name, 0, length);
+    return claim != null
+        && claim.awaited()
+        && (enclosing == null || enclosing.apex().length() < claim.suffix().length());
+  }
+
   /** In an order that depends only on which zones there are. */
   Collection<Zone> all();
 

@@ -1,6 +1,7 @@
 package interisland.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.zone.file.RecordText;
 import java.util.List;
@@ -52,5 +53,12 @@ class TextTest {
     } finally {
       Locale.setDefault(usual);
     }
+  }
+
+  @Test
+  void aNameOutsideAsciiIsRefusedAndNotTakenForAnother() {
+    assertThatThrownBy(() -> Name.of("bücher.lib.earth")).hasMessageContaining("xn--");
+    assertThat(Name.of("b\\195\\188cher."))
+        .isEqualTo(RecordText.parse("bücher. 1 IN TXT a").owner());
   }
 }

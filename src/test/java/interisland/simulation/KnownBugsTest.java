@@ -345,37 +345,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("merged-zone-in-adoption")
-  void theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption() {
-    world =
-        new World(
-                new Blueprint()
-                    .speed(60)
-                    .island(earthWithChild())
-                    .island(island("mars", 1, "earth.", "*.earth."))
-                    .link("earth", "mars", Hours.ALWAYS, 64_000, 1000, Noise.NONE),
-                1)
-            .start();
-    world.run(20_000);
-    Name name = Name.of("www." + CHILD);
-    world.space.cutOff("mars", true);
-    assertThat(apply(new Transaction(EARTH, List.of(), zone(CHILD, 1).at(name))).count()).isOne();
-    assertThat(apply(addresses(EARTH, "bulk", 5000)).count()).isOne();
-    order("earth", new OwnZoneCommand.Remove(CHILD));
-    restore(backUp());
-    world.space.cutOff("mars", false);
-    world.run(40_000);
-    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
-
-    order("mars", new FeedCommand.Adopt("earth"));
-    boolean denied =
-        world.scheduler.runUntil(() -> status("mars", name) == Answer.Status.NXDOMAIN, 60_000);
-    world.run(60_000);
-    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
-    assertThat(denied).as("merged-zone-in-adoption").isFalse();
-  }
-
-  @Test
   @KnownBug("K28")
   void aMemberWithAWrongRowIsRefilledWhileAnotherIsStillACopy() {
     world = new World(new Blueprint().island(island("earth", 3)), 1).start();
@@ -427,7 +396,7 @@ class KnownBugsTest {
     assertThat(shown).as("resolver-past-the-leaps").doesNotHaveDuplicates();
   }
 
-  /** Earth takes Luna's suffix in a blackout. Mars hears of the removal, and then of the move. */
+  /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
   @Test
   @KnownBug("removed-before-the-move")
   void aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove() {
@@ -453,14 +422,9 @@ class KnownBugsTest {
         new DirectoryCommand.Introduce(new Federation(List.of(luna), List.of()), false, false));
     order("luna", new OwnZoneCommand.Remove(CHILD));
     world.run(10_000);
-    Answer.Status unheard = status("mars", name);
-    world.space.cutOff("earth", false);
-    world.run(40_000);
-    assertThat(gateway("mars").island().directory().federation().party("luna").suffixes())
-        .containsExactly(kept);
-    assertThat(List.of(unheard, status("mars", name)))
+    assertThat(status("mars", name))
         .as("removed-before-the-move")
-        .isSubsetOf(Answer.Status.OK, Answer.Status.MISS);
+        .isIn(Answer.Status.OK, Answer.Status.MISS);
   }
 
   private Path backUp() {

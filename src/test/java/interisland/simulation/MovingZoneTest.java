@@ -162,6 +162,35 @@ class MovingZoneTest {
     assertThat(world.site("tharsis").machines().getFirst().alarms().active()).isEmpty();
   }
 
+  @Test
+  void theZoneAboveDeniesNoTypeOfANameThatItHasToo() {
+    var covered = RecordText.parse(WWW + " 60 IN TXT covered");
+    world.await(
+        gateway("earth")
+            .updater()
+            .apply(List.of(new Transaction(EARTH, List.of(), List.of(covered)))));
+    world.run(5000);
+    setSuffixes("luna", NET);
+    watch(10_000);
+    long requests = gateway("vesta").island().partials().requestsSent();
+    watch(10_000);
+    assertThat(gateway("vesta").island().partials().requestsSent()).isEqualTo(requests);
+    add("earth");
+    assertAnsweredEverywhere();
+  }
+
+  @Test
+  void anIslandThatHearsOfTheMoveAfterAnUnmarkedRemovalDoesNotDenyTheZone() {
+    world.run(5000);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    world.run(5000);
+    setSuffixes("luna", NET);
+    world.run(2000);
+    watch(20_000);
+    add("earth");
+    assertAnsweredEverywhere();
+  }
+
   private Answer resolve(String origin, Name name) {
     ask("tharsis", name);
     world.run(10_000);

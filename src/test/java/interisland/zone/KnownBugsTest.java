@@ -1,12 +1,9 @@
 package interisland.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.dns.Name;
-import interisland.zone.file.ZoneFiles;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,25 +22,6 @@ class KnownBugsTest {
         IntStream.range(0, NAMES).mapToObj(i -> Name.of("%023d.earth.".formatted(i))).toList();
     assertThat(largestShard(ordinary)).isLessThan(bound);
     assertThat(largestShard(CollidingNames.under(APEX, NAMES))).as("K60").isLessThan(bound);
-  }
-
-  @Test
-  @KnownBug("apex-dname-in-a-file")
-  void aZoneFileWithNamesBelowADnameAtItsApexIsRefused() {
-    String text =
-        """
-        $ORIGIN earth.
-        $TTL 60
-        @ SOA ns.test. root 1 60 60 60 60
-        @ NS ns.test.
-        www.old A 10.0.0.1
-        %s DNAME new.
-        """;
-    assertThatThrownBy(() -> ZoneFiles.parse(text.formatted("old"), "zone"))
-        .hasMessageContaining("names below");
-    assertThat(catchThrowable(() -> ZoneFiles.parse(text.formatted("@"), "zone")))
-        .as("apex-dname-in-a-file")
-        .isNotNull();
   }
 
   private static int largestShard(List<Name> names) {

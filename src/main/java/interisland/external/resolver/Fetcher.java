@@ -172,7 +172,7 @@ final class Fetcher {
     }
     long beganAt = replica.clock().now();
     long successesAtStart = successes;
-    return new Inquiry(client, way, name, zone.zone().verdict(name) != null)
+    return new Inquiry(client, way, name, zone.zone().verdict(name) != null, replica.format())
         .run()
         .handleAsync(
             (finding, failure) -> {

@@ -28,12 +28,12 @@ import org.xbill.DNS.Type;
 /**
  * Makes one name's verdict out of a resolver's replies, a type at a time. The reply for A settles
  * whether the name is an alias. Some servers deny a whole name for a type that it lacks (RFC 4074),
- * so it is absent only if it is denied for every type. Otherwise the verdict lists the types that
- * got a sound reply, so that no other is ever denied. Any thread may call.
+ * so it is absent only if it is denied for every type. The verdict lists the types that got a sound
+ * reply, so that no other is ever denied. Any thread may call.
  *
  * @param held if so, an expired reply for a type other than A counts as that type's failure
  */
-record Inquiry(DnsClient client, WayOut way, Name name, boolean held) {
+record Inquiry(DnsClient client, WayOut way, Name name, boolean held, int format) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
@@ -116,8 +116,7 @@ record Inquiry(DnsClient client, WayOut way, Name name, boolean held) {
       }
     }
     if (denied && failures.isEmpty()) {
-      return new Finding(
-          new Verdict(Verdict.Kind.ABSENT, records, List.of()), ttlS, failures, denied, stale);
+      return new Finding(way.denial(name, format), ttlS, failures, denied, stale);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);

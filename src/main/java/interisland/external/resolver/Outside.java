@@ -229,6 +229,11 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
   }
 
   @Override
+  public Verdict denial(Name apex, Name name) {
+    return way(apex).denial(name, replica.format());
+  }
+
+  @Override
   public void advance(Name apex) {
     OutsideZone zone = zones.get(apex);
     if (zone != null) {
@@ -236,13 +241,15 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     }
   }
 
-  /** Other islands may lose names of hidden zones, which needs a new serial. */
+  /** What other islands are told of names in hidden zones changes, which needs a new serial. */
   @Override
   public void upgrade(int format) {
     if (format == 3) {
       zones.keySet().forEach(this::advance);
     } else if (format == 4) {
       zones.values().forEach(OutsideZone::beginTiming);
+      zones.keySet().forEach(this::advance);
+      zones.keySet().forEach(partials::denialChanged);
       changed.run();
     }
   }
@@ -364,10 +371,14 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
       throw new Refusal(
           Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
     }
+    boolean otherTypes = known != null && !way(apex).types().equals(way.types());
     ways.put(apex, way);
     troubles.put(apex, null);
     if (known != null) {
       known.configure(way);
+      if (otherTypes && replica.format() > 3) {
+        partials.denialChanged(apex);
+      }
     } else {
       load(apex).create(way, endings.firstSerial(apex, 1), endings.firstSequence(apex));
       partials.replaced(apex, 0);

@@ -39,7 +39,8 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     if (held.kind() == Verdict.Kind.ABSENT && finding.denied() && !finding.failures().isEmpty()) {
       return unchanged(name, held);
     }
-    SortedSet<Integer> kept = knownTypes(held);
+    SortedSet<Integer> kept =
+        held.kind() == Verdict.Kind.ABSENT ? new TreeSet<>() : knownTypes(held);
     kept.retainAll(finding.failures().keySet());
     if (kept.isEmpty()) {
       return new Renewal(name, finding.verdict(), kept, Map.of());
@@ -104,7 +105,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return times;
   }
 
-  /** None for an alias or a denial. */
+  /** None for an alias. */
   private static SortedSet<Integer> knownTypes(Verdict verdict) {
     SortedSet<Integer> types = new TreeSet<>();
     for (Rr record : verdict.records()) {

@@ -3,10 +3,14 @@ package interisland.external.resolver;
 import static interisland.base.health.Refusal.invalid;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.external.xfr.Server;
 import interisland.replication.partial.Turn;
+import interisland.zone.Verdict;
 import interisland.zone.ZoneRules;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.xbill.DNS.Type;
 
@@ -58,6 +62,14 @@ public record WayOut(
   /** The least weight of a requester that has asked for a good part of the limit. */
   int heavyWeight() {
     return Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();
+  }
+
+  /** The verdict on a name that is denied for every type. From format 4 it speaks for no other. */
+  Verdict denial(Name name, int format) {
+    SortedSet<Integer> known = new TreeSet<>(types);
+    known.add(Type.CNAME);
+    List<Rr> records = format > 3 ? List.of(Verdict.knownTypes(name, known)) : List.of();
+    return new Verdict(Verdict.Kind.ABSENT, records, List.of());
   }
 
   /** Parses a type that can be asked for alone, and is the same whoever asks. */

@@ -80,6 +80,7 @@ final class Successions {
     SortedSet<Name> suffixes = new TreeSet<>(owners.keySet());
     suffixes.addAll(registry.topology().suffixes().keySet());
     List<Loss> losses = new ArrayList<>(state().losses);
+    List<Gap> gaps = new ArrayList<>(state().gaps);
     for (Name suffix : suffixes) {
       String old = Objects.requireNonNullElse(FeedTopology.owner(owners, suffix), Claim.NOBODY);
       String owner = owner(suffix);
@@ -87,11 +88,15 @@ final class Successions {
       if (!old.equals(owner) && !ends) {
         losses.removeIf(loss -> loss.suffix.equals(suffix) && loss.island.equals(old));
         losses.add(loss(suffix, old, context.replica().time()));
+        if (owners.containsKey(suffix)) {
+          // The old origin may have removed a zone here before it heard, which leaves no mark.
+          gaps.add(new Gap(suffix, context.replica().time()));
+        }
       }
     }
     losses.replaceAll(loss -> loss(loss.suffix, loss.island, loss.at));
     // None is closed here, since only a review may take the marks of moves out of our own list.
-    adopt(new State(losses, gaps(losses, context.replica().time(), true)));
+    adopt(new State(losses, gaps(gaps, losses, context.replica().time(), true)));
   }
 
   /** Whether a review would change anything. It is for the leader, and looks only now and then. */
@@ -199,7 +204,7 @@ final class Successions {
             .filter(this::isOpen)
             .map(loss -> loss(loss.suffix, loss.island, loss.at))
             .toList(),
-        gaps(losses, now, false));
+        gaps(state().gaps, losses, now, false));
   }
 
   private Loss loss(Name suffix, String island, long at) {
@@ -216,9 +221,9 @@ final class Successions {
     return registry.topology().isIsland(loss.island) && heardAt(loss.island, loss.at) < loss.at;
   }
 
-  private List<Gap> gaps(List<Loss> losses, long now, boolean withReplicas) {
+  private List<Gap> gaps(List<Gap> known, List<Loss> losses, long now, boolean withReplicas) {
     SortedMap<Name, Long> removals = new TreeMap<>();
-    for (Gap gap : state().gaps) {
+    for (Gap gap : known) {
       removals.put(gap.apex, gap.removedAt == STILL_THERE ? now : gap.removedAt);
     }
     for (Loss loss : losses) {
@@ -343,9 +348,19 @@ final class Successions {
   /** Gives the zones the islands' claims, and the awaited ones. */
   void showClaims() {
     SortedMap<Name, Claim> claims = new TreeMap<>();
-    registry.settings.claims.forEach(claim -> claims.put(claim.suffix(), claim));
+    registry.settings.claims.stream()
+        .filter(claim -> !isInner(claim))
+        .forEach(claim -> claims.put(claim.suffix(), claim));
     awaited().forEach(apex -> claims.put(apex, new Claim(apex, owner(apex), false, true)));
     context.editor().setClaims(List.copyOf(claims.values()));
+  }
+
+  /** A suffix within another of the same island bars no zone above, once its zones are known. */
+  private boolean isInner(Claim claim) {
+    return context.replica().format() > 3
+        && claim.listed()
+        && !claim.suffix().isRoot()
+        && owner(claim.suffix().parent()).equals(claim.island());
   }
 
   private SortedSet<Name> awaited() {

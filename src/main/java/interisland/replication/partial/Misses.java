@@ -36,8 +36,11 @@ final class Misses {
     return zone.soa() != null && !zone.info().barred() && ReplySection.check(zone.head()) == 0;
   }
 
-  /** The name whose zone is missed: for the DS set of an apex that is held, the zone above. */
-  static Name anchor(Zones zones, Name name, int type) {
+  /** The name whose zone is missed: for the DS set of an apex, the zone above. */
+  static Name anchor(Zones zones, Name name, int type, int format) {
+    if (format > 3) {
+      return type == Type.DS && Delegations.missesParent(zones, name) ? name.parent() : name;
+    }
     Zone zone = type == Type.DS ? zones.get(name) : null;
     Zone above = zone == null ? null : zones.enclosing(name.parent());
     return zone != null && shows(zone, name) && above != null && !shows(above, name)
@@ -51,8 +54,7 @@ final class Misses {
 
   /** The name's zone is between two origins, so there is nobody to ask yet. */
   static boolean isAwaited(Zones zones, Name anchor) {
-    Claim claim = zones.claim(anchor);
-    return claim != null && claim.awaited() && zones.enclosing(anchor) == null;
+    return zones.isAwaited(anchor.wire(), anchor.length(), zones.enclosing(anchor));
   }
 
   static @Nullable String islandOf(Zones zones, Name anchor) {

@@ -13,6 +13,7 @@ import interisland.replication.feed.Feeds;
 import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.zone.Claim;
 import interisland.zone.Head;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -61,6 +62,11 @@ public final class Partials implements StateModule<PartialCommand> {
     /** Whether a name has been wanted and is still to come. It changes nothing. */
     default boolean isComing(Name apex, Name name) {
       return true;
+    }
+
+    /** What its zone would say of a name that does not exist. It changes nothing. */
+    default Verdict denial(Name apex, Name name) {
+      return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
     }
 
     /** Called in a command to give a zone a new serial, if it is one of the resolver's. */
@@ -148,7 +154,7 @@ public final class Partials implements StateModule<PartialCommand> {
     expectations = new Expectations(replica, post);
     this.lists = lists;
     holdings = new Holdings(replica.store());
-    subscriptions = new Subscriptions(replica, ledger, lists, apex -> resolver.advance(apex));
+    subscriptions = new Subscriptions(replica, ledger, lists, () -> resolver);
     asking = new Asking(replica, post, lists, holdings, new Broadcast());
     answering =
         new Answering(
@@ -223,7 +229,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
   private @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn, boolean newWaiter) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = Misses.anchor(zones, name, type);
+    Name anchor = Misses.anchor(zones, name, type, replica.format());
     Zone zone = Misses.source(zones, anchor, replica.format());
     String island = Misses.islandOf(zones, anchor);
     if (island == null) {
@@ -264,7 +270,7 @@ public final class Partials implements StateModule<PartialCommand> {
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
   public boolean isComing(Name name, int type) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = Misses.anchor(zones, name, type);
+    Name anchor = Misses.anchor(zones, name, type, replica.format());
     String island = Misses.islandOf(zones, anchor);
     Origin origin = island == null ? null : asking.find(island);
     Zone zone = Misses.source(zones, anchor, replica.format());
@@ -306,6 +312,11 @@ public final class Partials implements StateModule<PartialCommand> {
     }
   }
 
+  /** Tells that a zone's {@link Resolver#denial} has changed, and its SOA with it. */
+  public void denialChanged(Name apex) {
+    subscriptions.retell(apex);
+  }
+
   /** Tells that an own partial zone was added, empty, or removed with this many names. */
   public void replaced(Name apex, long heldBefore) {
     holdings.removeAll(apex, heldBefore);
@@ -326,7 +337,7 @@ public final class Partials implements StateModule<PartialCommand> {
    */
   public Expectation expectedAt(
       Zones zones, Name name, int type, LongSupplier pending, long unlogged) {
-    String island = Misses.islandOf(zones, Misses.anchor(zones, name, type));
+    String island = Misses.islandOf(zones, Misses.anchor(zones, name, type, replica.knownFormat()));
     if (island == null) {
       return Expectation.NO_ROUTE;
     }

@@ -25,7 +25,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -57,8 +57,7 @@ final class Subscriptions implements Ledger.Listener {
   private final Store store;
   final ZoneLists lists;
 
-  /** Hears of a watched zone whose verdicts may be told otherwise, though it has not changed. */
-  private final Consumer<Name> retelling;
+  private final Supplier<Partials.Resolver> resolver;
 
   private final NavigableMap<String, NameSubscriber> subscribers = new TreeMap<>();
   private final Map<Name, Watched> watched = new HashMap<>();
@@ -67,8 +66,9 @@ final class Subscriptions implements Ledger.Listener {
   /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
   private final Set<Name> unmarkedZones = new TreeSet<>();
 
-  Subscriptions(Replica replica, Ledger ledger, ZoneLists lists, Consumer<Name> retelling) {
-    this.retelling = retelling;
+  Subscriptions(
+      Replica replica, Ledger ledger, ZoneLists lists, Supplier<Partials.Resolver> resolver) {
+    this.resolver = resolver;
     this.ledger = ledger;
     this.lists = lists;
     this.replica = replica;
@@ -193,7 +193,7 @@ final class Subscriptions implements Ledger.Listener {
       above = above.parent();
       if (watched.containsKey(above)) {
         if (hiding && replica.format() > 2) {
-          retelling.accept(above);
+          resolver.get().advance(above);
         }
         mark(Watches.within(above, apex));
       }
@@ -214,6 +214,14 @@ final class Subscriptions implements Ledger.Listener {
         });
   }
 
+  /** Has every subscription to an own zone looked at again. */
+  void retell(Name apex) {
+    if (watched.containsKey(apex)) {
+      marksLeft = 0;
+      mark(Watches.within(apex, apex));
+    }
+  }
+
   /**
    * What other islands may be told of a name in an own zone. A site's resolver can usually see the
    * hidden zones, so what it says of their names is never told.
@@ -225,7 +233,7 @@ final class Subscriptions implements Ledger.Listener {
     Zone nearest =
         zone.whole() || replica.format() < 3 ? null : replica.zones().snapshot().enclosing(name);
     return nearest != null && isHidden(nearest)
-        ? new Verdict(Verdict.Kind.ABSENT, List.of(), List.of())
+        ? resolver.get().denial(zone.apex(), name)
         : zone.verdict(name);
   }
 

@@ -2,6 +2,7 @@ package interisland.zone.lookup;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -22,6 +23,23 @@ public final class Delegations {
     Zone root = resolverOf(zones, zone, name);
     Verdict verdict = root == null ? null : zone.verdict(name);
     return verdict != null && verdict.kind() == Verdict.Kind.DELEGATED ? root : null;
+  }
+
+  /** Whether the name may be a cut, and the zone that would then have its DS set cannot say yet. */
+  public static boolean missesParent(Zones zones, Name name) {
+    if (name.isRoot() || (zones.get(name) == null && !isSuffix(zones, name))) {
+      return false;
+    }
+    Name above = name.parent();
+    Zone parent = zones.enclosing(above);
+    return parent == null
+        ? zones.isUnlisted(above.wire(), 0, above.length())
+        : parent.info().withheld() || parent.verdict(name) == null;
+  }
+
+  static boolean isSuffix(Zones zones, Name name) {
+    Claim claim = zones.claim(name);
+    return claim != null && claim.suffix().equals(name);
   }
 
   /** A root zone that has had no reply yet may be a resolver's. */

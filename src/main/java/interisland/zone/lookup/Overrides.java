@@ -135,8 +135,7 @@ public final class Overrides {
     Zone zone = zone(zones);
     List<Rr> records = new ArrayList<>();
     for (Name key : zone == null ? List.<Name>of() : zone.names()) {
-      ByteWriter wire = new ByteWriter().raw(key.wire(), 0, key.length() - APEX.length()).u8(0);
-      Name name = Name.fromWire(wire.toBytes());
+      Name name = name(key);
       requireNonNull(requireNonNull(zone).verdict(key))
           .records()
           .forEach(each -> records.add(at(name, each)));
@@ -154,6 +153,18 @@ public final class Overrides {
     int length = link.length - 1 + APEX.length();
     byte[] key = key(link.name, link.length, scratch);
     return zone.find(key, length, Name.hash(key, 0, length), link.node) != null;
+  }
+
+  /** The SOA and NS sets at an apex make the zone, and its secondaries ask for them. */
+  static boolean leavesToZone(Zones zones, ChainStep link, int type) {
+    Zone zone = type == Type.SOA || type == Type.NS ? zones.get(link.toName()) : null;
+    return zone != null && zone.whole();
+  }
+
+  /** The name whose override is held under this key. */
+  static Name name(Name key) {
+    ByteWriter wire = new ByteWriter().raw(key.wire(), 0, key.length() - APEX.length()).u8(0);
+    return Name.fromWire(wire.toBytes());
   }
 
   private static boolean fits(int length) {

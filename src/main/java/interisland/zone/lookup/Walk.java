@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
-import interisland.zone.Claim;
 import interisland.zone.Records;
 import interisland.zone.Verdict.Kind;
 import interisland.zone.Zone;
@@ -31,6 +30,7 @@ final class Walk {
   private final LongConsumer used;
   private final int format;
   private final ChainStep first = new ChainStep();
+  private final OverrideParents overrideParents = new OverrideParents();
   private final List<Zone> zonesRead = new ArrayList<>();
   private final byte[] scratch = new byte[Name.MAX_BYTES];
   private ChainStep[] links = {first};
@@ -95,7 +95,10 @@ final class Walk {
     while (ended == null) {
       ChainStep link = last();
       link.node.readFor(type, maxReplyBytes);
-      boolean overridden = overrides != null && Overrides.find(overrides, link, scratch);
+      boolean overridden =
+          overrides != null
+              && Overrides.find(overrides, link, scratch)
+              && !(format > 3 && Overrides.leavesToZone(zones, link, type));
       Zone zone = overridden ? overrides : zoneFor(zones, link, type);
       if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
         ended = Status.OK;
@@ -111,8 +114,19 @@ final class Walk {
         ended = read(zone, link, type, everySet);
         if (ended == Status.REFERRAL && acrossZones && format > 1) {
           ended = resolveBelowCut(zones, zone, link, type, everySet);
+        } else if (ended == Status.NODATA
+            && zones.isAwaited(link.name, link.length, zone)
+            && find(zone, link) != Kind.DELEGATED) {
+          ended = Status.MISS;
+        } else if (ended == Status.NXDOMAIN
+            && format > 3
+            && overrides != null
+            && overrideParents.include(overrides, link)) {
+          noteRead(overrides);
+          ended = Status.NODATA;
         }
-      } else if (isUnlisted(zones, link)) {
+      } else if (zones.isUnlisted(link.name, 0, link.length)
+          || (type == Type.DS && format > 3 && Delegations.missesParent(zones, link.toName()))) {
         ended = Status.MISS;
       } else {
         ended = count == 1 ? Status.REFUSED : Status.OK;
@@ -268,7 +282,8 @@ final class Walk {
   }
 
   /**
-   * A DS set belongs to the parent's side of a cut, so the child answers only if there is no cut.
+   * A DS set belongs to the parent's side of a cut, so the child answers only if there is known to
+   * be no cut.
    */
   private @Nullable Zone zoneFor(Zones zones, ChainStep link, int type) {
     Zone zone =
@@ -279,24 +294,20 @@ final class Walk {
     if (local != null) {
       return local;
     }
-    if (type == Type.DS && zone != null && zone.apex().length() == link.length && link.length > 1) {
-      Zone parent = zones.enclosing(link.name, link.name[0] + 1, link.length);
-      if (parent != null) {
-        Kind kind = find(parent, link);
-        return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0)
-            ? parent
-            : zone;
-      }
+    if (type != Type.DS
+        || link.length == 1
+        || !(zone == null
+            ? format > 3 && Delegations.isSuffix(zones, link.toName())
+            : zone.apex().length() == link.length)) {
+      return zone;
     }
-    return zone;
-  }
-
-  /** Whether another island may have a zone for the name that we have not heard of. */
-  private static boolean isUnlisted(Zones zones, ChainStep link) {
-    Claim claim = zones.claim(link.name, 0, link.length);
-    return claim != null
-        && (claim.awaited()
-            || (!claim.listed() && zones.confirmedAt(claim.island()) != Zones.ALWAYS));
+    int above = link.name[0] + 1;
+    Zone parent = zones.enclosing(link.name, above, link.length);
+    if (parent == null) {
+      return format > 3 && zones.isUnlisted(link.name, above, link.length) ? null : zone;
+    }
+    Kind kind = find(parent, link);
+    return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0) ? parent : zone;
   }
 
   /** Null if the zone cannot answer for the name yet. */
@@ -326,7 +337,10 @@ final class Walk {
     }
     return switch (kind) {
       case EXISTS -> readRecords(zone, link, type, everySet);
-      case ABSENT -> Status.NXDOMAIN;
+      case ABSENT ->
+          format > 3 && !zone.whole() && link.isSilentOn(type)
+              ? Status.UNKNOWN_TYPE
+              : Status.NXDOMAIN;
       case DELEGATED -> readCut(link, type);
       case REDIRECTED -> redirect(link, type);
     };
@@ -334,6 +348,10 @@ final class Walk {
 
   private void note(Zone zone, ChainStep link) {
     link.zone = zone;
+    noteRead(zone);
+  }
+
+  private void noteRead(Zone zone) {
     if (!zonesRead.contains(zone)) {
       zonesRead.add(zone);
     }

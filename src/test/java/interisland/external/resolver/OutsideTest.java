@@ -3,7 +3,6 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -230,7 +229,6 @@ class OutsideTest {
   }
 
   @Test
-  @KnownBug("K19")
   void aTypeThatWasNotFetchedIsNotDeniedThoughAllTheOthersWere() {
     publish("bare.earth. 5 IN TXT unfetched");
     dialer.script =
@@ -242,7 +240,22 @@ class OutsideTest {
           return List.of(reply);
         };
     fetch(mars, "bare.earth.");
-    assertThat(status("bare.earth.", Type.TXT)).as("K19").isNotEqualTo(Status.NXDOMAIN);
+    assertThat(status("bare.earth.", Type.TXT)).isEqualTo(Status.UNKNOWN_TYPE);
+    assertThat(status("bare.earth.", Type.MX)).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void aHiddenNameIsDeniedForTheSameTypesAsOneThatDoesNotExist() {
+    earth.hidden.add(Name.of("vault.earth."));
+    earth.create("vault.earth.", "key.vault.earth. 5 IN A 10.66.0.1");
+    List<String> names = List.of("key.vault.earth.", "none.earth.");
+    fetch(mars, names.toArray(String[]::new));
+    assertThat(names).allMatch(name -> status(name, Type.TXT) == Status.UNKNOWN_TYPE);
+
+    var way = new WayOut(APEX, outside.way(APEX).resolver(), BOUND_MS, 60, 100, List.of(Type.TXT));
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
+    world.scheduler.runFor(200_000);
+    assertThat(names).allMatch(name -> status(name, Type.TXT) == Status.NXDOMAIN);
   }
 
   /** Overrides a delegated name, and has the resolver learn that from the gateway. */
@@ -379,7 +392,8 @@ class OutsideTest {
     publish("alias.earth. 5 IN CNAME gone.earth.");
     fetch(mars, "alias.earth.");
     assertThat(status("alias.earth.", Type.CNAME)).isEqualTo(Status.OK);
-    assertThat(status("alias.earth.", Type.TXT)).isEqualTo(Status.NXDOMAIN);
+    assertThat(status("alias.earth.", Type.MX)).isEqualTo(Status.NXDOMAIN);
+    assertThat(status("alias.earth.", Type.TXT)).isEqualTo(Status.UNKNOWN_TYPE);
   }
 
   @Test

@@ -207,6 +207,22 @@ class ZoneFilesTest {
         .hasMessageContaining("more than one");
   }
 
+  @Test
+  void onlyNsec3NamesMayLieBelowADnameAtTheApex() {
+    String zone =
+        """
+        $ORIGIN earth.
+        $TTL 60
+        @ SOA ns.test. root 1 60 60 60 60
+        @ NS ns.test.
+        @ DNAME new.
+        2t7b4g4vsa5smi47k61mv5bv1a22bojr NSEC3 1 0 0 - 2t7b4g4vsa5smi47k61mv5bv1a22bojr NS SOA
+        """;
+    assertThat(ZoneFiles.parse(zone, "zone").size()).isEqualTo(2);
+    assertThatThrownBy(() -> ZoneFiles.parse(zone + "www.old A 10.0.0.1\n", "zone"))
+        .hasMessageContaining("earth. cannot have both a DNAME and names below");
+  }
+
   @Property(seed = "1", tries = 5000)
   void damagedTextLoadsOrIsRefusedWithItsPlace(@ForAll long seed) {
     Random random = new Random(seed);

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
 
 class OverridesTest {
   private final Rig rig = new Rig();
@@ -65,5 +66,41 @@ class OverridesTest {
     assertThat(Overrides.all(rig.tables.snapshot())).isEmpty();
     assertThatThrownBy(() -> Overrides.requireRoom(rig.tables.snapshot()))
         .hasMessageContaining("earth has a zone of that name");
+  }
+
+  @Test
+  void theNamesAboveAnOverrideExistWhileItDoes() {
+    rig.zone("earth.", 7, "");
+    override("time.lab.site.earth.");
+    for (String name : List.of("lab.site.earth.", "site.earth.")) {
+      Message reply = rig.ask(name, "A");
+      assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
+      assertThat(Rig.section(reply, Section.AUTHORITY))
+          .containsExactly("earth. 300 IN SOA ns.earth. admin.earth. 7 1 1 1 300");
+    }
+    assertThat(rig.ask("other.site.earth.", "A").getRcode()).isEqualTo(Rcode.NXDOMAIN);
+    assertThat(inFormat3("site.earth.", Type.A)).isEqualTo(Answer.Status.NXDOMAIN);
+
+    override("time.earth.");
+    Overrides.set(rig.tables, Name.of("time.lab.site.earth."), List.of(), Rig.NOW, 0);
+    assertThat(rig.ask("site.earth.", "A").getRcode()).isEqualTo(Rcode.NXDOMAIN);
+  }
+
+  @Test
+  void anOverriddenApexKeepsItsSoaAndItsServers() {
+    rig.zone("earth.", 7, "@ A 10.0.0.1\n@ MX 1 mail\n");
+    override("earth.");
+    assertThat(Rig.section(rig.ask("earth.", "SOA"), Section.ANSWER))
+        .containsExactly("earth. 600 IN SOA ns.earth. admin.earth. 7 1 1 1 300");
+    assertThat(Rig.section(rig.ask("earth.", "NS"), Section.ANSWER))
+        .containsExactly("earth. 600 IN NS ns.earth.");
+    assertThat(Rig.section(rig.ask("earth.", "A"), Section.ANSWER))
+        .containsExactly("earth. 60 IN A 10.3.0.1");
+    assertThat(Rig.section(rig.ask("earth.", "MX"), Section.ANSWER)).isEmpty();
+    assertThat(inFormat3("earth.", Type.SOA)).isEqualTo(Answer.Status.NODATA);
+  }
+
+  private Answer.Status inFormat3(String name, int type) {
+    return Lookup.inFormat(3, rig.tables.snapshot(), Name.of(name), type, Rig.NOW).status();
   }
 }

@@ -1,0 +1,163 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Gateway;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.feed.FeedCommand;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Answers that belong to Earth's zone, though there is or was a zone or a suffix below it. */
+class ZoneAboveTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final Name CHILD = Name.of("child.earth.");
+  private static final Name WWW = Name.of("www.child.earth.");
+  private static final Rr ADDRESS = RecordText.parse(WWW + " 60 IN A 10.0.0.1");
+  private static final Rr DS = RecordText.parse(CHILD + " 60 IN DS 1 13 2 " + "ab".repeat(32));
+  private static final String CUT = "child NS ns.test.\n" + DS + "\n";
+
+  private World world;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChildsIslandAsksTheParentsForItsDsSet(boolean childHasItsZone) {
+    start(
+        island("earth", List.of(EARTH), List.of(zone(EARTH, CUT))),
+        island("mars", List.of(CHILD), childHasItsZone ? List.of(zone(CHILD, "")) : List.of()));
+    assertThat(lookUp("mars", CHILD, Type.DS).status()).isEqualTo(Status.MISS);
+    assertThat(fetch("mars", CHILD, Type.DS).records()).containsExactly(DS);
+  }
+
+  @Test
+  void theChildAnswersOnceItIsKnownThatThereIsNoParent() {
+    start(
+        island("earth", List.of(EARTH), List.of()),
+        island("mars", List.of(CHILD), List.of(zone(CHILD, ""))));
+    assertThat(fetch("mars", CHILD, Type.DS).status()).isEqualTo(Status.NODATA);
+  }
+
+  @Test
+  void aParentsIslandHasTheDsSetThoughItKnowsNothingOfTheChilds() {
+    start(
+        island("earth", List.of(EARTH), List.of(zone(EARTH, CUT))),
+        island("mars", List.of(CHILD), List.of(zone(CHILD, ""))));
+    assertThat(lookUp("earth", CHILD, Type.A).status()).isEqualTo(Status.MISS);
+    assertThat(lookUp("earth", CHILD, Type.DS).records()).containsExactly(DS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth.", "mars."})
+  void anIslandsSecondSuffixDoesNotHideItsZoneAbove(String heldWholeAtMars) {
+    start(
+        island("earth", List.of(EARTH, CHILD), List.of(zone(EARTH, ""), zone(CHILD, ""))),
+        island("mars", List.of(Name.of("mars.")), List.of(), heldWholeAtMars));
+    update(List.of(ADDRESS));
+    order("earth", new OwnZoneCommand.Remove(CHILD));
+    world.run(20_000);
+    assertThat(lookUp("earth", WWW, Type.A).records()).containsExactly(ADDRESS);
+    assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
+  }
+
+  @Test
+  void theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption() {
+    start(
+        island("earth", List.of(EARTH), List.of(zone(EARTH, ""), zone(CHILD, ADDRESS + "\n"))),
+        island("mars", List.of(Name.of("mars.")), List.of(), "earth.", "*.earth."));
+    world.space.cutOff("mars", true);
+    update(List.of(ADDRESS));
+    update(
+        IntStream.range(0, 5000)
+            .mapToObj(i -> new Rr(Name.of("bulk" + i + ".earth."), Type.A, 60, new byte[4]))
+            .toList());
+    order("earth", new OwnZoneCommand.Remove(CHILD));
+    Path backup;
+    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
+    world.run(40_000);
+    world.space.cutOff("mars", false);
+    world.run(40_000);
+    assertThat(lookUp("mars", WWW, Type.A).status()).isEqualTo(Status.OK);
+
+    order("mars", new FeedCommand.Adopt("earth"));
+    boolean denied =
+        world.scheduler.runUntil(
+            () -> lookUp("mars", WWW, Type.A).status() == Status.NXDOMAIN, 60_000);
+    world.run(60_000);
+    assertThat(lookUp("mars", WWW, Type.A).zones().getFirst().zone().apex()).isEqualTo(EARTH);
+    assertThat(lookUp("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
+    assertThat(denied).isFalse();
+  }
+
+  private void start(Blueprint.Island earth, Blueprint.Island mars) {
+    Blueprint blueprint =
+        new Blueprint()
+            .speed(60)
+            .island(earth)
+            .island(mars)
+            .link("earth", "mars", Hours.ALWAYS, 64_000, 1000, Noise.NONE);
+    world = new World(blueprint, 1).start();
+    world.run(20_000);
+  }
+
+  private Answer fetch(String island, Name name, int type) {
+    Gateway gateway = gateway(island);
+    String ticket =
+        world
+            .await(gateway.desk().issue(TicketHolders.REQUESTERS.getFirst(), name, type, false))
+            .id();
+    world.run(20_000);
+    var slip = world.await(gateway.counter().ticket(ticket)).slips().getFirst();
+    assertThat(slip.seq()).isNotZero();
+    return lookUp(island, name, type);
+  }
+
+  private Answer lookUp(String island, Name name, int type) {
+    return Lookup.answer(gateway(island).fence().latest().zones(), name, type, world.now());
+  }
+
+  private void update(List<Rr> adds) {
+    var transaction = new Transaction(EARTH, List.of(), adds);
+    assertThat(world.await(gateway("earth").updater().apply(List.of(transaction))).count()).isOne();
+  }
+
+  private void order(String island, Command<?> command) {
+    world.await(gateway(island).island().state().propose(command));
+  }
+
+  private Gateway gateway(String island) {
+    return world.site(island).machines().getFirst().gateway();
+  }
+
+  private static OwnZone zone(Name apex, String records) {
+    String text = "$ORIGIN %s\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n%s";
+    return new OwnZone(ZoneFiles.parse(text.formatted(apex, records), "zone"), World.DAY);
+  }
+
+  private static Blueprint.Island island(
+      String name, List<Name> suffixes, List<OwnZone> zones, String... whole) {
+    return new Blueprint.Island(
+        name, 1, suffixes, zones, Stream.of(whole).map(ZonePattern::of).toList(), true);
+  }
+}
