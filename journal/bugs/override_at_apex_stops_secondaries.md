@@ -1,6 +1,6 @@
 # An override at a zone's apex stopped its secondaries
 
-Script: `override_at_apex_stops_secondaries`. Found by the check of the clients and connectors.
+Script: `override_at_apex_stops_secondaries`. Found by the check of existing DNS servers.
 
 **How it showed.** The apex of a zone was given another address. The gateway then denied its SOA, and BIND and Knot never asked for a transfer again.
 
