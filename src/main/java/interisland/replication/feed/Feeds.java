@@ -473,7 +473,6 @@ public final class Feeds implements StateModule<FeedCommand> {
   @Override
   public void upgrade(int format) {
     if (format == 4) {
-      registry().successions.showClaims();
       registry()
           .all()
           .forEach(
