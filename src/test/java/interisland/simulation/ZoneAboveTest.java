@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -80,7 +79,6 @@ class ZoneAboveTest {
   }
 
   @Test
-  @KnownBug("merged-zone-in-adoption")
   void theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption() {
     start(
         island("earth", List.of(EARTH), List.of(zone(EARTH, ""), zone(CHILD, ADDRESS + "\n"))),
@@ -109,7 +107,7 @@ class ZoneAboveTest {
     world.run(60_000);
     assertThat(lookUp("mars", WWW, Type.A).zones().getFirst().zone().apex()).isEqualTo(EARTH);
     assertThat(lookUp("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
-    assertThat(denied).as("merged-zone-in-adoption").isFalse();
+    assertThat(denied).isFalse();
   }
 
   private void start(Blueprint.Island earth, Blueprint.Island mars) {

@@ -473,6 +473,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   @Override
   public void upgrade(int format) {
     if (format == 4) {
+      registry().successions.showClaims();
       registry()
           .all()
           .forEach(

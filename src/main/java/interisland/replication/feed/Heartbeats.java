@@ -185,8 +185,8 @@ final class Heartbeats {
     if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
       replicas.remove(feed, apex);
     }
-    if (successor == null && !newEpoch) {
-      new Remnants(context, replicas).leave(feed, old);
+    if (successor == null) {
+      new Remnants(context, replicas).leave(feed, old, newEpoch);
     }
     return context.zone(apex) == null;
   }

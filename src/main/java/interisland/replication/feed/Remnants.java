@@ -23,11 +23,12 @@ record Remnants(Context context, Replicas replicas) {
   }
 
   /** After the replica of a zone that is no longer listed has been removed. */
-  void leave(Feed feed, Listing gone) {
+  void leave(Feed feed, Listing gone, boolean newEpoch) {
     Name apex = gone.apex();
     if (context.replica().format() < 4
         || context.zone(apex) != null
-        || !replicas.isEntitled(feed, apex)) {
+        || !replicas.isEntitled(feed, apex)
+        || (newEpoch && !hasWholeZoneAbove(feed, apex))) {
       return;
     }
     Heir heir =
@@ -36,6 +37,18 @@ record Remnants(Context context, Replicas replicas) {
       feed.state.remnants.put(apex.toString(), heir);
       replicas.makePartial(feed, gone, 0);
     }
+  }
+
+  /** In a new epoch, only a whole zone that is still shown from the old one can be behind. */
+  private boolean hasWholeZoneAbove(Feed feed, Name apex) {
+    for (Name name = apex; !name.isRoot(); ) {
+      name = name.parent();
+      Zone zone = context.zone(name);
+      if (zone != null && zone.whole() && zone.info().origin().equals(feed.origin)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** At the end of a log entry, removes those that are no longer needed, if they are few. */
