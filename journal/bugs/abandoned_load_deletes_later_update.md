@@ -13,3 +13,5 @@ Script: `abandoned_load_deletes_later_update`. Found by the independent check th
 **Cost.** Removing a record that came by an update now needs `--force` for as long as the history has that update, and a load reads more history.
 
 **Ways not taken.** Asking whether the client is still there misses the two operators. A version written into each export fails for files that are kept and edited for years.
+
+**A slip.** The first version passed its test and failed the script: a zone that came with `form` has no row, and its first load still forgave all before it. After a restore or an upgrade the first load does that on purpose, since earlier loads cannot be told from updates.

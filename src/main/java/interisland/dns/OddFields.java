@@ -25,6 +25,8 @@ final class OddFields {
   static final Field TYPES = new Field(OddFields::parseTypes, OddFields::showTypes);
 
   static final Field NXT_TYPES = bitmap(Field::type, Rdata::typeName, 1, 127);
+  private static final int LOGIN_PORT = 513;
+
   static final Field PROTOCOL = Field.number(1, WKSRecord.Protocol::value);
   static final Field PORTS = bitmap(OddFields::port, Integer::toString, 0, 0xffff);
 
@@ -144,7 +146,8 @@ final class OddFields {
   }
 
   private static int port(String word) {
-    int port = WKSRecord.Service.value(word);
+    // dnsjava's table is old, and this name has been given to another port since.
+    int port = word.equalsIgnoreCase("login") ? LOGIN_PORT : WKSRecord.Service.value(word);
     return port >= 0 ? port : (int) Words.number(word, 0xffff);
   }
 

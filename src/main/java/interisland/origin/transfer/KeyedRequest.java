@@ -16,6 +16,7 @@ import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.OPTRecord;
+import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
 
@@ -28,6 +29,7 @@ import org.xbill.DNS.Section;
 record KeyedRequest(
     Message message, @Nullable Signer signer, SignedRequests.Replies replies, Runnable answered) {
   private static final Logger LOG = LoggerFactory.getLogger(KeyedRequest.class);
+  private static final int RCODE_AT = 3;
   private static final int PLAIN_UDP_BYTES = 512;
   private static final int EDNS_UDP_BYTES = 1232;
   private static final int MAX_REASON_CHARACTERS = 300;
@@ -61,7 +63,10 @@ record KeyedRequest(
     }
     byte[] fitting = reply;
     if (reply.length + (signer == null ? 0 : signer.recordBytes()) > limit) {
-      Message empty = newReply(Rcode.NOERROR, List.of());
+      // RFC 8945 asks for NOERROR, which would tell a client that ignores TC that its update is
+      // saved.
+      boolean update = message.getHeader().getOpcode() == Opcode.UPDATE;
+      Message empty = newReply(update ? reply[RCODE_AT] & 0xf : Rcode.NOERROR, List.of());
       empty.getHeader().setFlag(Flags.TC);
       fitting = empty.toWire();
     }

@@ -100,7 +100,10 @@ public final class FiledVersions {
   private Row row(Zone zone) {
     long epoch = zone.head().epoch();
     byte[] stored = replica.store().get(key(zone.apex()));
-    Row row = stored == null ? new Row(epoch, 0, NONE, null) : Cbor.decode(stored, Row.class);
+    Row row =
+        stored == null
+            ? new Row(epoch, 0, NONE, new Loads(0, List.of()))
+            : Cbor.decode(stored, Row.class);
     return row.epoch == epoch ? row : new Row(epoch, NONE, NONE, null);
   }
 

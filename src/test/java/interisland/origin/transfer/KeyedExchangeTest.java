@@ -201,6 +201,20 @@ class KeyedExchangeTest {
         .isEqualTo(Rcode.NOERROR);
   }
 
+  @Test
+  void aRefusedUpdateKeepsItsCodeWhenItsReasonDoesNotFit() throws IOException {
+    rig.updater =
+        (_, _) ->
+            CompletableFuture.failedFuture(new Refusal(Refusal.Reason.INVALID, "é".repeat(500)));
+    Message update = update();
+    update.addRecord(new OPTRecord(512, 0, 0), Section.ADDITIONAL);
+    Client udp = new Client();
+    udp.tcp = false;
+    Message reply = rig.ask(update, KEY, udp).getFirst();
+    assertThat(reply.getHeader().getFlag(Flags.TC)).isTrue();
+    assertThat(reply.getRcode()).isEqualTo(Rcode.FORMERR);
+  }
+
   /** A client that takes no reply. */
   private static final class Deaf extends Client {
     @Override
