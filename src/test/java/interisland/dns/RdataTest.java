@@ -99,4 +99,11 @@ class RdataTest {
                 assertThatThrownBy(() -> Admission.checkData(RecordText.parse("x. 1 " + typed)))
                     .hasMessageContaining(cause));
   }
+
+  @Test
+  void aServiceNameHasThePortThatBindGivesIt() {
+    assertThat(RecordText.parse("a. 60 IN WKS 10.0.0.1 tcp smtp login"))
+        .isEqualTo(RecordText.parse("a. 60 IN WKS 10.0.0.1 tcp 25 513"));
+  }
+
 }
