@@ -16,11 +16,9 @@ Script: `damaged_history_loses_lone_gateway` (K5). Found when the list of known 
 
 **Cost.** A small island's folder holds one more checkpoint, until its disk is short of room. A start reads the log's write-ahead files twice.
 
-**Still open.** A lone gateway must be restored if the damage is in a file that both checkpoints share, and hits a large zone's records or rows other than history. Tickets, keys and feed positions refer to each other, so a state without some of those rows could answer wrongly. A log whose own manifest is damaged is salvaged only up to the checkpoint.
+**Mended later.** [Damage to a file that both checkpoints share](k05-lone-gateway-loses-a-large-zones-file.md), and [to the log's own manifest](damaged-log-manifest.md).
 
 **Ways not taken.** A file's CRC-32C is enough to find and undo one flipped bit. That would have passed the script, and mended no bad sector.
-
-**Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.
 
 ## What the independent checks tried
 

@@ -14,9 +14,13 @@ That can be two members at once, a wrong leader and its copy. So a member that i
 
 **Cost.** During such a dispute, up to a tenth of the background thread. A member that is astray leaves up to 2 s later on an island of three, and answers nothing meanwhile.
 
-**Still open.** The heads say nothing of partial replicas or the store, or of a bug that changes a zone and its head alike. Then the members still only raise the alarm.
+**The store.** It has no hashes of its own, so its second opinion is a second run. Where votes cannot settle a difference in the store alone, each member goes back to its checkpoint and applies the log again, once in a dispute. A row that went wrong since the checkpoint is then right, and the member whose digest has changed raises `astray`. This also works while the third member is still down, which is when such a dispute usually begins. It costs a pause in updates as long as the replay.
+`AstrayTest.aWrongRowThatVotesCannotSettleIsFoundByApplyingTheLogAgain` shows it. `aCopyOfTheLeadersStoreOutvotesNobodyEvenAfterARestart` now checkpoints the right member's rows, which came by no command.
+The first try also replayed while three or five different stores were being made equal in turn, and broke the test of that; it now leaves that case to the tie-break.
 
-**Test of what is open.** `simulation.KnownBugsTest.aMemberWithAWrongRowIsRefilledWhileAnotherIsStillACopy` shows K28.
+**Still open.** A wrong row that a checkpoint already holds, a partial replica, or a bug that changes a zone and its head alike. Then each side can repeat its own state, and a wrong member beside a right leader and its copy looks exactly like a right member beside a wrong leader and its copy. Only refusing at all three would silence the wrong one. We did not do that: the zones are known to be equal, and stores that earlier versions left a little different would then stop a whole island at its next restart.
+
+**Test of what is open.** `simulation.KnownBugsTest.aMemberWhoseCheckpointHasAWrongRowIsRefilledWhileAnotherIsStillACopy` shows K28.
 
 ## What the independent checks tried
 

@@ -6,13 +6,11 @@ Script: `old_log_table_costs_salvage_newer_updates`. Found by the independent ch
 
 **Cause.** RocksDB opens every table when it opens a store, and gave up at that one.
 
-**Fix.** The remains are opened without those checks, so such a table fails only the reads that need it. A damaged `CURRENT` or `MANIFEST` of the log still costs all since the checkpoint: RocksDB's repair cannot be called from Java.
+**Fix.** The remains are opened without those checks, so such a table fails only the reads that need it. The log has since come to be [read file by file](damaged-log-manifest.md).
 
 **Test.** `DamagedFolderTest.aLoneGatewayIsSalvagedWithoutAnOldTableOfItsLog`, with the table cut short and deleted. Both fail without the fix.
 
 **Cost.** None.
-
-**Test of what is open.** `simulation.KnownBugsTest.aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole` shows `damaged-log-manifest`.
 
 ## What the independent checks tried
 

@@ -162,6 +162,8 @@ class AstrayTest {
       state(odd).store().put(key, new byte[row == rowsBefore ? 1 : 0]);
       state(right).store().put(key, new byte[0]);
     }
+    // Its rows came by no command, so applying the log again would otherwise take them away.
+    world.await(right.gateway().cluster().pinCheckpoint()).close();
     for (int start = 0; start < 2; start++) {
       copy.start();
       world.run(5 * PATIENCE_MS);
@@ -183,6 +185,35 @@ class AstrayTest {
     await(() -> alarms(odd).contains("astray"));
     assertAllRight();
     assertThat(nodes).filteredOn(node -> alarms(node).contains("astray")).containsExactly(odd);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void aWrongRowThatVotesCannotSettleIsFoundByApplyingTheLogAgain(boolean copied, boolean leads) {
+    start(3);
+    Machine leader = site.leader().orElseThrow();
+    Machine away = follower();
+    Machine odd = leads ? leader : third(leader, away);
+    away.kill();
+    away.disk = new MemoryDisk();
+    update(odd);
+    state(odd).store().put(ROW, new byte[1]);
+    if (copied) {
+      away.start();
+    }
+
+    await(() -> alarms(odd).contains("astray"));
+    assertThat(state(odd).store().get(ROW)).isNull();
+    update(odd);
+    odd.kill();
+    odd.start();
+    if (!copied) {
+      away.start();
+    }
+    assertAllRight();
+    world.run(PATIENCE_MS);
+    assertThat(nodes).allMatch(node -> alarms(node).isEmpty());
+    assertThat(nodes).allMatch(node -> state(node).store().get(ROW) == null);
   }
 
   private Machine third(Machine one, Machine other) {

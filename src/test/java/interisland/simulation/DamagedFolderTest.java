@@ -105,8 +105,7 @@ class DamagedFolderTest {
         // Only what a start needs, and has in no second copy, may stop a lone gateway.
         boolean vital =
             Stream.of("log", "tickets", "journaled")
-                    .anyMatch(name -> file.startsWith(files.root().resolve(name)))
-                || Disk.isTable(file.toString());
+                .anyMatch(name -> file.startsWith(files.root().resolve(name)));
         if (servesAfterReadingAll()) {
           assertHoldsAll();
         } else {
@@ -125,6 +124,8 @@ class DamagedFolderTest {
     checkpoint().close();
     change();
     stop();
+    // As on a disk that has no room for them.
+    Folders.delete(files.root().resolve("twins"));
     for (Path file : filesUnder("checkpoints")) {
       if (file.toString().endsWith(".blob") && damage(file, saved.getFirst())) {
         break;
@@ -177,6 +178,50 @@ class DamagedFolderTest {
     }
     assertThat(salvage().logDamaged()).isTrue();
     assertHoldsAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CURRENT, true", "MANIFEST, true", "MANIFEST, false"})
+  void aLoneGatewayIsSalvagedWholeWithoutTheListOfItsLogsFiles(String name, boolean deleted)
+      throws IOException {
+    found(1);
+    // This leaves changes that no checkpoint has both in a table and in a write-ahead file.
+    stop();
+    start();
+    change();
+    stop();
+    for (Path file : filesUnder("log")) {
+      if (file.getFileName().toString().startsWith(name)) {
+        Harm.MIDDLE_BIT.strike(file);
+        if (deleted) {
+          Files.delete(file);
+        }
+      }
+    }
+    start();
+    assertThat(servesAfterReadingAll()).isFalse();
+
+    assertThat(salvage().logDamaged()).isTrue();
+    assertHoldsAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "manifest"})
+  void aSalvageReadsRoundADamagedCheckpointAndLeavesItAsItWas(String ending) throws IOException {
+    found(1);
+    stop();
+    List<Path> before = filesUnder("checkpoints");
+    Path file = before.stream().filter(each -> each.toString().endsWith(ending)).toList().getLast();
+    Harm.MIDDLE_BIT.strike(file);
+    byte[] damaged = Files.readAllBytes(file);
+
+    try (RealFiles stopped = new RealFiles(folder.resolve("data"))) {
+      var salvaged = Restoration.salvage("tharsis", stopped, CheapCurves.INSTANCE);
+      assertThat(salvaged.serials()).containsEntry(THARSIS, 1 + tickets.size());
+      assertThat(salvaged.lostHistory()).isEmpty();
+    }
+    assertThat(filesUnder("checkpoints")).isEqualTo(before);
+    assertThat(file).hasBinaryContent(damaged);
   }
 
   /** Leaves tables, files of large values, two checkpoints, and changes that only the log has. */

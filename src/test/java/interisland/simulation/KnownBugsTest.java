@@ -7,7 +7,6 @@ import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
-import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
@@ -21,7 +20,6 @@ import interisland.external.resolver.WayOut;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
-import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
@@ -34,23 +32,17 @@ import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
-import interisland.zone.ZoneEditor;
-import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
 
 /** Open bugs that show in whole gateways. Each test asserts what is right. */
@@ -214,46 +206,6 @@ class KnownBugsTest {
         .isGreaterThan(left / 2);
   }
 
-  @Test
-  @KnownBug("K5")
-  void damageToALargeZonesFileCostsALoneGatewayNoUpdateOfAnotherZone() throws IOException {
-    Name big = Name.of("big.earth.");
-    ZoneEditor.Builder builder = new ZoneTables().newBuilder(big);
-    builder.add(zone(big, 1).soa());
-    zone(big, 1).at(big).forEach(builder::add);
-    addresses(big, "", 100_000).adds().forEach(builder::add);
-    var own =
-        List.of(new OwnZone(zone(EARTH, 1), World.DAY), new OwnZone(builder.finish(), World.DAY));
-    var island = new Blueprint.Island("earth", 1, List.of(EARTH), own, List.of(), true);
-    world = new World(new Blueprint().island(island), 1).start();
-    assertThat(apply(addresses(EARTH, "saved", 1)).count()).isOne();
-    Machine node = machine("earth");
-    Path file;
-    try (var pinned = world.await(node.gateway().cluster().pinCheckpoint())) {
-      file =
-          Folders.list(pinned.folder()).stream()
-              .filter(each -> each.getFileName().toString().startsWith("zone-"))
-              .findFirst()
-              .orElseThrow();
-    }
-    node.kill();
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length / 2] ^= 1;
-    Files.write(file, bytes);
-
-    node.start();
-    if (!world.runUntil(node::serves, 20_000)) {
-      node.kill();
-      Map<Name, Integer> serials = new HashMap<>();
-      try {
-        serials.putAll(Restoration.salvage("earth", node.disk, CheapCurves.INSTANCE).serials());
-      } catch (Refusal refusal) {
-        assertThat(refusal).hasMessageContaining(file.getFileName().toString());
-      }
-      assertThat(serials).as("K5").containsEntry(EARTH, 2);
-    }
-  }
-
   /** Earth keeps a zone below the one that moves, and its reply for that apex speaks of both. */
   @Test
   @KnownBug("K103")
@@ -288,29 +240,6 @@ class KnownBugsTest {
         .extracting(Alarms.Alarm::kind)
         .as("K103")
         .doesNotContain("foreign-zone");
-  }
-
-  @Test
-  @KnownBug("damaged-log-manifest")
-  void aLoneGatewayWhoseLogHasLostItsCurrentFileIsSalvagedWhole(@TempDir Path folder)
-      throws IOException {
-    world = new World(new Blueprint().island(island("earth", 1)), 1);
-    Machine node = machine("earth");
-    try (RealFiles files = new RealFiles(folder)) {
-      node.site.genesis(world.federation()).found(files, CheapCurves.INSTANCE, List.of());
-      node.realFiles = files;
-      node.start();
-      assertThat(world.runUntil(node::serves, 20_000)).isTrue();
-      assertThat(apply(addresses(EARTH, "saved", 1)).count()).isOne();
-      node.kill();
-    }
-
-    Files.delete(folder.resolve("log/CURRENT"));
-    try (RealFiles files = new RealFiles(folder)) {
-      var salvaged = Restoration.salvage("earth", files, CheapCurves.INSTANCE);
-      assertThat(salvaged.logDamaged()).isTrue();
-      assertThat(salvaged.serials()).as("damaged-log-manifest").containsEntry(EARTH, 2);
-    }
   }
 
   /** Mars hears of the order and Luna does not. After the restore, Earth hears Luna first. */
@@ -377,7 +306,7 @@ class KnownBugsTest {
 
   @Test
   @KnownBug("K28")
-  void aMemberWithAWrongRowIsRefilledWhileAnotherIsStillACopy() {
+  void aMemberWhoseCheckpointHasAWrongRowIsRefilledWhileAnotherIsStillACopy() {
     world = new World(new Blueprint().island(island("earth", 3)), 1).start();
     world.run(2000);
     Machine copy = follower("earth");
@@ -388,6 +317,7 @@ class KnownBugsTest {
     copy.kill();
     copy.disk = new MemoryDisk();
     odd.gateway().island().state().store().put(row, new byte[1]);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
     copy.start();
 
     world.run(200_000);

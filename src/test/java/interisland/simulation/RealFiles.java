@@ -42,6 +42,11 @@ final class RealFiles implements Disk, AutoCloseable {
   }
 
   @Override
+  public Store gatherRemains(Path folder, byte[] from, Path working) {
+    return disk.gatherRemains(folder, from, working);
+  }
+
+  @Override
   public void checkTable(Path file) {
     disk.checkTable(file);
   }

@@ -38,6 +38,15 @@ public interface Disk {
     return open(folder);
   }
 
+  /**
+   * Gathers in {@code working} the rows from a key on that can still be read in the files of a
+   * store from {@link #open}, even if its list of those files is lost. Rows that were deleted or
+   * replaced may be among them.
+   */
+  default Store gatherRemains(Path folder, byte[] from, Path working) {
+    return open(folder);
+  }
+
   long freeBytes();
 
   /**

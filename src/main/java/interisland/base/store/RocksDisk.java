@@ -78,6 +78,18 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public Store gatherRemains(Path folder, byte[] from, Path working) {
+    Store gathered = openCopy(null, working.resolve("rows"));
+    try {
+      RocksRemains.gather(folder, from, gathered, working.resolve("recent"));
+      return gathered;
+    } catch (RuntimeException e) {
+      gathered.close();
+      throw e;
+    }
+  }
+
+  @Override
   public Store openCopy(@Nullable Path saved, Path working) {
     RocksSettings.loadLibrary(root.resolve("native"));
     Folders.delete(working);

@@ -187,6 +187,26 @@ final class Applier {
     }
   }
 
+  /** From the raft loop: goes back to a checkpoint, and applies the log from there once more. */
+  void reapply(PinnedCheckpoint pin) {
+    around
+        .state()
+        .execute(
+            () -> {
+              try (pin) {
+                LogStore source = log;
+                if (source != null && sound && returned && source.equals(newestLog)) {
+                  // A start must not redo the effects of the first time.
+                  wanted = Math.max(wanted, applied);
+                  guarded(
+                      source,
+                      () -> restore(new Checkpoint(pin.folder(), pin.manifest()).glanced()));
+                  wake();
+                }
+              }
+            });
+  }
+
   /** Whether the machine's files may be links to the last checkpoint's. Any thread may call. */
   void shareFiles(boolean allowed) {
     sharesFiles = allowed;
@@ -429,7 +449,8 @@ final class Applier {
     long nanos = stretches.replayNanos();
     lull = false;
     Path folder = data.newScratch("checkpoint");
-    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint, sharesFiles);
+    Checkpoint previous = newestCheckpoint;
+    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, previous, sharesFiles);
     writing = true;
     failed = false;
     around
@@ -438,6 +459,7 @@ final class Applier {
             () -> {
               try {
                 Checkpoint sealed = writer.get();
+                data.twins().renew(sealed, previous);
                 around.raft().execute(() -> listener.checkpointed(sealed, bytes));
                 around
                     .state()

@@ -7,8 +7,6 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A folder that holds the replicated state at one position. It never changes once sealed. */
@@ -162,15 +159,6 @@ record Checkpoint(Path folder, Manifest manifest) {
   }
 
   private static Manifest.File describe(Path folder, String path) {
-    CRC32C checksum = new CRC32C();
-    try (FileChannel in = FileChannel.open(folder.resolve(path))) {
-      ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(in.size(), 1, 256 << 10));
-      while (in.read(buffer.clear()) >= 0) {
-        checksum.update(buffer.flip());
-      }
-      return new Manifest.File(path, in.position(), (int) checksum.getValue());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Manifest.File.of(path, folder.resolve(path));
   }
 }

@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,21 +46,15 @@ final class CheckpointStore {
     return newest == null ? 0 : newest.position();
   }
 
-  /** About what another checkpoint would take: the store's tables are shared, the rest is not. */
   long bytesToWrite() {
-    return newest == null
-        ? 0
-        : newest.manifest().files().stream()
-            .filter(file -> !file.path().startsWith(Checkpoint.STORE + "/"))
-            .mapToLong(Manifest.File::size)
-            .sum();
+    return newest == null ? 0 : newest.manifest().bytesToWrite();
   }
 
   long bytes() {
     return newest == null ? 0 : newest.manifest().bytes();
   }
 
-  /** The spare goes while the disk is short of room. */
+  /** The spare and the {@link Twins} go while the disk is short of room. */
   void allowSpare(boolean allowed) {
     if (spareAllowed != allowed) {
       spareAllowed = allowed;
@@ -132,7 +127,7 @@ final class CheckpointStore {
   }
 
   private int spares() {
-    return spareAllowed && newest != null && newest.manifest().mark().voters().size() < 3 ? 1 : 0;
+    return spareAllowed && newest != null && !newest.manifest().mark().canRefill() ? 1 : 0;
   }
 
   private void sweep() {
@@ -145,13 +140,20 @@ final class CheckpointStore {
           data.checkpoints().stream().filter(each -> each.compareTo(kept.folder()) < 0).toList();
       for (Path folder : older.subList(0, Math.max(0, older.size() - spares()))) {
         if (pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
-          Path bin = data.newScratch("old");
-          Folders.move(folder, bin.resolve("checkpoint"));
-          data.discard(bin, around.background());
+          discard(folder);
         }
+      }
+      if (spares() == 0 && Files.exists(data.twins().folder())) {
+        discard(data.twins().folder());
       }
     } catch (UncheckedIOException e) {
       LOG.warn("an old checkpoint could not be removed: {}", e.getMessage());
     }
+  }
+
+  private void discard(Path folder) {
+    Path bin = data.newScratch("old");
+    Folders.move(folder, bin.resolve("checkpoint"));
+    data.discard(bin, around.background());
   }
 }

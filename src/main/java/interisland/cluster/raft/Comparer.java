@@ -52,6 +52,7 @@ final class Comparer {
   private final Peers peers;
   private final Provenance provenance;
   private final Consumer<String> astray;
+  private final Runnable reapply;
   private final NavigableMap<Long, Comparison> comparisons = new TreeMap<>();
   private @Nullable Own own;
   private Operation.Compare nextSlice = new Operation.Compare(0, List.of());
@@ -62,6 +63,9 @@ final class Comparer {
   private boolean checking;
   private long nextCheckNanos;
 
+  /** The digest for which the log was applied again in this dispute, if it was. */
+  private volatile @Nullable Own doubted;
+
   // The state loop writes these.
   private volatile @Nullable ReplicatedState state;
   private volatile long comparedAt;
@@ -69,13 +73,18 @@ final class Comparer {
   private volatile boolean someoneCame;
   private volatile boolean digesting;
 
-  /** {@code astray} hears in what this node differs, each time that it is outvoted. */
+  /**
+   * @param astray hears in what this node differs, each time that it is outvoted
+   * @param reapply makes the state again, from the checkpoint and the log
+   */
   Comparer(
       Member self,
       Environment around,
       Peers peers,
       Provenance provenance,
-      Consumer<String> astray) {
+      Consumer<String> astray,
+      Runnable reapply) {
+    this.reapply = reapply;
     this.self = self;
     this.around = around;
     this.peers = peers;
@@ -120,7 +129,8 @@ final class Comparer {
       someoneCame = false;
       comparedAt = at.position();
       comparedNanos = around.state().nanos();
-      if (!digesting) {
+      Own again = doubted;
+      if (!digesting && (again == null || at.position() >= again.at().position())) {
         Supplier<StateDigest> work = state.beginDigest(slice);
         int turns = state.digestTurns();
         digesting = true;
@@ -145,6 +155,12 @@ final class Comparer {
 
   private void tell(Own made) {
     long position = made.at().position();
+    Own first = doubted;
+    if (first != null
+        && first.at().position() == position
+        && !first.digest().parts().equals(made.digest().parts())) {
+      NodeAlarm.REAPPLIED.report(around.alarms(), self, position);
+    }
     if (position <= ignoredThrough) {
       return;
     }
@@ -209,6 +225,11 @@ final class Comparer {
         }
         if (late) {
           NodeAlarm.MEMBERS_DIFFER.raise(around.alarms(), self, detail);
+          boolean settles =
+              finding == Comparison.Finding.DISPUTED && comparison.canBreakTie(own.at().voters());
+          if (!settles && !comparison.differences().contains(StateDigest.MACHINE)) {
+            checkStore();
+          }
         }
       }
       case NONE -> {}
@@ -240,7 +261,16 @@ final class Comparer {
                 around.raft());
   }
 
+  /** The store has no hashes of its own, but a fault seldom strikes twice in the same way. */
+  private void checkStore() {
+    if (doubted == null) {
+      doubted = own;
+      reapply.run();
+    }
+  }
+
   private void endDispute() {
+    doubted = null;
     disputed = false;
     NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
   }

@@ -98,14 +98,18 @@ final class Comparison {
    * equal. Then one voter that stands alone takes another's state, until there is a majority.
    */
   private boolean breaksTie(Member self, List<Member> voters) {
-    return voters.size() > 2
-        && digests.size() == voters.size()
-        && !differences().contains(StateDigest.MACHINE)
+    return canBreakTie(voters)
         && voters.stream()
             .filter(voter -> alike(voter) == 1)
             .max(Comparator.comparing(Member::name))
             .filter(self::equals)
             .isPresent();
+  }
+
+  boolean canBreakTie(List<Member> voters) {
+    return voters.size() > 2
+        && digests.size() == voters.size()
+        && !differences().contains(StateDigest.MACHINE);
   }
 
   private int alike(Member member) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class DataFolder {
   private final Path scratch;
   private final Path unchecked;
   private final Path copied;
+  private final Twins twins;
   private final Replacement replacement;
   private final AtomicLong scratchNames = new AtomicLong();
 
@@ -47,11 +49,12 @@ final class DataFolder {
     scratch = disk.root().resolve("scratch");
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
+    twins = new Twins(disk, scratch);
     replacement =
         new Replacement(
             disk,
             List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(effects(), SideJournal.mark(disk), unchecked));
+            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder()));
   }
 
   /** The folder of a node that is not running. */
@@ -68,6 +71,10 @@ final class DataFolder {
 
   Path effects() {
     return disk.root().resolve("effects");
+  }
+
+  Twins twins() {
+    return twins;
   }
 
   Disk disk() {
@@ -240,30 +247,49 @@ final class DataFolder {
     }
   }
 
-  /** The log as far as it can be read, however damaged. */
-  LogStore remainsOfLog() {
-    return new LogStore(disk.openRemains(log));
+  /** The log after a position, as far as it can be read, however damaged. */
+  LogStore remainsOfLog(long after) {
+    return new LogStore(disk.gatherRemains(log, LogStore.entryKey(after + 1), newScratch("log")));
   }
 
-  /**
-   * Deletes the newest checkpoint if it is damaged, and if the one before it and the log can make
-   * it again. Returns whether it did.
-   */
-  boolean dropDamagedCheckpoint() {
-    List<Path> all = checkpoints();
-    if (all.size() < 2 || isSound(all.getLast()) || !isSound(all.get(all.size() - 2))) {
-      return false;
-    }
-    try (LogStore entries = open(Checkpoint.read(all.get(all.size() - 2))).log()) {
-      if (entries.lastAtOpening() < Long.parseLong(String.valueOf(all.getLast().getFileName()))) {
-        return false;
-      }
+  /** Puts {@link Twins} in place of the newest checkpoint's damaged files, and says if it did. */
+  boolean mendCheckpoint() {
+    Checkpoint newest;
+    try {
+      newest = newestCheckpoint();
     } catch (MalformedException | UncheckedIOException _) {
       return false;
     }
-    LOG.warn("{} is damaged; going back to the checkpoint before it", all.getLast());
+    return twins.mend(newest);
+  }
+
+  /**
+   * The checkpoint before the newest, if the newest is damaged, and if that one and the log can
+   * make it again.
+   */
+  Optional<Checkpoint> standIn() {
+    List<Path> all = checkpoints();
+    if (all.size() < 2 || isSound(all.getLast()) || !isSound(all.get(all.size() - 2))) {
+      return Optional.empty();
+    }
+    Checkpoint spare = Checkpoint.read(all.get(all.size() - 2));
+    try (LogStore entries = open(spare).log()) {
+      long newest = Long.parseLong(String.valueOf(all.getLast().getFileName()));
+      return entries.lastAtOpening() < newest ? Optional.empty() : Optional.of(spare);
+    } catch (MalformedException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Deletes the newest checkpoint if it has a {@link #standIn}. Returns whether it did. */
+  boolean dropDamagedCheckpoint() {
+    if (standIn().isEmpty()) {
+      return false;
+    }
+    Path damaged = checkpoints().getLast();
+    LOG.warn("{} is damaged; going back to the checkpoint before it", damaged);
     Path bin = newScratch("damaged");
-    Folders.move(all.getLast(), bin.resolve("checkpoint"));
+    Folders.move(damaged, bin.resolve("checkpoint"));
     disk.sync(checkpoints);
     Folders.delete(bin);
     return true;

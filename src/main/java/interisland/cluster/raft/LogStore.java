@@ -334,7 +334,7 @@ final class LogStore implements AutoCloseable {
     return new LogRecord(position, in.u32(), in.raw(in.remaining()));
   }
 
-  private static byte[] entryKey(long position) {
+  static byte[] entryKey(long position) {
     return new ByteWriter().u8(ENTRY).u64(position).toBytes();
   }
 

@@ -4,9 +4,15 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The table of contents of a checkpoint.
@@ -15,7 +21,30 @@ import java.util.List;
  */
 record Manifest(long cluster, Mark mark, List<File> files) {
   /** A file, by its path in the checkpoint's folder, with its CRC-32C. */
-  record File(String path, long size, int checksum) {}
+  record File(String path, long size, int checksum) {
+    /** Reads a file, to describe it under a path. */
+    static File of(String path, Path place) {
+      CRC32C checksum = new CRC32C();
+      try (FileChannel in = FileChannel.open(place)) {
+        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(in.size(), 1, 256 << 10));
+        while (in.read(buffer.clear()) >= 0) {
+          checksum.update(buffer.flip());
+        }
+        return new File(path, in.position(), (int) checksum.getValue());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** Whether these contents can be read at a place. */
+    boolean matches(Path place) {
+      try {
+        return of(path, place).equals(this);
+      } catch (UncheckedIOException _) {
+        return false;
+      }
+    }
+  }
 
   /** Covers the log's entries and keys too, since no log exists without a checkpoint. */
   private static final int VERSION = 1;
@@ -28,6 +57,14 @@ record Manifest(long cluster, Mark mark, List<File> files) {
 
   long bytes() {
     return files.stream().mapToLong(File::size).sum();
+  }
+
+  /** About what another checkpoint would take: the store's tables are shared, the rest is not. */
+  long bytesToWrite() {
+    return files.stream()
+        .filter(file -> !file.path().startsWith(Checkpoint.STORE + "/"))
+        .mapToLong(File::size)
+        .sum();
   }
 
   byte[] encode() {

@@ -13,4 +13,9 @@ record Mark(long position, int term, List<Member> voters) {
   static Mark read(ByteReader in) {
     return new Mark(in.u64(), in.u32(), Members.readAll(in));
   }
+
+  /** Whether the others of these voters are a majority, and so could refill any one. */
+  boolean canRefill() {
+    return voters.size() > 2;
+  }
 }

@@ -9,7 +9,6 @@ import interisland.base.store.DamagedException;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -19,7 +18,6 @@ import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,9 +42,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private static final int TICK_MS = 500;
 
   private static final int RETRY_TICKS = 4;
-
-  /** How long a folder that was vouched for waits for a peer that knows it to be old. */
-  private static final int OBJECTION_TICKS = 10;
 
   private static final int LEAVE_TICKS = 2;
 
@@ -93,10 +88,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private long ticks;
   private long retryTick;
   private long leaveTick;
-  private long objectionsEndTick;
 
-  /** The members that a folder which was vouched for waits to hear. */
-  private List<Member> objectors = List.of();
+  /** For a folder that was vouched for, until it has a leader. */
+  private @Nullable Objections objections;
 
   private boolean closed;
 
@@ -139,7 +133,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     standing = new StatusReporter(self, around, peers, shelf);
     alarms = around.alarms();
     provenance = new Provenance(data, format);
-    comparer = new Comparer(self, around, peers, provenance, this::outvoted);
+    comparer = new Comparer(self, around, peers, provenance, this::outvoted, this::reapply);
     this.applier = applier.apply(comparer, this);
     scrubber = new Scrubber(data, around, this.applier, this::pin);
     reclaimer = new Reclaimer(around, this.applier.store(), this::pinNew);
@@ -258,6 +252,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
+  public boolean mayCountFor(Member peer) {
+    return objections == null || objections.allow(peer, around.raft().nanos());
+  }
+
+  @Override
   public void stepped() {
     RaftDriver driver = requireNonNull(raft);
     appliedByMajority = driver.appliedByMajority();
@@ -268,10 +267,20 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       leadsFrom = driver.isLeader() ? driver.last() : Long.MAX_VALUE;
       if (leader != null) {
         LOG.info("{} leads in term {}", leader.name(), term);
+        if (objections != null) {
+          objections = null;
+          around.raft().execute(() -> guarded(this::endVouching));
+        }
         around.state().execute(proposer::resend);
         applier.onReturn(Return::askAgain);
       }
       report();
+    }
+  }
+
+  private void endVouching() {
+    if (log != null && objections == null) {
+      log.setVouched(false);
     }
   }
 
@@ -292,6 +301,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     astray = why;
     around.state().execute(() -> withholder.accept(Long.MAX_VALUE));
     guarded(this::leaveIfAstray);
+  }
+
+  private void reapply() {
+    var _ = shelf.pinAtLeast(0).thenAccept(applier::reapply);
   }
 
   /** While the others have no majority to refill it, the island needs this node's log. */
@@ -395,7 +408,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (condition == Condition.STOPPED && ticks >= retryTick && standing.hasRoomToStart()) {
       open();
     }
-    startUnlessAwaitingObjections();
+    if (objections != null) {
+      objections.look(around.raft().nanos());
+    }
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
       applier.onReturn(Return::tick);
@@ -462,7 +477,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       }
       scrubber.opened();
     } catch (MalformedException | UncheckedIOException e) {
-      if (data.dropDamagedCheckpoint()) {
+      if (data.mendCheckpoint() || data.dropDamagedCheckpoint()) {
         open();
       } else {
         awaitCheckpoint("is damaged (" + e.getMessage() + ")");
@@ -497,32 +512,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     condition = Condition.RUNNING;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
-    objectionsEndTick = ticks + OBJECTION_TICKS;
-    objectors = opened.isVouched() ? opened.latestVoters() : List.of();
-    startUnlessAwaitingObjections();
-  }
-
-  /** With a peer that knows no better, a vouched folder could outvote the one that does. */
-  private void startUnlessAwaitingObjections() {
-    if (log == null || raft != null) {
-      return;
-    }
-    if (log.isVouched()) {
-      // The wait is for the last of them, so it begins once there are enough to elect a leader.
-      // The members may have changed while this node was away, so a peer's list counts too.
-      Map<Member, PeerMessage.Hello> running = peers.running();
-      if (Stream.concat(
-              Stream.of(objectors), running.values().stream().map(PeerMessage.Hello::voters))
-          .noneMatch(
-              voters ->
-                  voters.stream().filter(running::containsKey).count() >= voters.size() / 2)) {
-        objectionsEndTick = ticks + OBJECTION_TICKS;
-      }
-      if (ticks < objectionsEndTick && !peers.allAccept(objectors)) {
-        return;
-      }
-      log.setVouched(false);
-    }
+    objections = opened.isVouched() ? new Objections(peers, opened.latestVoters()) : null;
     startRaft();
   }
 
@@ -535,6 +525,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     condition = next;
     leadsFrom = Long.MAX_VALUE;
     leader = null;
+    objections = null;
     if (raft != null) {
       raft.stop();
       raft = null;

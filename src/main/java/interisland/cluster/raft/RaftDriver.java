@@ -16,6 +16,8 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
@@ -44,6 +46,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
     /** Whether a member's disk has room for it to lead. */
     boolean hasRoom(Member member);
+
+    /** Whether this node's vote and log may count yet, in a peer's election or in its own. */
+    boolean mayCountFor(Member peer);
 
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
@@ -213,7 +218,8 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         && hinted.hint() > last()) {
       stop();
       owner.forgot();
-    } else if (elections.admits(sender, message)) {
+    } else if ((isPreVote(message) || owner.mayCountFor(sender))
+        && elections.admits(sender, message)) {
       node.handle(
           message instanceof AppendEntriesFailureResponse refusal
               ? skipBack(refusal, hinted.hint())
@@ -222,6 +228,10 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         heard(sender, new Followers.Fitness(hinted.hint(), hinted.syncMicros()));
       }
     }
+  }
+
+  private static boolean isPreVote(RaftMessage message) {
+    return message instanceof PreVoteRequest || message instanceof PreVoteResponse;
   }
 
   /** See {@link Followers#appliedByMajority}. */

@@ -46,6 +46,9 @@ public final class Salvage {
   private final Disk disk;
   private final Owner owner;
 
+  /** Whether the log is what could be gathered of a damaged one. */
+  private boolean inPieces;
+
   private Salvage(Disk disk, Owner owner) {
     this.disk = disk;
     this.owner = owner;
@@ -73,8 +76,7 @@ public final class Salvage {
     data.clearScratch();
     try (SwappableStore store = new SwappableStore()) {
       ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
-      data.dropDamagedCheckpoint();
-      Checkpoint checkpoint = usable(disk.root(), () -> readable(data.newestCheckpoint()));
+      Checkpoint checkpoint = usable(disk.root(), () -> data.standIn().orElseGet(this::newest));
       state.restore(checkpoint);
       try (LogStore log = log(checkpoint)) {
         if (log != null) {
@@ -92,6 +94,13 @@ public final class Salvage {
     } catch (MalformedException | UncheckedIOException e) {
       throw Refusal.invalid(place + " cannot be used: " + e.getMessage());
     }
+  }
+
+  private Checkpoint newest() {
+    Checkpoint found = data.newestCheckpoint();
+    return found.isSound(disk)
+        ? found
+        : readable(data.twins().mendedCopy(found, data.newScratch("mended")));
   }
 
   private Checkpoint readable(Checkpoint found) {
@@ -120,9 +129,10 @@ public final class Salvage {
       return data.open(checkpoint).log();
     } catch (MalformedException | UncheckedIOException _) {
       owner.logDamaged();
+      inPieces = true;
     }
     try {
-      return data.remainsOfLog();
+      return data.remainsOfLog(checkpoint.position());
     } catch (UncheckedIOException _) {
       return null;
     }
@@ -151,11 +161,20 @@ public final class Salvage {
     }
   }
 
-  /** A damaged log may have lost the write that dropped an earlier leader's entries. */
+  /**
+   * A damaged log may have lost the writes that replaced an earlier leader's entries. Then the term
+   * falls, or rises without the entry that begins each term.
+   */
   private @Nullable LogRecord following(LogStore log, Mark mark) {
     try {
       LogRecord entry = log.entry(mark.position() + 1);
-      return entry == null || entry.term() < mark.term() ? null : entry;
+      return entry == null
+              || entry.term() < mark.term()
+              || (inPieces
+                  && entry.term() > mark.term()
+                  && !(Operation.decode(entry.operation()) instanceof Operation.NewTerm))
+          ? null
+          : entry;
     } catch (UncheckedIOException _) {
       owner.logDamaged();
       return null;

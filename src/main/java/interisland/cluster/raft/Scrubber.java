@@ -95,8 +95,9 @@ final class Scrubber {
         .thenAcceptAsync(
             pin -> {
               try (pin) {
-                var _ = new Checkpoint(pin.folder(), pin.manifest()).verified();
+                Checkpoint sound = new Checkpoint(pin.folder(), pin.manifest()).verified();
                 data.checked();
+                data.twins().scrub(sound);
               }
             },
             around.background());

@@ -84,9 +84,14 @@ final class StatusReporter {
     return freeBytes >= RESUME_BYTES;
   }
 
+  /** The free space below which a disk is nearly full. */
+  static long reserve(long checkpointBytesToWrite) {
+    return RESERVE_BYTES + 2 * checkpointBytesToWrite;
+  }
+
   void measureDisk() {
     freeBytes = around.disk().freeBytes();
-    long reserve = RESERVE_BYTES + 2 * shelf.bytesToWrite();
+    long reserve = reserve(shelf.bytesToWrite());
     ownDiskNearlyFull = freeBytes < reserve;
     wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
     NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, around.alarms(), self, freeBytes >> 20);

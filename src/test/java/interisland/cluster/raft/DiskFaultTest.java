@@ -187,6 +187,76 @@ class DiskFaultTest {
     island.await("the two that run serve", () -> b.serves() && fresh.serves(), 30_000);
   }
 
+  @Test
+  void aMemberThatWasReplacedDoesNotSpendTheWaitOfAnOldFolder() {
+    c.kill();
+    Node fresh = island.newNode();
+    fresh.start();
+    island.run(2000);
+    var _ = island.await(a.log.replace(c.member.name(), fresh.member));
+    island.assertConverges();
+    fresh.kill();
+    goBackAndVouch(b);
+
+    c.start();
+    island.run(20_000);
+    fresh.start();
+    island.run(3500);
+    a.start();
+    island.assertConverges();
+    assertThat(b.disk.root().resolve("set-aside")).exists();
+  }
+
+  @Test
+  void norDoesAMajorityThatRanOnlyForAMoment() {
+    c.kill();
+    goBackAndVouch(b);
+    c.start();
+    island.run(2000);
+    c.kill();
+    island.run(20_000);
+    c.start();
+    island.run(3500);
+    a.start();
+    island.assertConverges();
+    assertThat(b.disk.root().resolve("set-aside")).exists();
+  }
+
+  /** Leaves the node running alone, without writes that it and A have acknowledged. */
+  private void goBackAndVouch(Node node) {
+    MemoryDisk old = node.disk.copy();
+    for (int second = 0; second < 10; second++) {
+      island.write(a, 1);
+      island.run(1000);
+    }
+    a.kill();
+    node.kill();
+    node.disk = old;
+    vouch(node);
+    node.start();
+  }
+
+  @Test
+  void aSalvageOfADamagedLogJoinsNoTwoHistories() {
+    island.write(b, 3);
+    island.nodes.forEach(Node::kill);
+    long last;
+    try (LogStore log = new DataFolder(b.disk).open().log()) {
+      last = log.lastAtOpening();
+      LogRecord entry = log.entry(last);
+      // A later leader's entry, whose own predecessors are lost; and a gap, to show the damage.
+      log.append(new LogRecord(last + 1, entry.term() + 1, entry.operation()));
+      log.append(new LogRecord(last + 3, entry.term() + 1, entry.operation()));
+      log.sync();
+    }
+    Path salvaged =
+        Salvage.of(
+            b.disk,
+            store -> new ChainMachine(store, new ChainMachine.Witness() {}),
+            new Salvage.Owner() {});
+    assertThat(Founding.verify(salvaged)).isEqualTo(last);
+  }
+
   private static void vouch(Node node) {
     Founding.trust(node.disk, node.member);
   }

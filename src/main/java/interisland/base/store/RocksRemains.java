@@ -1,0 +1,67 @@
+package interisland.base.store;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a damaged store file by file, oldest first, so that it needs no manifest. */
+final class RocksRemains {
+  /** Above the number of any file of a new store. */
+  private static final int FIRST_NUMBER = 100_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RocksRemains.class);
+
+  private RocksRemains() {}
+
+  /** See {@link Disk#gatherRemains}. */
+  static void gather(Path folder, byte[] from, Store target, Path working) {
+    numbered(folder, "sst").forEach(table -> readTable(table, from, target));
+
+    // An empty store replays any write-ahead files that it finds.
+    RocksStore.writable(Folders.create(working), RocksSettings.scratch()).close();
+    int number = FIRST_NUMBER;
+    for (Path file : numbered(folder, "log")) {
+      Folders.copy(file, working.resolve(number++ + ".log"));
+    }
+    try (Store recent = RocksStore.readOnly(working, RocksSettings.remains())) {
+      Page.copy(recent, from, new byte[] {-1}, target);
+    }
+  }
+
+  /** A walk ends at damage, so there is one from each end. */
+  private static void readTable(Path file, byte[] from, Store target) {
+    try (Options options = new Options();
+        ReadOptions reading = new ReadOptions();
+        SstFileReader table = new SstFileReader(options)) {
+      table.open(file.toString());
+      try (SstFileReaderIterator up = table.newIterator(reading);
+          SstFileReaderIterator down = table.newIterator(reading)) {
+        for (up.seek(from); up.isValid(); up.next()) {
+          target.put(up.key(), up.value());
+        }
+        for (down.seekToLast();
+            down.isValid() && Arrays.compareUnsigned(down.key(), from) >= 0;
+            down.prev()) {
+          target.put(down.key(), down.value());
+        }
+      }
+    } catch (RocksDBException e) {
+      LOG.warn("{} cannot be read: {}", file, e.getMessage());
+    }
+  }
+
+  private static List<Path> numbered(Path folder, String kind) {
+    return Folders.list(folder).stream()
+        .filter(file -> String.valueOf(file.getFileName()).matches("\\d+\\." + kind))
+        .sorted(Comparator.comparingInt(file -> file.toString().length()))
+        .toList();
+  }
+}

@@ -1,0 +1,141 @@
+package interisland.cluster.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A second copy of each file of the newest checkpoint, for a member that its peers could not
+ * refill. Checkpoints and the running store share their large files by links, so one bad sector
+ * would otherwise spoil them all. Any thread may call.
+ */
+final class Twins {
+  private static final Logger LOG = LoggerFactory.getLogger(Twins.class);
+
+  private final Disk disk;
+  private final Path folder;
+  private final Path scratch;
+
+  Twins(Disk disk, Path scratch) {
+    this.scratch = scratch;
+    this.disk = disk;
+    folder = disk.root().resolve("twins");
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  /** Copies a new checkpoint's new files, and deletes those that neither it nor the last has. */
+  synchronized void renew(Checkpoint next, @Nullable Checkpoint last) {
+    Set<Path> needed =
+        Stream.concat(Stream.of(next), Stream.ofNullable(last))
+            .flatMap(checkpoint -> checkpoint.manifest().files().stream())
+            .map(this::twin)
+            .collect(Collectors.toSet());
+    complete(next, () -> Folders.list(folder).stream().filter(twin -> !needed.contains(twin)));
+  }
+
+  /** Reads the copies of a sound checkpoint, and makes again those that are damaged or missing. */
+  synchronized void scrub(Checkpoint checkpoint) {
+    complete(
+        checkpoint,
+        () ->
+            checkpoint.manifest().files().stream()
+                .filter(file -> !file.matches(twin(file)))
+                .map(this::twin));
+  }
+
+  /** A checkpoint counts without its copies, so a failure here stops nothing. */
+  private void complete(Checkpoint checkpoint, Supplier<Stream<Path>> useless) {
+    Manifest manifest = checkpoint.manifest();
+    if (manifest.mark().canRefill()) {
+      return;
+    }
+    try {
+      useless.get().forEach(Folders::delete);
+      for (Manifest.File file : manifest.files()) {
+        // The copies go when the disk is short of room, so they must not bring that about.
+        if (!Files.exists(twin(file))
+            && disk.freeBytes() - file.size()
+                > 2 * StatusReporter.reserve(manifest.bytesToWrite())) {
+          var _ = copy(file, checkpoint.folder().resolve(file.path()), twin(file));
+        }
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("the checkpoint has no second copy: {}", e.getMessage());
+    }
+  }
+
+  /** Replaces each damaged file that has a sound copy. Returns whether there was any. */
+  synchronized boolean mend(Checkpoint checkpoint) {
+    boolean any = false;
+    for (Manifest.File file : checkpoint.manifest().files()) {
+      Path place = checkpoint.folder().resolve(file.path());
+      if (!file.matches(place) && file.matches(twin(file)) && copy(file, twin(file), place)) {
+        LOG.warn("{} was damaged, and its second copy has taken its place", place);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** As {@link #mend}, but leaves the checkpoint as it is, and works in another folder. */
+  synchronized Checkpoint mendedCopy(Checkpoint damaged, Path other) {
+    if (!Files.exists(folder)) {
+      return damaged;
+    }
+    Checkpoint copy = new Checkpoint(other.resolve("copy"), damaged.manifest());
+    for (Manifest.File file : damaged.manifest().files()) {
+      Path own = damaged.folder().resolve(file.path());
+      Path best = !file.matches(own) && file.matches(twin(file)) ? twin(file) : own;
+      Path place = copy.folder().resolve(file.path());
+      Folders.create(requireNonNull(place.getParent()));
+      if (Files.exists(best)) {
+        Folders.copy(best, place);
+      }
+    }
+    return copy;
+  }
+
+  /** Does nothing unless the copy turns out sound. */
+  private boolean copy(Manifest.File file, Path from, Path to) {
+    Path draft = Folders.create(scratch).resolve("twin");
+    try {
+      Folders.copy(from, draft);
+      disk.sync(draft);
+      if (!file.matches(draft)) {
+        return false;
+      }
+      Path parent = Folders.create(requireNonNull(to.getParent()));
+      Folders.delete(to);
+      Folders.move(draft, to);
+      disk.sync(parent);
+      return true;
+    } finally {
+      Folders.delete(draft);
+    }
+  }
+
+  private Path twin(Manifest.File file) {
+    return folder.resolve(
+        String.format(
+            Locale.ROOT,
+            "%08x-%d-%s",
+            file.checksum(),
+            file.size(),
+            file.path().replace('/', '-')));
+  }
+}

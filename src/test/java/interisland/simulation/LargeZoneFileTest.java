@@ -1,0 +1,109 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.store.Folders;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneTables;
+import interisland.zone.file.ZoneFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** A zone is large enough for a file of its own, which checkpoints share, and that goes bad. */
+class LargeZoneFileTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final int NAMES = 100_000;
+
+  private World world;
+  private Site site;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoneGatewayMendsItUnaided(boolean checkpointed) throws IOException {
+    start(1);
+    Machine node = site.machines().getFirst();
+    save(node, "saved");
+    if (checkpointed) {
+      world.await(node.gateway().cluster().pinCheckpoint()).close();
+    } else {
+      world.run(15_000);
+    }
+    node.kill();
+    damage(node);
+
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).isTrue();
+    var zone = world.await(node.gateway().fence().read()).zones().get(EARTH);
+    assertThat(zone.at(Name.of("saved.earth."))).hasSize(1);
+    assertThat(zone.size()).isEqualTo(NAMES + 2);
+  }
+
+  @Test
+  void theSecondCopiesGoWhenTheDiskIsNearlyFull() {
+    start(1);
+    Machine node = site.machines().getFirst();
+    world.run(15_000);
+    assertThat(node.disk.root().resolve("twins")).isNotEmptyDirectory();
+    node.disk.setFreeBytes(200 << 20);
+    world.run(1000);
+    world.await(node.gateway().cluster().pinCheckpoint()).close();
+    assertThat(node.disk.root().resolve("twins")).doesNotExist();
+  }
+
+  private void start(int count) {
+    var small =
+        ZoneFiles.parse(
+            "earth. 300 IN SOA ns.test. root.test. 1 60 60 60 60\nearth. 300 IN NS ns.test.\n",
+            "earth");
+    ZoneEditor.Builder builder = new ZoneTables().newBuilder(EARTH);
+    builder.add(small.soa());
+    small.at(EARTH).forEach(builder::add);
+    for (int i = 0; i < NAMES; i++) {
+      builder.add(address("h" + i));
+    }
+    var own = List.of(new OwnZone(builder.finish(), World.DAY));
+    var island = new Blueprint.Island("earth", count, List.of(EARTH), own, List.of(), true);
+    world = new World(new Blueprint().island(island), 1).start();
+    site = world.site("earth");
+  }
+
+  private static Rr address(String label) {
+    return new Rr(Name.of(label + ".earth."), Type.A, 60, new byte[4]);
+  }
+
+  private void save(Machine node, String label) {
+    var update = List.of(new Transaction(EARTH, List.of(), List.of(address(label))));
+    assertThat(world.await(node.gateway().updater().apply(update)).count()).isOne();
+  }
+
+  private static void damage(Machine node) throws IOException {
+    Path file =
+        Folders.list(Folders.list(node.disk.root().resolve("checkpoints")).getLast()).stream()
+            .filter(each -> each.getFileName().toString().startsWith("zone-"))
+            .max(Comparator.comparingLong(LargeZoneFileTest::size))
+            .orElseThrow();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static long size(Path file) {
+    try {
+      return Files.size(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
