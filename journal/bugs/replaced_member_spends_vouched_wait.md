@@ -10,6 +10,6 @@ Script: `replaced_member_spends_vouched_wait` (K9). Found by the independent che
 
 **A way not taken.** Counting only the lists of peers that have committed past this log's last change of voters. A greeting carries the *committed* voters, and after a restart those can be older than the ones that the peer's log elects by, so by reading the node could again have waited for ever.
 
-**Tests.** `DiskFaultTest.aMemberThatWasReplacedDoesNotSpendTheWaitOfAnOldFolder`, and `norDoesAMajorityThatRanOnlyForAMoment`.
+**Tests.** `DiskFaultTest.aMemberThatWasReplacedDoesNotSpendTheWaitOfAnOldFolder` ended in "nodes disagree" without the fix. `norDoesAMajorityThatRanOnlyForAMoment` passed before too, and guards the new rule.
 
 **Cost.** While a member is down, the first start after `vouch` waits 5 s from the last peer's start, and holds elections in vain meanwhile.
