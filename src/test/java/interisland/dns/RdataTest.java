@@ -105,5 +105,4 @@ class RdataTest {
     assertThat(RecordText.parse("a. 60 IN WKS 10.0.0.1 tcp smtp login"))
         .isEqualTo(RecordText.parse("a. 60 IN WKS 10.0.0.1 tcp 25 513"));
   }
-
 }

@@ -151,7 +151,9 @@ class ZoneAboveTest {
   }
 
   private static OwnZone zone(Name apex, String records) {
-    String text = "$ORIGIN %s\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n%s".formatted(apex, records);
+    String text =
+        "$ORIGIN %s\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n%s"
+            .formatted(apex, records);
     return new OwnZone(ZoneFiles.parse(text, "zone"), World.DAY);
   }
 
