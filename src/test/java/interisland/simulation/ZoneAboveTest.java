@@ -151,8 +151,10 @@ class ZoneAboveTest {
   }
 
   private static OwnZone zone(Name apex, String records) {
-    String text = "$ORIGIN %s\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n%s";
-    return new OwnZone(ZoneFiles.parse(text.formatted(apex, records), "zone"), World.DAY);
+    String text =
+        "$ORIGIN %s\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n%s"
+            .formatted(apex, records);
+    return new OwnZone(ZoneFiles.parse(text, "zone"), World.DAY);
   }
 
   private static Blueprint.Island island(
