@@ -1,9 +1,9 @@
-# Some ordinary input is mishandled
+# K115: some ordinary input was mishandled
 
-**Open.** K115.
+From the project's own records. Its three expected failures are now plain tests.
 
-**How it shows.** A TSIG key file with a comment is refused, and so is an ION plan with `d contact 0 1 3`. `check` takes the `dns` address `[fe80::1]:5353`, which names no interface and so cannot work.
+- **TSIG key files.** One pattern took exactly what `tsig-keygen` writes. `KeyText` now drops BIND's three kinds of comment, takes the fields in any order, ignores the advice that `ddns-confgen` prints, and reads Knot's YAML. Two keys are refused. A secret can hold `//`, so strings are skipped first. Test: `KeyTextTest`.
+- **ION's special times.** Contacts at `0` and `-1` were left out when added, but deleting or changing one was an error. Those lines are now ignored too. Test: `CheckTest.anIonPlanMayDeleteAContactAtTimeZero`.
+- **A link-local `dns` address** passed `check` and did not work. It is now refused when the config is read. Test: `CheckTest.aLinkLocalDnsAddressThatCannotWorkIsRefused`.
 
-**Cause.** `TsigKey` matches one layout of a key statement. `IonPlan` knows ION's special times only where a contact is added. Nothing looks at an address's scope.
-
-**Test.** `dns.access.KnownBugsTest.aKeyFileMayHaveAComment`, and in `tools.cli.KnownBugsTest`, `anIonPlanMayDeleteAContactAtTimeZero` and `aLinkLocalDnsAddressThatCannotWorkIsRefused`.
+**Cost.** None.

@@ -1,9 +1,13 @@
-# A primary's large change can exhaust a small heap
+# K74: a large change from a primary exhausted the heap
 
-**Open.** K74.
+From the project's own records.
 
-**How it shows.** With a heap of 128 MiB, the reader of an IXFR runs out of memory before it refuses the transfer.
+**How it showed.** With 128 MiB of heap, a long IXFR ended the process.
 
-**Cause.** `TransferReader` keeps up to 256 MiB of deltas, whatever the heap. A client's transaction is checked against the heap, in `Updater.requireRoom`.
+**Cause.** Its limit of 256 MiB took no account of the heap, or of the other checks under way. The AXFR that replaces a refused IXFR had no limit on its difference at all, and neither had `zone load`.
 
-**Test.** `external.xfr.KnownBugsTest.aDeltaThatTheHeapCannotHoldIsRefused` runs the reader in a process of its own. One name's edits of 32 MiB on a small heap are still untried.
+**Fix.** `HeapShare` gives all the checks together a quarter of the heap, for deltas and differences. A load's difference has a quarter of its own. Past it the change is refused with the cause, and a followed zone raises `transfer-failed`.
+
+**Tests.** `LargeTransferTest.aDeltaThatTheHeapCannotHoldIsRefused`, which was the expected failure, and `soIsADifferenceBetweenCopies`.
+
+**Cost.** A change that fitted by luck in more than a quarter of the heap is now refused. An IXFR that is refused only because others hold the share is replaced by an AXFR, which merges its serials.

@@ -12,6 +12,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -84,7 +85,7 @@ public final class Station implements AutoCloseable {
     try {
       channel.send(ByteBuffer.wrap(datagram), target);
       failing.remove(target);
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedAddressTypeException e) {
       if (channel.isOpen() && failing.add(target)) {
         LOG.warn("sending to {} fails: {}", Addresses.format(target), e.toString());
       }

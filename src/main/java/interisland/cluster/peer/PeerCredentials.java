@@ -1,5 +1,6 @@
 package interisland.cluster.peer;
 
+import interisland.base.codec.CertifiedKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.Pem;
@@ -45,11 +46,7 @@ public record PeerCredentials(String certificate, String privateKey, String trus
   public SSLContext context() {
     try {
       Certificate[] chain = certificates(certificate);
-      byte[] encoded =
-          Base64.getMimeDecoder().decode(privateKey.replaceAll("-----[A-Z ]+-----", ""));
-      PrivateKey key =
-          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
-              .generatePrivate(new PKCS8EncodedKeySpec(encoded));
+      PrivateKey key = CertifiedKeys.read(privateKey.replaceAll("-----[A-Z ]+-----", ""), chain[0]);
       // The store stays in memory, so PKCS #12's slow password hashing would protect nothing.
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);

@@ -11,20 +11,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A shared key for UPDATE, AXFR and IXFR (RFC 8945). */
 public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
   public static final int MIN_SECRET_BYTES = 16;
   private static final String FORM =
       "write a TSIG key as algorithm:name:base64, such as hmac-sha256:ops.:c2Vj...";
-
-  private static final Pattern KEY_STATEMENT =
-      Pattern.compile(
-          "\\s*key\\s+\"?(?<name>[^\\s\"{]+)\"?\\s*\\{\\s*"
-              + "algorithm\\s+\"?(?<algorithm>[\\w.-]+)\"?\\s*;\\s*"
-              + "secret\\s+\"(?<secret>[^\"]*)\"\\s*;\\s*};\\s*");
 
   private static final Map<Name, Integer> MAC_BYTES =
       new TreeMap<>(
@@ -50,17 +42,11 @@ public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
   }
 
   /**
-   * Parses {@code algorithm:name:base64}, the form of {@code dig -y}, or one key statement of BIND.
-   * A refusal quotes no part, as any may be a misplaced secret.
+   * Parses {@code algorithm:name:base64}, the form of {@code dig -y}, or a file of BIND or Knot
+   * with one key. A refusal quotes no part, as any may be a misplaced secret.
    */
   public static TsigKey parse(String text, Set<Right> rights, List<ZonePattern> zones) {
-    Matcher statement = KEY_STATEMENT.matcher(text);
-    String[] parts =
-        statement.matches()
-            ? new String[] {
-              statement.group("algorithm"), statement.group("name"), statement.group("secret")
-            }
-            : text.strip().split(":", -1);
+    String[] parts = KeyText.parts(text);
     if (parts.length != 3) {
       throw invalid(FORM);
     }

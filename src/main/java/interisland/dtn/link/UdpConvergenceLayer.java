@@ -8,6 +8,7 @@ import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
   private volatile double spareShare = 1;
 
-  private UdpConvergenceLayer(
+  UdpConvergenceLayer(
       DatagramChannel channel, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms) {
     this.channel = channel;
     this.neighbours = neighbours;
@@ -123,7 +124,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       if (failing.remove(party)) {
         alarms.clear("cannot-send", party);
       }
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedAddressTypeException e) {
       fail(party, "sending to " + address + " fails: " + e);
     }
   }

@@ -15,6 +15,7 @@ import interisland.external.xfr.TransferReader.Deltas;
 import interisland.external.xfr.TransferReader.NothingNewer;
 import interisland.external.xfr.TransferReader.Result;
 import interisland.external.xfr.TransferReader.Whole;
+import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Admission;
 import interisland.zone.Verdict;
@@ -25,6 +26,7 @@ import interisland.zone.journal.Weigher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +61,7 @@ final class Check {
   private final Upstream upstream;
   private final CatalogRounds rounds;
   private final SoaQueries soas;
+  private final HeapShare.Lease heap;
   private final DnsClient client;
   private final Source source;
   private final Name apex;
@@ -72,7 +75,14 @@ final class Check {
   /** Whether it has asked for the whole zone. */
   boolean copied;
 
-  Check(Replica replica, Upstream upstream, CatalogRounds rounds, SoaQueries soas, Source source) {
+  Check(
+      Replica replica,
+      Upstream upstream,
+      CatalogRounds rounds,
+      SoaQueries soas,
+      HeapShare.Lease heap,
+      Source source) {
+    this.heap = heap;
     this.rounds = rounds;
     this.replica = replica;
     this.upstream = upstream;
@@ -204,7 +214,8 @@ final class Check {
   }
 
   private CompletableFuture<Result> transfer(Message query, OptionalInt from) {
-    TransferReader reader = new TransferReader(apex, from);
+    heap.release();
+    TransferReader reader = new TransferReader(apex, from, heap);
     return client.stream(source.primary(), query, reader::read).thenApply(_ -> reader.result());
   }
 
@@ -226,22 +237,55 @@ final class Check {
                 && !Serials.isNewer(
                     Serials.of(requireNonNull(theirs.soa())),
                     Serials.of(requireNonNull(ours.soa()))));
-    return inBackground(
-            () -> afresh ? List.of(install(theirs)) : replace(requireNonNull(ours), theirs, audit))
+    if (afresh) {
+      return inBackground(() -> CopyCodec.encode(theirs))
+          .thenComposeAsync(this::install, replica.loop());
+    }
+    return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
             commands -> commands.isEmpty() ? completedFuture(true) : proposeInTurn(commands));
   }
 
-  private UpstreamCommand install(Zone theirs) {
-    List<byte[]> parts = new ArrayList<>();
-    CopyCodec.encode(theirs).forEachRemaining(parts::add);
-    return new UpstreamCommand.Install(source, parts, beganAt);
+  /** Before format 4, a copy of any size is one command. */
+  private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
+    int most = replica.format() > 3 ? 1 : Integer.MAX_VALUE;
+    return inBackground(
+            () -> {
+              List<byte[]> first = new ArrayList<>();
+              while (parts.hasNext() && first.size() < most) {
+                first.add(parts.next());
+              }
+              return first;
+            })
+        .thenCompose(
+            first ->
+                parts.hasNext()
+                    ? upload(0, first.getFirst(), parts)
+                    : proposeInTurn(List.of(new UpstreamCommand.Install(source, first, beganAt))));
+  }
+
+  /** Each part is made only when the one before is in the log, so few are on the heap. */
+  private CompletableFuture<Boolean> upload(int index, byte[] part, Iterator<byte[]> rest) {
+    boolean last = !rest.hasNext();
+    CompletableFuture<?> kept =
+        proposeInTurn(List.of(new UpstreamCommand.CopyPart(source, beganAt, index, part, last)));
+    if (!last) {
+      return kept.thenCompose(_ -> inBackground(rest::next))
+          .thenCompose(next -> upload(index + 1, next, rest));
+    }
+    return kept.thenComposeAsync(_ -> upstream.zones.copies.built(apex), replica.loop())
+        .thenCompose(
+            _ ->
+                proposeInTurn(
+                    List.of(
+                        new UpstreamCommand.InstallParts(source, beganAt, index + 1, beganAt))));
   }
 
   private List<UpstreamCommand> replace(Zone ours, Zone theirs, boolean audit) {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
-    Optional<Delta> delta = ZoneDifference.between(ours, theirs, false);
+    heap.release();
+    Optional<Delta> delta = ZoneDifference.between(ours, theirs, false, heap);
     if (same && delta.isPresent()) {
       throw new Behind(RefreshFailure.DIFFERENT);
     }

@@ -12,6 +12,8 @@ import interisland.dns.Serials;
 import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
 import interisland.origin.zones.Endings;
+import interisland.origin.zones.Uploads;
+import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
@@ -45,13 +47,18 @@ final class FollowedZones {
 
   private final MirroredTable<Name, Staged> staged;
 
+  /** From format 4: first copies that are on their way through the log. */
+  final Uploads copies;
+
   FollowedZones(
       Replica replica,
       Ledger ledger,
       Consumer<Name> infoChanged,
       ByteWriter uncheckedPrefix,
       ByteWriter rewoundPrefix,
-      ByteWriter stagedPrefix) {
+      ByteWriter stagedPrefix,
+      Uploads copies) {
+    this.copies = copies;
     this.replica = replica;
     this.ledger = ledger;
     this.infoChanged = infoChanged;
@@ -65,6 +72,7 @@ final class FollowedZones {
     unchecked.reload();
     rewound.reload();
     staged.reload();
+    copies.reload();
   }
 
   /** The island's own whole zone at an apex. */
@@ -151,22 +159,43 @@ final class FollowedZones {
     return endings.differs(copy) ? RefreshFailure.DIFFERENT : null;
   }
 
-  /** Takes a zone's first copy, or one that is rewound. */
+  void keep(UpstreamCommand.CopyPart part) {
+    Name apex = part.source().apex();
+    Upload before = new Upload(part.series(), part.index());
+    if (part.index() > 0 && !before.equals(copies.stored(apex))) {
+      throw overtaken();
+    }
+    copies.add(apex, before, part.bytes(), part.last());
+  }
+
+  void install(UpstreamCommand.InstallParts install) {
+    Name apex = install.source().apex();
+    Upload whole = new Upload(install.series(), install.parts());
+    if (!whole.equals(copies.stored(apex))) {
+      throw overtaken();
+    }
+    install(install.source(), copies.result(apex, whole), install.confirmedAt());
+  }
+
   void install(Install install) {
-    Source source = install.source();
+    ZoneEditor.Builder builder = replica.zones().newBuilder(install.source().apex());
+    install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
+    install(install.source(), Ledger.Copy.of(builder.finish()), install.confirmedAt());
+  }
+
+  /** Takes a zone's first copy, or one that is rewound. */
+  private void install(Source source, Ledger.Copy copy, long confirmedAt) {
     Name apex = source.apex();
     Zone old = get(apex);
-    ZoneEditor.Builder builder = replica.zones().newBuilder(apex);
-    install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
-    Zone built = builder.finish();
+    Zone built = copy.built();
     if (old == null ? objection(built) != null : !isRewound(apex)) {
       throw overtaken();
     }
-    ZoneInfo info = new ZoneInfo(replica.island(), bound(source), install.confirmedAt(), false);
+    ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     if (old != null) {
       endings.end(old);
     }
-    endings.begin(built, info);
+    endings.begin(copy, info);
     settle(apex);
   }
 
@@ -241,6 +270,9 @@ final class FollowedZones {
   private void settle(Name apex) {
     unchecked.put(apex, null);
     rewound.put(apex, null);
+    if (replica.format() > 3 && copies.stored(apex) != null) {
+      copies.drop(apex);
+    }
     if (staged.get(apex) != null) {
       staged.put(apex, null);
       ledger.unstage(apex);

@@ -13,6 +13,7 @@ import interisland.external.xfr.UpstreamCommand.Confirmed;
 import interisland.external.xfr.UpstreamCommand.Failed;
 import interisland.external.xfr.UpstreamCommand.Notified;
 import interisland.external.xfr.UpstreamCommand.Report;
+import interisland.origin.zones.HeapShare;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -76,6 +77,7 @@ public final class Refresher implements Notifications {
   /** When each source was last taken whole, if that was in this lead. */
   private final Map<Name, Long> copiedAt = new HashMap<>();
 
+  private final HeapShare heap = new HeapShare();
   private final CatalogRounds rounds;
   private final LeaderTask reporting;
   private @Nullable Name lastIgnored;
@@ -212,11 +214,13 @@ public final class Refresher implements Notifications {
         doubted.contains(apex)
             || upstream.isDoubted(apex)
             || Upstream.isBehind(standing(source).trouble());
-    Check check = new Check(replica, upstream, rounds, Objects.requireNonNull(soas), source);
+    HeapShare.Lease lease = heap.lease();
+    Check check = new Check(replica, upstream, rounds, Objects.requireNonNull(soas), lease, source);
     return CompletableFuture.completedFuture(check)
         .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt)))
         .handleAsync(
             (confirmed, failure) -> {
+              lease.release();
               if (!source.equals(upstream.source(apex))) {
                 return Agenda.Next.NEVER;
               }

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.Strays;
+import interisland.origin.zones.HeapShare;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneRules;
@@ -36,7 +37,6 @@ final class TransferReader {
 
   private static final Logger LOG = LoggerFactory.getLogger(TransferReader.class);
   private static final int RECORD_OVERHEAD_BYTES = 16;
-  private static final int HEAP_OVERHEAD_BYTES = 100;
 
   /** What a transfer brought. */
   sealed interface Result {}
@@ -51,6 +51,7 @@ final class TransferReader {
 
   private final Name apex;
   private final OptionalInt from;
+  private final HeapShare.Lease heap;
   private final List<Delta> deltas = new ArrayList<>();
   private final Strays strays = new Strays();
   private @Nullable Rr opening;
@@ -63,7 +64,8 @@ final class TransferReader {
   private long bytes;
 
   /** {@code from} is an IXFR's serial, and empty for an AXFR. */
-  TransferReader(Name apex, OptionalInt from) {
+  TransferReader(Name apex, OptionalInt from, HeapShare.Lease heap) {
+    this.heap = heap;
     this.apex = apex;
     this.from = from;
   }
@@ -115,7 +117,7 @@ final class TransferReader {
     } else if (isSoa) {
       turn(opening, record);
     } else {
-      count(record, HEAP_OVERHEAD_BYTES, MAX_DELTA_BYTES);
+      hold(record);
       (deletes != null ? deletes : deltas.getLast().adds()).add(record);
     }
   }
@@ -136,7 +138,8 @@ final class TransferReader {
       builder.add(soa);
     }
     if (!isSoa) {
-      count(record, RECORD_OVERHEAD_BYTES, MAX_WHOLE_BYTES);
+      bytes += record.owner().length() + record.data().length + RECORD_OVERHEAD_BYTES;
+      requireWithin(bytes, MAX_WHOLE_BYTES);
       builder.add(record);
     } else if (record.sameData(soa)) {
       result = new Whole(builder.finish());
@@ -149,7 +152,7 @@ final class TransferReader {
 
   /** An SOA ends a delta's deletions, starts the next delta, or closes the transfer. */
   private void turn(Rr newest, Rr soa) {
-    count(soa, HEAP_OVERHEAD_BYTES, MAX_DELTA_BYTES);
+    hold(soa);
     if (deletes != null) {
       deltas.add(new Delta(soa, deletes, new ArrayList<>()));
       deletes = null;
@@ -167,8 +170,12 @@ final class TransferReader {
     }
   }
 
-  private void count(Rr record, int overhead, long limit) {
-    bytes += record.owner().length() + record.data().length + overhead;
+  private void hold(Rr record) {
+    heap.hold(record);
+    requireWithin(heap.bytes(), MAX_DELTA_BYTES);
+  }
+
+  private static void requireWithin(long bytes, long limit) {
     if (bytes > limit) {
       throw new Refusal(Refusal.Reason.TOO_LARGE, "the transfer is over " + (limit >> 20) + " MiB");
     }

@@ -2,6 +2,7 @@ package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
@@ -24,6 +25,7 @@ import interisland.external.xfr.UpstreamCommand.RemoveSecondary;
 import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.external.xfr.UpstreamCommand.Unfollow;
 import interisland.federation.Federation;
+import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -92,7 +94,13 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     sources = new MirroredTable<>(store, keyspace().key(0), Name.class, Source.class);
     zones =
         new FollowedZones(
-            replica, ledger, infoChanged, keyspace().key(1), keyspace().key(5), keyspace().key(6));
+            replica,
+            ledger,
+            infoChanged,
+            keyspace().key(1),
+            keyspace().key(5),
+            keyspace().key(6),
+            new Uploads(replica, apex -> key(12, apex), apex -> key(13, apex)));
     catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
     doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);
@@ -218,7 +226,13 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case AddSecondary add -> secondaries.add(add.secondary());
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
-      case Install install -> install(install);
+      case Install install -> install(install.source(), () -> zones.install(install));
+      case UpstreamCommand.CopyPart part -> {
+        requireCurrent(part.source());
+        zones.keep(part);
+      }
+      case UpstreamCommand.InstallParts install ->
+          install(install.source(), () -> zones.install(install));
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case Enrol enrol -> enrol(enrol);
@@ -316,14 +330,13 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return rewound;
   }
 
-  private void install(Install install) {
-    Source source = install.source();
+  private void install(Source source, Runnable change) {
     requireCurrent(source);
     federation.get().requireOrigin(source.apex(), replica);
     if (zones.isOtherwiseHeld(source.apex())) {
       throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
     }
-    zones.install(install);
+    change.run();
     doubted.put(source.apex(), null);
     troubles.set(source, null);
   }
@@ -470,5 +483,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     if (!source.equals(sources.get(source.apex()))) {
       throw FollowedZones.overtaken();
     }
+  }
+
+  private static ByteWriter key(int table, Name apex) {
+    return Keyspace.UPSTREAM.key(table).sized(apex.wire());
   }
 }

@@ -39,6 +39,14 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   /** A zone's first copy, in the parts of {@link interisland.zone.delta.CopyCodec}. */
   record Install(Source source, List<byte[]> parts, long confirmedAt) implements UpstreamCommand {}
 
+  /** In format 4: one part of a first copy that has several. The series tells copies apart. */
+  record CopyPart(Source source, long series, int index, byte[] bytes, boolean last)
+      implements UpstreamCommand {}
+
+  /** In format 4: as {@link Install}, from so many {@link CopyPart}s. */
+  record InstallParts(Source source, long series, int parts, long confirmedAt)
+      implements UpstreamCommand {}
+
   /**
    * Deltas, end to end, that follow a serial.
    *

@@ -1,5 +1,6 @@
 package interisland.node.config;
 
+import interisland.base.health.Refusal;
 import interisland.cluster.peer.PeerCredentials;
 import interisland.cluster.raft.Member;
 import interisland.cluster.state.Command;
@@ -7,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.replication.feed.FeedCommand;
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,7 +66,7 @@ public record GatewayConfig(
             .map(value -> value.list(item -> item.parsed(Network::of)))
             .orElse(Access.PRIVATE_NETWORKS);
     return new GatewayConfig(
-        top.key("dns").address(),
+        top.key("dns").parsed(GatewayConfig::dnsAddress),
         top.key("http").address(),
         top.optional("http_tls").map(value -> value.table(GatewayConfig::tls)),
         top.optional("peer").map(Section.Value::address).orElse(Addresses.parse(self.address())),
@@ -105,5 +107,14 @@ public record GatewayConfig(
   @Override
   public String toString() {
     return "the gateway at " + dns;
+  }
+
+  private static InetSocketAddress dnsAddress(String text) {
+    InetSocketAddress address = Addresses.parse(text);
+    if (address.getAddress() instanceof Inet6Address host && host.isLinkLocalAddress()) {
+      throw Refusal.invalid(
+          "DNS cannot be served on a link-local IPv6 address; use another, or [::]");
+    }
+    return address;
   }
 }

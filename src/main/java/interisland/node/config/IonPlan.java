@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class IonPlan {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu/M/d-H:m:s", Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
+
+  /** The starts of a hypothetical contact and of a registration, neither of which is kept. */
+  private static final Set<String> LEFT_OUT = Set.of("0", "-1");
 
   /** A contact with its bytes a second, or a range with its seconds. */
   private record Span(int line, long start, long end, long value) {}
@@ -119,7 +123,7 @@ final class IonPlan {
         table.getOrDefault(new Pair(number(words.get(3)), number(words.get(4))), new TreeMap<>());
     if (words.get(2).equals("*")) {
       spans.clear();
-    } else {
+    } else if (!LEFT_OUT.contains(words.get(2))) {
       spans.remove(time(words.get(2)));
     }
   }
@@ -128,6 +132,9 @@ final class IonPlan {
     require(
         isContact && (words.size() == 6 || words.size() == 7),
         "c contact START FROM TO BYTES_PER_SECOND [CONFIDENCE]");
+    if (LEFT_OUT.contains(words.get(2))) {
+      return;
+    }
     long rate = number(words.get(5));
     Span changed =
         contacts

@@ -13,6 +13,7 @@ import interisland.replication.feed.FeedCommand;
 import interisland.ticket.Tickets;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -28,6 +29,13 @@ public record Setting(String key, String subject, String digest) {
   /** The keys whose items leave no trace that could be compared with the island's state. */
   private static final Set<String> UNTRACED =
       Set.of("zones", "members", "federation", "party_keys");
+
+  /** One that is read from a damaged file may lack a field. */
+  public Setting {
+    Objects.requireNonNull(key);
+    Objects.requireNonNull(subject);
+    Objects.requireNonNull(digest);
+  }
 
   public static Set<Setting> allOf(NodeConfig config) {
     GatewayConfig gateway = config.gateway().orElseThrow();

@@ -4,6 +4,7 @@ import interisland.base.codec.Json;
 import interisland.base.store.SmallFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,10 @@ public final class SettingsFile {
 
   private SettingsFile() {}
 
-  /** Null if the folder has no record. */
+  /** Null if the folder has no sound record. */
   public static @Nullable Set<Setting> read(Path folder) {
     try {
-      return Set.of(Json.MAPPER.readValue(folder.resolve(FILE), Setting[].class));
+      return Set.copyOf(List.of(Json.MAPPER.readValue(folder.resolve(FILE), Setting[].class)));
     } catch (JacksonException _) {
       return null;
     }

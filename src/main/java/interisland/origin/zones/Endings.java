@@ -147,7 +147,7 @@ public final class Endings {
     begin(Ledger.Copy.of(built), info);
   }
 
-  void begin(Ledger.Copy copy, ZoneInfo info) {
+  public void begin(Ledger.Copy copy, ZoneInfo info) {
     Zone built = copy.built();
     long sequence = firstSequence(built.apex());
     ledger.install(copy, info, new Head(replica.epoch(), sequence, new byte[0], copy.digest()));

@@ -13,15 +13,13 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,18 +41,13 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   /** About five minutes. */
   private static final int TURNS_A_LOOK = 3000;
 
-  private record Upload(long id, int parts) {}
-
-  /** The records of an upload so far. It can be made again from the stored parts. */
-  private record Building(Upload upload, boolean whole, ZoneAssembly assembly) {}
-
   private final Replica replica;
   private final Endings endings;
   private final FiledVersions filed;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
-  private final Map<Name, Building> buildings = new HashMap<>();
+  private final Uploads uploads;
   private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
   private long turns;
 
@@ -68,6 +61,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     this.replica = replica;
     endings = new Endings(replica, ledger);
     filed = new FiledVersions(replica);
+    uploads = new Uploads(replica, apex -> key(UPLOADS, apex), apex -> key(PARTS, apex));
     this.federation = federation;
     this.infoChanged = infoChanged;
   }
@@ -133,7 +127,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
 
   @Override
   public void reload() {
-    buildings.clear();
+    uploads.reload();
   }
 
   /** Abandons each upload that has not grown between two looks. */
@@ -163,50 +157,42 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
 
   private int abandon(OwnZoneCommand.Abandon order) {
     Upload upload = new Upload(order.upload(), order.parts());
-    if (upload.equals(read(UPLOADS, order.apex(), Upload.class))) {
-      dropUpload(order.apex());
+    if (upload.equals(uploads.stored(order.apex()))) {
+      uploads.drop(order.apex());
     }
     return 0;
-  }
-
-  private void dropUpload(Name apex) {
-    buildings.remove(apex);
-    for (int table : new int[] {UPLOADS, PARTS}) {
-      replica.store().deletePrefix(key(table, apex).toBytes());
-    }
   }
 
   /** Ends once this node has built an upload whose last part it has applied. */
   public CompletableFuture<?> built(Name apex) {
-    Building known = buildings.get(apex);
-    return known != null && known.whole()
-        ? known.assembly().ended()
-        : CompletableFuture.completedFuture(true);
+    return uploads.built(apex);
   }
 
   private int add(OwnZoneCommand.Add add) {
     checkBound(add.staleAfterMs());
-    OwnZoneCommand.Part part =
-        new OwnZoneCommand.Part(
-            add.apex(),
-            add.upload(),
-            add.index(),
+    Name apex = add.apex();
+    Upload before = new Upload(add.upload(), add.index());
+    checkFollows(apex, before);
+    ZoneAssembly assembly =
+        uploads.take(
+            apex,
+            before,
             add.part(),
             add.last(),
-            Boolean.TRUE.equals(add.keepSerial()));
-    ZoneAssembly assembly = take(part);
+            numbering(apex, Boolean.TRUE.equals(add.keepSerial())));
     if (add.last()) {
       return create(assembly.result(), add.staleAfterMs());
     }
     assembly.check();
-    keep(part, assembly);
+    uploads.keep(apex, before, add.part(), false, assembly);
     return 0;
   }
 
   private int add(OwnZoneCommand.Part part) {
-    ZoneAssembly assembly = take(part);
-    keep(part, assembly);
-    replica.background().execute(assembly::help);
+    Name apex = part.apex();
+    Upload before = new Upload(part.upload(), part.index());
+    checkFollows(apex, before);
+    uploads.add(apex, before, part.part(), part.last(), numbering(apex, part.keepSerial()));
     return 0;
   }
 
@@ -218,27 +204,11 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
       throw new Refusal(Refusal.Reason.INVALID, "an upload needs at least one part");
     }
     return create(
-        assemblyAt(install.apex(), upload, true, install.keepSerial()).result(),
+        uploads
+            .assemblyAt(
+                install.apex(), upload, true, numbering(install.apex(), install.keepSerial()))
+            .result(),
         install.staleAfterMs());
-  }
-
-  /** Gives the assembly of all the parts up to and including this one. */
-  private ZoneAssembly take(OwnZoneCommand.Part part) {
-    Upload before = new Upload(part.upload(), part.index());
-    checkFollows(part.apex(), before);
-    if (part.index() == 0) {
-      replica.store().deletePrefix(key(PARTS, part.apex()).toBytes());
-    }
-    ZoneAssembly assembly = assemblyAt(part.apex(), before, false, part.keepSerial());
-    assembly.add(part.part(), part.last());
-    return assembly;
-  }
-
-  private void keep(OwnZoneCommand.Part part, ZoneAssembly assembly) {
-    Upload after = new Upload(part.upload(), part.index() + 1);
-    replica.store().put(key(PARTS, part.apex()).u32(part.index()).toBytes(), part.part());
-    replica.store().put(key(UPLOADS, part.apex()).toBytes(), Cbor.encode(after));
-    buildings.put(part.apex(), new Building(after, part.last(), assembly));
   }
 
   private void checkFollows(Name apex, Upload before) {
@@ -252,30 +222,16 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
           Refusal.Reason.CONFLICT,
           "the zone " + apex + " is already here; `interisland zone load` changes it");
     }
-    if (before.parts() > 0 && !before.equals(read(UPLOADS, apex, Upload.class))) {
+    if (before.parts() > 0 && !before.equals(uploads.stored(apex))) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "this upload of " + apex + " paused too long, or another has begun");
     }
   }
 
-  private ZoneAssembly assemblyAt(Name apex, Upload upload, boolean whole, boolean keepSerial) {
-    // A zone that comes back must not show a serial older than its last.
-    Endings.Numbering numbering = keepSerial ? null : endings.numbering(apex);
-    Building known = buildings.remove(apex);
-    if (known != null
-        && known.upload().equals(upload)
-        && known.whole() == whole
-        && Objects.equals(known.assembly().numbering(), numbering)) {
-      return known.assembly();
-    }
-    ZoneAssembly assembly = new ZoneAssembly(replica.zones().newBuilder(apex), numbering);
-    for (int index = 0; index < upload.parts(); index++) {
-      assembly.add(
-          requireNonNull(replica.store().get(key(PARTS, apex).u32(index).toBytes())),
-          whole && index == upload.parts() - 1);
-    }
-    return assembly;
+  /** A zone that comes back must not show a serial older than its last. */
+  private Endings.@Nullable Numbering numbering(Name apex, boolean keepSerial) {
+    return keepSerial ? null : endings.numbering(apex);
   }
 
   private int create(Ledger.Copy copy, long staleAfterMs) {
@@ -285,7 +241,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     endings.begin(copy, info);
     Zone added = own(apex);
     filed.begin(added, added.head().sequence());
-    dropUpload(apex);
+    uploads.drop(apex);
     return serial(built);
   }
 
@@ -337,11 +293,6 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
 
   private static int serial(Zone zone) {
     return Serials.of(requireNonNull(zone.soa()));
-  }
-
-  private <T> @Nullable T read(int table, Name apex, Class<T> type) {
-    byte[] row = replica.store().get(key(table, apex).toBytes());
-    return row == null ? null : Cbor.decode(row, type);
   }
 
   static ByteWriter key(int table, Name apex) {

@@ -23,6 +23,10 @@ public final class ZoneDifference {
    * @param force whether to take a file whose serial is older, and so may lack later updates
    */
   public static Optional<Delta> between(Zone held, Zone file, boolean force) {
+    return between(held, file, force, new HeapShare().lease());
+  }
+
+  public static Optional<Delta> between(Zone held, Zone file, boolean force, HeapShare.Lease heap) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
     long shared = 0;
@@ -30,12 +34,18 @@ public final class ZoneDifference {
       List<Rr> before = held.at(name);
       List<Rr> after = file.at(name);
       shared += before.isEmpty() ? 0 : 1;
+      int deleted = deletes.size();
+      int added = adds.size();
       Delta.compare(before, after, deletes, adds);
+      deletes.subList(deleted, deletes.size()).forEach(heap::hold);
+      adds.subList(added, adds.size()).forEach(heap::hold);
     }
     if (shared < held.size()) {
       for (Name name : held.names()) {
         if (file.at(name).isEmpty()) {
-          deletes.addAll(held.at(name));
+          List<Rr> gone = held.at(name);
+          gone.forEach(heap::hold);
+          deletes.addAll(gone);
         }
       }
     }

@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import interisland.base.codec.CertifiedKeys;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,8 +11,12 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -41,10 +46,7 @@ public final class ServerTls {
       if (chain.length == 0) {
         throw Refusal.invalid(certificateFile + ": there is no certificate in it");
       }
-      PrivateKey key =
-          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
-              .generatePrivate(
-                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+      PrivateKey key = CertifiedKeys.read(pem.group(1), chain[0]);
       char[] password = new char[0];
       KeyStore store = KeyStore.getInstance("PKCS12");
       store.load(null, null);
@@ -58,4 +60,5 @@ public final class ServerTls {
       throw Refusal.invalid(certificateFile + " and " + keyFile + ": " + e.getMessage());
     }
   }
+
 }

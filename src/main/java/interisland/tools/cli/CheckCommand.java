@@ -1,5 +1,8 @@
 package interisland.tools.cli;
 
+import java.io.IOException;
+import interisland.node.config.GatewayConfig;
+import interisland.serve.http.ServerTls;
 import static interisland.tools.client.Wording.count;
 import static java.util.Objects.requireNonNull;
 
@@ -132,6 +135,14 @@ final class CheckCommand implements Callable<Integer> {
         .formatted(plan.format(), count(plan.contacts().size(), "contact"));
   }
 
+  private static void checkTls(GatewayConfig.Tls tls) {
+    try {
+      var _ = ServerTls.load(tls.certificate(), tls.key());
+    } catch (IOException e) {
+      throw Refusal.invalid("http_tls: cannot read " + e.getMessage());
+    }
+  }
+
   private static String node(NodeConfig config, List<String> warnings) {
     config
         .unaddressedNeighbours()
@@ -146,6 +157,7 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               gateway.peerTls().context();
+              gateway.httpTls().ifPresent(CheckCommand::checkTls);
               return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),

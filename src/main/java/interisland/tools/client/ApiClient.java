@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -45,6 +46,9 @@ public final class ApiClient {
 
   /** A paused node accepts connections, so a read must give up on it in good time. */
   private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+
+  /** Gives up on a frozen node after about a minute. */
+  private static final Vigil VIGIL = new Vigil(READ_PATIENCE, 5);
 
   private static final int MAX_REPLY_BYTES = 1 << 30;
 
@@ -149,15 +153,20 @@ public final class ApiClient {
 
   /** Whether a URL answers 200. */
   public boolean isReady(URI url) {
+    return status(url).equals(OptionalInt.of(HttpURLConnection.HTTP_OK));
+  }
+
+  /** Empty if there is no reply. */
+  private OptionalInt status(URI url) {
     try {
       HttpURLConnection connection = open(url, READ_PATIENCE);
       try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+        return OptionalInt.of(connection.getResponseCode());
       } finally {
         connection.disconnect();
       }
     } catch (IOException notYet) {
-      return false;
+      return OptionalInt.empty();
     }
   }
 
@@ -235,10 +244,14 @@ public final class ApiClient {
         causes.add(server + ": " + e.getMessage());
         continue;
       }
-      try (OutputStream out = connection.getOutputStream()) {
-        body.writeTo(out);
-      }
-      return read(server, connection);
+      return VIGIL.await(
+          () -> {
+            try (OutputStream out = connection.getOutputStream()) {
+              body.writeTo(out);
+            }
+            return read(server, connection);
+          },
+          () -> status(server.resolve("/healthz")).isPresent());
     }
     throw unreachable(causes);
   }

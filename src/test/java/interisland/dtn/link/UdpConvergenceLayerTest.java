@@ -9,12 +9,28 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.nio.channels.DatagramChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class UdpConvergenceLayerTest {
+
+  @Test
+  void anAddressOfAFamilyThatTheMachineLacksRaisesAnAlarm() throws Exception {
+    Alarms alarms = new Alarms();
+    var neighbours =
+        Map.of("mars", List.of(new InetSocketAddress(InetAddress.ofLiteral("::1"), 9)));
+    try (var wire =
+        new UdpConvergenceLayer(
+            DatagramChannel.open(StandardProtocolFamily.INET), neighbours, alarms)) {
+      wire.send("mars", new byte[] {1});
+    }
+    assertThat(alarms.active()).map(Alarms.Alarm::kind).containsExactly("cannot-send");
+  }
+
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 

@@ -7,6 +7,7 @@ import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.zones.HeapShare;
 import java.time.Clock;
 import java.util.List;
 import java.util.OptionalInt;
@@ -34,7 +35,8 @@ class TransferReaderTest {
   void anotherZonesRecordIsLeftOutAndABadOneIsRefused() {
     Message request =
         new DnsClient(new ScriptedDialer(), Clock.systemUTC()).newQuery(Rig.EARTH, Type.AXFR);
-    TransferReader reader = new TransferReader(Rig.EARTH, OptionalInt.empty());
+    TransferReader reader =
+        new TransferReader(Rig.EARTH, OptionalInt.empty(), new HeapShare().lease());
     List<Rr> stream = Stream.of(2, 3, 5, 4, 2).map(PIECES::get).toList();
     assertThat(reader.read(ScriptedDialer.reply(request, Rcode.NOERROR, stream))).isTrue();
     assertThat(((TransferReader.Whole) reader.result()).zone().names())
@@ -43,7 +45,7 @@ class TransferReaderTest {
     List<Rr> bad = Rig.records(3, "earth. 60 NS ns.test.", "*.earth. 60 NS ns.test.", 3);
     assertThatThrownBy(
             () ->
-                new TransferReader(Rig.EARTH, OptionalInt.empty())
+                new TransferReader(Rig.EARTH, OptionalInt.empty(), new HeapShare().lease())
                     .read(ScriptedDialer.reply(request, Rcode.NOERROR, bad)))
         .hasMessageContaining("*.earth. is a wildcard");
   }
@@ -53,7 +55,8 @@ class TransferReaderTest {
       @ForAll @Size(max = 8) List<@IntRange(min = 0, max = 5) Integer> picks) {
     Message request =
         new DnsClient(new ScriptedDialer(), Clock.systemUTC()).newQuery(Rig.EARTH, Type.IXFR);
-    TransferReader reader = new TransferReader(Rig.EARTH, OptionalInt.of(1));
+    TransferReader reader =
+        new TransferReader(Rig.EARTH, OptionalInt.of(1), new HeapShare().lease());
     List<Rr> stream = Stream.concat(Stream.of(2), picks.stream()).map(PIECES::get).toList();
     int read = 0;
     try {

@@ -2,7 +2,6 @@ package interisland.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.cluster.peer.PeerCredentials;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,8 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs in what {@code check} takes and refuses. Each test asserts what is right. */
-class KnownBugsTest {
+class CheckTest {
   @TempDir private Path folder;
   private Path config;
 
@@ -28,7 +26,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("K58")
   void anHttpKeyThatDoesNotMatchItsCertificateIsRefused() throws IOException {
     PeerCredentials own = PeerCredentials.generate("earth");
     Files.writeString(folder.resolve("http.crt"), own.certificate());
@@ -40,21 +37,19 @@ class KnownBugsTest {
     assertThat(check(config)).isZero();
 
     Files.writeString(key, PeerCredentials.generate("earth").privateKey());
-    assertThat(check(config)).as("K58").isNotZero();
+    assertThat(check(config)).isNotZero();
   }
 
   /** With no interface named, no machine can listen there. */
   @Test
-  @KnownBug("K115")
   void aLinkLocalDnsAddressThatCannotWorkIsRefused() throws IOException {
     String text = Files.readString(config).replaceFirst("(?m)^dns = .*", "dns = '[fe80::1]:5353'");
     assertThat(text).contains("fe80");
     Files.writeString(config, text);
-    assertThat(check(config)).as("K115").isNotZero();
+    assertThat(check(config)).isNotZero();
   }
 
   @Test
-  @KnownBug("K115")
   void anIonPlanMayDeleteAContactAtTimeZero() throws IOException {
     String text =
         """
@@ -66,7 +61,7 @@ class KnownBugsTest {
     assertThat(check(plan)).isZero();
 
     Files.writeString(plan, text + "d contact 0 1 3\n");
-    assertThat(check(plan)).as("K115").isZero();
+    assertThat(check(plan)).isZero();
   }
 
   private static int check(Path file) {
