@@ -259,7 +259,7 @@ final class Backlog {
     if (window.startMs() > now + ahead) {
       return 0;
     }
-    long soon = window.bytesLeft(now) - window.bytesLeft(Math.max(now, window.startMs()) + ahead);
+    long soon = window.bytesBetween(now, Math.max(now, window.startMs()) + ahead);
     long room = Math.min(MAX_ROOM_BYTES, soon);
     for (int before = 0; before <= priority; before++) {
       room -= count(new CustodyQueue(before, destination, topology.self())) * Packet.MAX_BYTES;

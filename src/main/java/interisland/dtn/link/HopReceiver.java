@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +27,16 @@ final class HopReceiver {
 
   private final String neighbour;
   private final Predicate<Arrival> intake;
+  private final BooleanSupplier full;
   private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
   private boolean probed;
   private int reportBytes;
   private long interval;
 
-  HopReceiver(String neighbour, Predicate<Arrival> intake) {
+  HopReceiver(String neighbour, Predicate<Arrival> intake, BooleanSupplier full) {
     this.neighbour = neighbour;
     this.intake = intake;
+    this.full = full;
   }
 
   InboundSession session(int number) {
@@ -54,7 +57,7 @@ final class HopReceiver {
   }
 
   void probed() {
-    probed = true;
+    probed = !full.getAsBoolean();
   }
 
   boolean hasWork() {
@@ -72,6 +75,10 @@ final class HopReceiver {
     return wait;
   }
 
+  /**
+   * A party that is full reports only what it has newly kept, and answers no probe. So its
+   * neighbours find it silent, and take another way if they have one.
+   */
   @Nullable Frame next(Window window, Timing timing, long now) {
     interval =
         Math.max(
@@ -80,7 +87,8 @@ final class HopReceiver {
                 REPORT_SHARE * window.sendingMs(reportBytes)),
             Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
     for (InboundSession session : sessions.values()) {
-      if (session.reportDue(now, interval, timing.isShort())) {
+      if (session.reportDue(now, interval, timing.isShort())
+          && (session.hasNews() || !full.getAsBoolean())) {
         Frame.Report report = session.report(now, timing.isShort());
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
         return report;

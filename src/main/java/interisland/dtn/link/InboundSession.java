@@ -120,6 +120,10 @@ final class InboundSession {
     return reportsOwed > 0 || asked || !unsaved.isEmpty();
   }
 
+  boolean hasNews() {
+    return news;
+  }
+
   /** Whether there is no news, and a later report is sure to repeat the last. */
   boolean awaitsSaving() {
     return !unsaved.isEmpty() && !news && !asked;

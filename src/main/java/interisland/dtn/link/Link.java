@@ -39,6 +39,9 @@ public final class Link {
     /** Returns false to turn the packet away; otherwise calls {@link #settled} later. */
     boolean arrived(Arrival arrival);
 
+    /** Whether packets cannot be made durable for now. Neighbours are then given no sign of life. */
+    boolean isFull();
+
     /** To be {@link Transit#record recorded}. Losing it only makes packets go twice. */
     void progressed(Progress progress);
   }
@@ -243,7 +246,7 @@ public final class Link {
         _ ->
             new Neighbour(
                 name,
-                new HopReceiver(name, this::arrived),
+                new HopReceiver(name, this::arrived, keeper::isFull),
                 newSender(name),
                 new Timing(topology, name, node.clock()),
                 outages));

@@ -99,9 +99,9 @@ final class Timing {
       if (next == null || next.startMs() >= until) {
         return bytes;
       }
-      bytes += next.bytesLeft(Math.max(at, next.startMs()));
+      bytes += next.bytesBetween(at, until);
       if (next.endMs() >= until) {
-        return bytes - next.bytesLeft(until);
+        return bytes;
       }
       at = next.endMs();
     }

@@ -102,6 +102,11 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   @Override
+  public boolean isFull() {
+    return replica.log().diskNearlyFull();
+  }
+
+  @Override
   public void progressed(Progress progress) {
     report(new TransportCommand.Sent(term, progress));
   }
@@ -154,7 +159,7 @@ final class PacketBuffer implements Link.Keeper {
             .filter(waiting -> leads() || isNeglected(waiting))
             .map(Waiting::arrival)
             .toList();
-    if (batch.isEmpty() || replica.log().diskNearlyFull()) {
+    if (batch.isEmpty() || isFull()) {
       line.gatherMs = POLL_MS;
       proposeIn(POLL_MS, line);
       return;

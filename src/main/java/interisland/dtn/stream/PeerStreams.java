@@ -15,6 +15,10 @@ final class PeerStreams {
     /** When the first unacknowledged fragment became the first, or was last sent again. */
     public long stalledSince;
 
+    /** From format 4, when the first unacknowledged fragment became the first, or 0 with none. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public long unacknowledgedSince;
+
     /** How many {@link SharedBodies} it holds. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long shares;
@@ -36,6 +40,12 @@ final class PeerStreams {
     void addFragment(int bytes) {
       unacknowledged.add(next);
       fragmentBytes += (bytes - fragmentBytes) / unacknowledged.size();
+    }
+
+    /** The first unacknowledged fragment has changed. */
+    void advanced(long time, int format) {
+      stalledSince = time;
+      unacknowledgedSince = format > 3 && !unacknowledged.isEmpty() ? time : 0;
     }
 
     /** An estimate, which is too low for a round trip after a restart. */

@@ -131,10 +131,10 @@ final class StreamState {
       them.unansweredSince = replica.time();
     }
     PeerStreams.Streams streams = them.on(channel);
-    if (streams.unacknowledged.isEmpty()) {
-      streams.stalledSince = replica.time();
-    }
     streams.addFragment(bytes.length + Packet.MAX_BYTES - PIECE_BYTES);
+    if (streams.unacknowledged.size() == 1) {
+      streams.advanced(replica.time(), replica.format());
+    }
     return putInOutbox(
         them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }
@@ -356,7 +356,7 @@ final class StreamState {
         }
       }
       if (them.on(channel).settled() > settled) {
-        them.on(channel).stalledSince = replica.time();
+        them.on(channel).advanced(replica.time(), replica.format());
         correspondents.bodies.release(them, channel, settled, them.on(channel).settled());
       }
     }

@@ -200,6 +200,18 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     return correspondents.unansweredSince(island);
   }
 
+  @Override
+  public OptionalLong unacknowledgedSince(String island, Channel channel) {
+    PeerStreams them = correspondents.find(island);
+    long since = them == null ? 0 : them.on(channel).unacknowledgedSince;
+    return since == 0 ? OptionalLong.empty() : OptionalLong.of(since);
+  }
+
+  @Override
+  public Set<String> silent() {
+    return custody.silent();
+  }
+
   /** The directory's way to other parties. */
   public Notices notices() {
     return new Notices() {
@@ -278,8 +290,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   /** Even an idle correspondent is told, by an acknowledgement. */
   @Override
   public void upgrade(int format) {
-    List.copyOf(correspondents.all())
-        .forEach(them -> correspondents.change(them.island).owesAck = true);
+    for (PeerStreams each : List.copyOf(correspondents.all())) {
+      PeerStreams them = correspondents.change(each.island);
+      them.owesAck = true;
+      them.channels.forEach(streams -> streams.advanced(streams.stalledSince, format));
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import interisland.federation.plan.Routes;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -128,4 +129,17 @@ public interface Transport {
 
   /** When the first message was sent since that island was last heard, if any. It is replicated. */
   OptionalLong unansweredSince(String island);
+
+  /**
+   * From format 4, since when a channel's messages to that island have waited with none
+   * acknowledged, whatever else it sends. It is replicated.
+   */
+  default OptionalLong unacknowledgedSince(String island, Channel channel) {
+    return OptionalLong.empty();
+  }
+
+  /** The neighbours that do not answer on their links. It is replicated. */
+  default Set<String> silent() {
+    return Set.of();
+  }
 }

@@ -23,8 +23,13 @@ public record Window(
 
   /** How many bytes it can still carry from this time on. */
   public long bytesLeft(long time) {
-    double left = endMs - Math.clamp(time, startMs, endMs);
-    return (long) (left * bitsPerSecond / BIT_MILLISECONDS_PER_BYTE);
+    return bytesBetween(time, endMs);
+  }
+
+  /** How many bytes it can carry in a period, up to the largest long. */
+  public long bytesBetween(long fromMs, long untilMs) {
+    double open = Math.clamp(untilMs, startMs, endMs) - Math.clamp(fromMs, startMs, endMs);
+    return (long) (open * bitsPerSecond / BIT_MILLISECONDS_PER_BYTE);
   }
 
   /** How long these bytes take to leave, rounded up. */

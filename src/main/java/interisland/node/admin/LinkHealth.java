@@ -27,7 +27,7 @@ public final class LinkHealth {
                 new Alarm(
                     "link-silent",
                     link.neighbour(),
-                    "%s has not answered during planned contacts%s. Check that it runs, that the link carries UDP both ways, and each side's [neighbours] and plan. Nothing is lost meanwhile"
+                    "%s has not answered during planned contacts%s. Check that it runs and has room on its disk, that the link carries UDP both ways, and each side's [neighbours] and plan. Nothing is lost meanwhile"
                         .formatted(link.neighbour(), lastHeard(link.heardAt()))))
         .toList();
   }

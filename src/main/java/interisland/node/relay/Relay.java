@@ -98,7 +98,7 @@ public final class Relay implements Link.Keeper, Notices {
     Packet packet = Packet.read(arrival.packet());
     if (packet.isNotice() && packet.destination() == topology.number(topology.self())) {
       noticeReader.accept(packet);
-    } else if (diskNearlyFull.getAsBoolean()
+    } else if (isFull()
         || !transit.take(
             MulticastPacket.of(packet),
             arrival.neighbour(),
@@ -113,12 +113,17 @@ public final class Relay implements Link.Keeper, Notices {
   }
 
   @Override
+  public boolean isFull() {
+    return diskNearlyFull.getAsBoolean();
+  }
+
+  @Override
   public void progressed(Progress progress) {
     transit.record(
         progress,
         topology,
         node.clock().now(),
-        progress.astray().isEmpty() || !diskNearlyFull.getAsBoolean());
+        progress.astray().isEmpty() || !isFull());
     custody.flush();
   }
 

@@ -1,27 +1,77 @@
 package interisland.replication.feed;
 
+import interisland.dtn.stream.Transport;
+import interisland.federation.plan.Leg;
 import interisland.federation.plan.Routes;
+import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Decides when to take a feed from its origin because the hub on the way is silent. It goes by the
- * hub's own acknowledgements and not by the feed, which is just as quiet when the origin is out of
- * reach.
+ * Decides when to take a feed from its origin and not from the hub on the way: while the plan keeps
+ * the hub out of reach, or while the hub takes nothing in. It goes by the hub's own
+ * acknowledgements and not by the feed, which is just as quiet when the origin is out of reach.
  */
 final class Bypass {
   /** Beyond the planned round trip: time for a restart, or for the links to find another relay. */
-  private static final long PATIENCE_MS = 6 * 3_600_000;
+  private static final long LEAST_PATIENCE_MS = 1_800_000;
 
-  private Bypass() {}
+  private static final long MOST_PATIENCE_MS = 6 * 3_600_000;
+  private static final int ROUND_TRIPS_OF_PATIENCE = 2;
 
-  /** Depends only on replicated state and the time, and holds until the hub is heard again. */
-  static boolean isNeeded(Context context, String origin, String hub, long now) {
-    long since = context.post().unansweredSince(hub).orElse(now);
-    if (hub.equals(origin) || now - since < PATIENCE_MS) {
+  private final Context context;
+  private final HubGaps gaps;
+
+  Bypass(Context context) {
+    this.context = context;
+    gaps = new HubGaps(context.island());
+  }
+
+  /** Depends only on replicated state and the time. */
+  boolean isNeeded(Feed feed, String hub, long now) {
+    if (hub.equals(feed.origin)) {
       return false;
     }
+    if (context.replica().format() < 4) {
+      return isUnheard(feed.origin, hub, now);
+    }
+    boolean already = feed.origin.equals(feed.state.upstream);
+    return gaps.isAway(context.directory().routes(), feed.origin, hub, now, already)
+        || (isDeaf(hub, now) && hasWayRound(feed.origin, hub, now, already));
+  }
+
+  /** Holds until the hub acknowledges something. */
+  private boolean isDeaf(String hub, long now) {
+    long since = context.post().unacknowledgedSince(hub, Transport.Channel.CONTROL).orElse(now);
+    return now - since >= LEAST_PATIENCE_MS
+        && context.post().roundTrip(hub, since).stream()
+            .anyMatch(back -> now - back >= patience(back - since));
+  }
+
+  private static long patience(long roundTripMs) {
+    return Math.clamp(ROUND_TRIPS_OF_PATIENCE * roundTripMs, LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+  }
+
+  /** An island whose own links are all down stays, so that the cut costs it no new session. */
+  private boolean hasWayRound(String origin, String hub, long now, boolean already) {
     Routes routes = context.directory().routes();
-    return context.post().roundTrip(hub, since).stream().anyMatch(back -> now - back >= PATIENCE_MS)
+    String self = context.island();
+    Set<Leg> barred = new HashSet<>();
+    routes.plan().neighbours(hub).forEach(party -> barred.add(new Leg(party, hub)));
+    if (!already) {
+      context.post().silent().forEach(neighbour -> barred.add(new Leg(self, neighbour)));
+    }
+    long hour = HubGaps.hourOf(now);
+    return routes.routeWithout(origin, self, hour, barred).isPresent()
+        && routes.routeWithout(self, origin, hour, barred).isPresent();
+  }
+
+  /** The rule before format 4. */
+  private boolean isUnheard(String origin, String hub, long now) {
+    long since = context.post().unansweredSince(hub).orElse(now);
+    Routes routes = context.directory().routes();
+    return now - since >= MOST_PATIENCE_MS
+        && context.post().roundTrip(hub, since).stream()
+            .anyMatch(back -> now - back >= MOST_PATIENCE_MS)
         && routes.route(origin, context.island(), since, 0, Set.of(hub)).isPresent()
         && routes.route(context.island(), origin, since, 0, Set.of(hub)).isPresent();
   }

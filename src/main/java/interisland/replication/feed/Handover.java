@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.dtn.stream.Transport.Channel;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -42,8 +44,21 @@ final class Handover {
     return state.open
         && state.beating
         && state.question == null
-        && ((!state.formerSessions.isEmpty() && canAsk(feed))
+        && ((!toClose(feed).isEmpty() && canAsk(feed))
             || feed.subscribers.values().stream().anyMatch(each -> isReady(feed, each)));
+  }
+
+  /**
+   * The plan's hub keeps its session while it is out of reach. A close would get there just before
+   * we return, and make it drop the zones that it holds for us.
+   */
+  private List<String> toClose(Feed feed) {
+    return feed.state.formerSessions.keySet().stream()
+        .filter(
+            island ->
+                !island.equals(topology.get().upstream(feed.origin))
+                    || context.post().unacknowledgedSince(island, Channel.CONTROL).isEmpty())
+        .toList();
   }
 
   /** Only after every zone has been reported. */
@@ -54,7 +69,7 @@ final class Handover {
         .forEach(each -> question.askers.put(each.island, each.state.session));
     feed.state.question = question;
     if (canAsk(feed)) {
-      question.former.addAll(feed.state.formerSessions.keySet());
+      question.former.addAll(toClose(feed));
       send(feed, upstream, feed.state.session, new Control.Ask());
     } else {
       answered(feed);

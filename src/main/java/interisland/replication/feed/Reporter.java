@@ -36,6 +36,7 @@ final class Reporter {
   private final Inbox inbox;
   private final Handover handover;
   private final Supplier<FeedTopology> topology;
+  private final Bypass bypass;
 
   Reporter(
       Context context,
@@ -48,6 +49,7 @@ final class Reporter {
     this.inbox = inbox;
     this.handover = handover;
     this.topology = topology;
+    bypass = new Bypass(context);
   }
 
   /**
@@ -129,9 +131,7 @@ final class Reporter {
 
   private String upstream(Feed feed, long now) {
     String planned = topology.get().upstream(feed.origin);
-    return feed.state.direct || Bypass.isNeeded(context, feed.origin, planned, now)
-        ? feed.origin
-        : planned;
+    return feed.state.direct || bypass.isNeeded(feed, planned, now) ? feed.origin : planned;
   }
 
   /**

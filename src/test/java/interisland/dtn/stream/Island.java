@@ -49,6 +49,7 @@ final class Island {
   final Alarms alarms = new Alarms();
   final List<Gateway> gateways = new ArrayList<>();
   long commands;
+  boolean diskNearlyFull;
   private final Space space;
   private final Scheduler.Host raft;
   private final Map<Stream, List<Integer>> wanted = new LinkedHashMap<>();
@@ -327,7 +328,7 @@ final class Island {
 
     @Override
     public boolean diskNearlyFull() {
-      return false;
+      return diskNearlyFull;
     }
   }
 }
