@@ -48,7 +48,7 @@ final class Convergence {
    * third more, for repair and the other hops.
    */
   void await(Runnable eachPoll, long leastMs) {
-    long usual = Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
+    long usual = usualMs(world);
     long end = world.millis() + (leastMs > usual ? leastMs * 4 / 3 : usual);
     Supplier<String> busiest = world.space.meter();
     for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
@@ -60,6 +60,10 @@ final class Convergence {
     for (Site site : world.sites()) {
       compareWithModel(site.voters().getFirst());
     }
+  }
+
+  static long usualMs(World world) {
+    return Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
   }
 
   private @Nullable Violation owed() {

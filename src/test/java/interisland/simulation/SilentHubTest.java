@@ -6,54 +6,85 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Island;
 import interisland.origin.update.Transaction;
 import interisland.replication.feed.FeedStatus;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An outpost has Earth's feed from a hub, and a slower way to Earth through a relay. */
 class SilentHubTest {
   private static final Name EARTH = Name.of("earth.");
   private static final int SPEED = 600;
 
-  private final World world = new World(blueprint(), 1).start();
+  private World world = new World(blueprint(true, Hours.ALWAYS), 1).start();
 
-  private static Blueprint blueprint() {
+  private static Blueprint blueprint(boolean hubFollows, Hours... hubHours) {
     Zone zone =
         ZoneFiles.parse(
             "earth. 300 IN SOA ns.earth. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.earth.\n",
             "earth");
     List<ZonePattern> follow = List.of(ZonePattern.of("earth."));
-    var always = Blueprint.Hours.ALWAYS;
-    return new Blueprint()
-        .speed(SPEED)
-        .island(
-            new Blueprint.Island(
-                "earth", 1, List.of(EARTH), List.of(new OwnZone(zone, World.DAY)), List.of(), true))
-        .island(new Blueprint.Island("hub", 1, List.of(Name.of("hub.")), List.of(), follow, true))
-        .island(
-            new Blueprint.Island(
-                "outpost", 3, List.of(Name.of("outpost.")), List.of(), follow, true))
-        .relay("spare")
-        .link("earth", "hub", always, 64_000, 4 * World.MINUTE, Noise.NONE)
-        .link("hub", "outpost", always, 64_000, 10, Noise.NONE)
-        .link("earth", "spare", always, 64_000, 9 * World.MINUTE, Noise.NONE)
-        .link("spare", "outpost", always, 64_000, 10, Noise.NONE);
+    var always = Hours.ALWAYS;
+    Zone own =
+        ZoneFiles.parse(
+            "hub. 300 IN SOA ns.hub. root.hub. 1 60 60 60 60\nhub. 300 IN NS ns.hub.\n", "hub");
+    Blueprint blueprint =
+        new Blueprint()
+            .speed(SPEED)
+            .island(
+                new Blueprint.Island(
+                    "earth",
+                    1,
+                    List.of(EARTH),
+                    List.of(new OwnZone(zone, World.DAY)),
+                    List.of(),
+                    true))
+            .island(
+                new Blueprint.Island(
+                    "hub",
+                    1,
+                    List.of(Name.of("hub.")),
+                    List.of(new OwnZone(own, World.DAY)),
+                    hubFollows ? follow : List.of(),
+                    true))
+            .island(
+                new Blueprint.Island(
+                    "outpost",
+                    3,
+                    List.of(Name.of("outpost.")),
+                    List.of(),
+                    hubFollows ? follow : List.of(ZonePattern.ALL),
+                    true))
+            .relay("spare")
+            .link("earth", "spare", always, 64_000, 9 * World.MINUTE, Noise.NONE)
+            .link("spare", "outpost", always, 64_000, 10, Noise.NONE);
+    for (Hours hours : hubHours) {
+      blueprint.link("earth", "hub", hours, 64_000, 4 * World.MINUTE, Noise.NONE);
+      blueprint.link("hub", "outpost", hours, 64_000, 10, Noise.NONE);
+    }
+    return blueprint;
   }
 
   @Test
   void aSilentHubIsGoneRoundUntilItAnswersAgain() {
     world.space().cutOff("hub", true);
     add("first");
-    runHours(5);
-    assertThat(sequence("outpost")).isZero();
-    runHours(5);
+    world.run(25 * World.MINUTE / SPEED);
+    assertThat(upstream()).isEqualTo("hub");
+    runHours(3);
     assertThat(upstream()).isEqualTo("earth");
     assertThat(sequence("outpost")).isEqualTo(1);
 
@@ -77,14 +108,98 @@ class SilentHubTest {
     assertThat(upstream()).isEqualTo("hub");
   }
 
+  @Test
+  void anIslandThatIsItselfCutOffKeepsItsHub() {
+    world.space().cutOff("outpost", true);
+    runHours(12);
+    assertThat(upstream()).isEqualTo("hub");
+  }
+
+  @Test
+  void aHubThatSendsItsOwnFeedButTakesNothingInIsGoneRound() {
+    world = new World(blueprint(false, Hours.ALWAYS), 1).start();
+    runHours(1);
+    world.site("hub").machines().getFirst().disk.setFreeBytes(100 << 20);
+    runHours(1);
+    add("first");
+    runHours(4);
+    assertThat(sequence("outpost")).isEqualTo(1);
+
+    world.site("hub").machines().getFirst().disk.setFreeBytes(1L << 40);
+    returnsToTheHubWithNoCopy();
+  }
+
+  /** The hub's contacts last for so many hours from the start, and begin again at a later hour. */
+  @ParameterizedTest
+  @CsvSource({"2, 14", "2, 336", "0, 480", "2, 200000"})
+  void aHubIsGoneRoundWhileThePlanHasNoContactsForIt(int until, int again) {
+    long start = again * World.HOUR;
+    Hours later = new Hours(start, start + World.DAY, World.DAY, Contact.FOR_EVER);
+    Hours first = new Hours(0, until * World.HOUR, 0, Contact.FOR_EVER);
+    world =
+        new World(until == 0 ? blueprint(false, later) : blueprint(false, first, later), 1).start();
+    runHours(until + 1);
+    add("first");
+    runHours(2);
+    assertThat(sequence("outpost")).isEqualTo(1);
+
+    if (again < 1000) {
+      runHours(2);
+      world.skip(World.START + (again - 2) * World.HOUR - world.now());
+      runHours(0.5);
+      assertThat(upstream()).isEqualTo("earth");
+      returnsToTheHubWithNoCopy();
+    }
+  }
+
+  @Test
+  void aHubIsKeptThroughItsDailyGaps() {
+    // The spare way has the longer gaps, at other hours.
+    Blueprint blueprint =
+        blueprint(true, new Hours(0, 12 * World.HOUR, World.DAY, Contact.FOR_EVER));
+    blueprint.contacts.removeIf(
+        each -> List.of(each.contact().from(), each.contact().to()).contains("spare"));
+    Hours nights = new Hours(13 * World.HOUR, 15 * World.HOUR, World.DAY, Contact.FOR_EVER);
+    blueprint.link("earth", "outpost", nights, 64_000, 4 * World.MINUTE, Noise.NONE);
+    world = new World(blueprint, 1).start();
+    for (int hour = 0; hour < 30; hour++) {
+      runHours(1);
+      assertThat(upstream()).isEqualTo("hub");
+    }
+  }
+
+  private void returnsToTheHubWithNoCopy() {
+    List<Name> replaced = new ArrayList<>();
+    for (String name : List.of("hub", "outpost")) {
+      island(name)
+          .ledger()
+          .listen(
+              new Ledger.Listener() {
+                @Override
+                public void committed(Name apex, Head before, Ledger.Owners owners) {}
+
+                @Override
+                public void replaced(Name apex) {
+                  replaced.add(apex);
+                }
+              });
+    }
+    runHours(4);
+    add("second");
+    runHours(2);
+    assertThat(upstream()).isEqualTo("hub");
+    assertThat(List.of(sequence("hub"), sequence("outpost"))).containsOnly(2L);
+    assertThat(replaced).isEmpty();
+  }
+
   private void add(String label) {
     Rr added = RecordText.parse(label + ".earth. 300 IN A 10.0.0.1");
     var update = List.of(new Transaction(EARTH, List.of(), List.of(added)));
     world.await(world.site("earth").machines().getFirst().gateway().updater().apply(update));
   }
 
-  private void runHours(int hours) {
-    world.run(hours * World.HOUR / SPEED);
+  private void runHours(double hours) {
+    world.run((long) (hours * World.HOUR / SPEED));
   }
 
   private Island island(String name) {
@@ -96,6 +211,10 @@ class SilentHubTest {
   }
 
   private String upstream() {
-    return island("outpost").feeds().status().origins().getFirst().upstream();
+    return island("outpost").feeds().status().origins().stream()
+        .filter(each -> each.origin().equals("earth"))
+        .findFirst()
+        .orElseThrow()
+        .upstream();
   }
 }

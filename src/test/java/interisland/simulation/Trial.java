@@ -33,7 +33,10 @@ final class Trial {
   /** One seed in so many draws each {@link Story}. */
   private static final int STORY_ODDS = 4;
 
-  /** Five seeds in so many go on to {@link Extremes}, and two to a {@link Blackout}. */
+  /**
+   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, and three to an
+   * {@link Absence}.
+   */
   private static final int EXTREMES_EVERY = 25;
 
   final Layout layout;
@@ -128,6 +131,7 @@ final class Trial {
         case 4 -> new Extremes(this).largeNames();
         case 5 -> new Extremes(this).hotWildcard();
         case 6, 7 -> new Blackout(this).play();
+        case 8, 9, 10 -> new Absence(this).play();
         default -> {}
       }
       new Convergence(this).await(() -> {});

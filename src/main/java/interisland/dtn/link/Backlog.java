@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,9 +44,12 @@ final class Backlog {
 
   private static final long STRANDED_REAL_MS = 500;
 
+  /** A source looks at its timers at least this often. */
+  private static final long LATELY_REAL_MS = 2000;
+
   private record Way(String custodian, Window window) {}
 
-  private record Choice(Optional<Way> way, long madeAt, long until) {}
+  private record Choice(Optional<Route> route, Optional<Way> way, long madeAt, long until) {}
 
   private final MissionClock clock;
   private final NavigableMap<CustodyQueue, Waiting> waiting = new TreeMap<>();
@@ -55,6 +59,10 @@ final class Backlog {
   private final Map<CustodyQueue, Window> booked = new HashMap<>();
 
   private final Map<List<String>, Choice> choices = new HashMap<>();
+
+  /** By destination and previous custodian, as the choices are, once bulk has waited there. */
+  private final Map<List<String>, Overflow> overflows = new HashMap<>();
+
   private final Set<String> silent = new TreeSet<>();
   private final Outages outages;
   private Set<Leg> failed = Set.of();
@@ -75,6 +83,7 @@ final class Backlog {
     waiting.clear();
     astray.clear();
     booked.clear();
+    overflows.clear();
     silent.clear();
     outages.setSilent(List.of());
     choices.clear();
@@ -113,6 +122,49 @@ final class Backlog {
     return OptionalLong.of(first);
   }
 
+  /** A packet that was taken has left. */
+  synchronized void sent(CustodyQueue lane, int bytes, long now) {
+    if (lane.priority() >= Packet.BULK_PRIORITY && !lane.shared()) {
+      Overflow overflow = overflows.get(List.of(lane.destination(), lane.previous()));
+      if (overflow != null) {
+        overflow.sent(bytes, bulkBytes(lane.destination(), lane.previous()) > 0, now);
+      }
+    }
+  }
+
+  /** How much later than by the quickest way the bulk that we have just sent there may arrive. */
+  synchronized long lateMs(String destination) {
+    Overflow overflow = overflows.get(List.of(destination, topology.self()));
+    long lately = clock.now() - clock.during(LATELY_REAL_MS);
+    return overflow == null || overflow.usedSince(lately).isEmpty() ? 0 : overflow.lateMs();
+  }
+
+  /**
+   * Our packets for that island have gone unanswered for so long. Nobody can find a one-way link
+   * silent, so those on their way are doubted, if there is another.
+   */
+  synchronized void unanswered(String destination, long forMs) {
+    long now = clock.now();
+    String self = topology.self();
+    Routes routes = topology.routes();
+    Optional<Route> wider =
+        Optional.ofNullable(overflows.get(List.of(destination, self)))
+            .flatMap(overflow -> overflow.usedSince(now - 2 * forMs));
+    List<Leg> oneWay =
+        Stream.concat(choice(destination, self, now).route.stream(), wider.stream())
+            .flatMap(route -> route.legs().stream())
+            .filter(leg -> routes.plan().isOneWay(leg, now))
+            .distinct()
+            .toList();
+    if (!oneWay.isEmpty()) {
+      Set<Leg> barred = new HashSet<>(outages.failed());
+      barred.addAll(oneWay);
+      routes
+          .routeWithout(self, destination, now, barred)
+          .ifPresent(other -> outages.doubt(oneWay, forMs, other.arrivalMs() - now));
+    }
+  }
+
   synchronized void setSilent(String neighbour, boolean isSilent) {
     if (isSilent ? silent.add(neighbour) : silent.remove(neighbour)) {
       outages.setSilent(silent.stream().map(this::firstLegTo).toList());
@@ -140,9 +192,7 @@ final class Backlog {
     }
     Map<String, List<CustodyQueue>> lanes = new TreeMap<>();
     for (CustodyQueue lane : List.copyOf(waiting.keySet())) {
-      (lane.shared()
-              ? sharedWay(lane, now)
-              : wayBack(lane, now).or(() -> way(lane.destination(), lane.previous(), now)))
+      (lane.shared() ? sharedWay(lane, now) : wayBack(lane, now).or(() -> way(lane, now)))
           .ifPresent(way -> lanes.computeIfAbsent(way.custodian, _ -> new ArrayList<>()).add(lane));
     }
     return lanes;
@@ -205,7 +255,8 @@ final class Backlog {
   private Optional<Way> sharedWay(CustodyQueue lane, long now) {
     String custodian = lane.destination();
     Way way =
-        way(custodian, custodian, now)
+        choice(custodian, custodian, now)
+            .way
             .filter(each -> each.custodian.equals(custodian) && !silent.contains(custodian))
             .orElse(null);
     if (way != null
@@ -231,7 +282,7 @@ final class Backlog {
    */
   synchronized long room(String destination, int priority) {
     long now = clock.now();
-    Way way = way(destination, topology.self(), now).orElse(null);
+    Way way = way(new CustodyQueue(priority, destination, topology.self()), now).orElse(null);
     if (way == null) {
       return 0;
     }
@@ -249,7 +300,7 @@ final class Backlog {
    */
   synchronized Optional<String> openWay(String destination, int priority) {
     long now = clock.now();
-    return way(destination, topology.self(), now)
+    return way(new CustodyQueue(priority, destination, topology.self()), now)
         .filter(way -> ownRoom(destination, priority, way.window, now) > 0)
         .map(Way::custodian);
   }
@@ -267,25 +318,68 @@ final class Backlog {
     return room;
   }
 
-  private Optional<Way> way(String destination, String previous, long now) {
+  private Optional<Way> way(CustodyQueue lane, long now) {
+    Choice choice = choice(lane.destination(), lane.previous(), now);
+    if (lane.priority() < Packet.BULK_PRIORITY
+        || choice.route.isEmpty()
+        || !mayDetour(lane.destination(), lane.previous())) {
+      return choice.way;
+    }
+    long bytes = bulkBytes(lane.destination(), lane.previous());
+    List<String> key = List.of(lane.destination(), lane.previous());
+    if (bytes > 0 && !overflows.containsKey(key)) {
+      overflows.put(
+          key,
+          new Overflow(
+              topology.routes(), choice.route.get(), closedTo(lane.previous()), choice.madeAt));
+    }
+    return Optional.ofNullable(overflows.get(key))
+        .flatMap(overflow -> overflow.route(bytes, now))
+        .flatMap(this::start)
+        .filter(wider -> wider.window.isOpen(now))
+        .or(() -> choice.way);
+  }
+
+  private long bulkBytes(String destination, String previous) {
+    long packets = 0;
+    for (int priority = Packet.BULK_PRIORITY; priority <= Packet.LOWEST_PRIORITY; priority++) {
+      packets += count(new CustodyQueue(priority, destination, previous));
+    }
+    return packets * Packet.MAX_BYTES;
+  }
+
+  private Predicate<Leg> closedTo(String previous) {
+    return leg -> leg.to().equals(previous) || silent.contains(leg.to()) || failed.contains(leg);
+  }
+
+  private static boolean mayDetour(String destination, String previous) {
+    return !previous.isEmpty() && !previous.equals(destination);
+  }
+
+  private Choice choice(String destination, String previous, long now) {
     List<String> key = List.of(destination, previous);
     Choice choice = choices.get(key);
     if (choice == null || now >= choice.until || now < choice.madeAt) {
       choice = choose(destination, previous, now);
       choices.put(key, choice);
+      Overflow overflow = overflows.get(key);
+      if (overflow != null && choice.route.isPresent()) {
+        overflow.renew(topology.routes(), choice.route.get(), closedTo(previous), now);
+      }
     }
-    return choice.way;
+    return choice;
   }
 
   private Choice choose(String destination, String previous, long now) {
     Optional<Route> usual = route(destination, previous, now);
     Optional<Detour> detour =
         usual
-            .filter(_ -> !previous.isEmpty() && !previous.equals(destination))
-            .map(route -> Detour.find(topology, outages, route, now))
+            .filter(_ -> mayDetour(destination, previous))
+            .map(found -> Detour.find(topology, outages, found, now))
             .filter(found -> !found.obstacles().isEmpty());
     detour.ifPresent(found -> spread(found, previous));
-    Optional<Way> way = detour.flatMap(Detour::route).or(() -> usual).flatMap(this::start);
+    Optional<Route> route = detour.flatMap(Detour::route).or(() -> usual);
+    Optional<Way> way = route.flatMap(this::start);
     long soon = now + Math.max(ROUTE_MS, clock.during(ROUTE_REAL_MS));
     // A detour becomes worth taking as an outage goes on, also between contacts.
     long until =
@@ -296,7 +390,7 @@ final class Backlog {
                         window.endMs(),
                         detour.isPresent() ? soon : Math.max(window.startMs(), soon)))
             .orElse(soon);
-    return new Choice(way, now, until);
+    return new Choice(route, way, now, until);
   }
 
   /** Otherwise the custodians before and after us would send the packets into the same outage. */

@@ -337,6 +337,7 @@ final class HopSender implements OutboundSession.Outcomes {
       byte[] packet = custody.read(lane, index.getAsLong());
       if (packet != null) {
         taken++;
+        backlog.sent(lane, packet.length, now);
         schedule.sent(1);
         lastWasUncoded =
             !timing.isShort() && timing.isDeep(queuedUntilEndOf(lane), packet.length, now);

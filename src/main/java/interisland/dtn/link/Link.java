@@ -39,7 +39,9 @@ public final class Link {
     /** Returns false to turn the packet away; otherwise calls {@link #settled} later. */
     boolean arrived(Arrival arrival);
 
-    /** Whether packets cannot be made durable for now. Neighbours are then given no sign of life. */
+    /**
+     * Whether packets cannot be made durable for now. Neighbours are then given no sign of life.
+     */
     boolean isFull();
 
     /** To be {@link Transit#record recorded}. Losing it only makes packets go twice. */
@@ -89,7 +91,7 @@ public final class Link {
     this.keeper = keeper;
     this.node = node;
     this.steps = new ClockSteps(node.loop(), node.clock());
-    this.outages = new Outages(topology.self(), node.clock());
+    this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random());
     node.loop().repeat(PROGRESS_MS, this::tidy);
@@ -194,6 +196,21 @@ public final class Link {
     return outages.failed();
   }
 
+  /**
+   * Our messages to that island are lost, and none has arrived for so long. Any thread may call.
+   */
+  public void unanswered(String destination, long forMs) {
+    backlog.unanswered(destination, forMs);
+  }
+
+  /**
+   * How much later than by the quickest way the bulk that has just left for there may arrive. Any
+   * thread may call.
+   */
+  public long lateMs(String destination) {
+    return backlog.lateMs(destination);
+  }
+
   /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
   public Optional<String> receive(byte[] datagram) {
     long now = node.clock().now();
@@ -227,6 +244,10 @@ public final class Link {
 
   public List<NeighbourStatus> status() {
     return neighbours.values().stream().map(Neighbour::status).toList();
+  }
+
+  private boolean isOneWay(Leg leg) {
+    return topology.routes().plan().isOneWay(leg, node.clock().now());
   }
 
   private void activate(Neighbour neighbour, long withinMs) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,14 @@ final class Outages {
 
   private static final int REPEATS = 3;
 
+  /** A one-way link is first avoided for so many times the wait that made it doubtful. */
+  private static final int WAITS_IN_DOUBT = 4;
+
+  /** It is tried again after this long at most, unless the other way is slower still. */
+  private static final long MOST_DOUBT_MS = Duration.ofHours(6).toMillis();
+
+  private record Doubt(long lastsMs, long until) {}
+
   private record Belief(Leg leg, long until, int distance, String teller) {}
 
   /** What passes between us and one neighbour. */
@@ -49,13 +58,16 @@ final class Outages {
 
   private final String self;
   private final MissionClock clock;
+  private final Predicate<Leg> oneWay;
   private final Map<Leg, Long> silentSince = new HashMap<>();
+  private final Map<Leg, Doubt> doubts = new HashMap<>();
   private final Map<String, Peer> peers = new TreeMap<>();
   private Map<Leg, Belief> beliefs = Map.of();
   private Set<Leg> failed = Set.of();
   private long time;
 
-  Outages(String self, MissionClock clock) {
+  Outages(String self, MissionClock clock, Predicate<Leg> oneWay) {
+    this.oneWay = oneWay;
     this.self = self;
     this.clock = clock;
   }
@@ -73,12 +85,33 @@ final class Outages {
     reconsider();
   }
 
-  /** A neighbour's news replaces all that it told before. */
+  /**
+   * Packets that crossed these one-way links have gone unanswered for so long. Only trying a link
+   * again shows that it is back, so a doubt runs out. It doubles if it is soon raised again.
+   */
+  synchronized void doubt(List<Leg> legs, long waitedMs, long otherWayMs) {
+    for (Leg leg : legs) {
+      long lasts = Math.max(least(), WAITS_IN_DOUBT * waitedMs);
+      Doubt last = doubts.get(leg);
+      if (last != null && last.until <= time && time - waitedMs < last.until + last.lastsMs) {
+        lasts = Math.max(lasts, 2 * last.lastsMs);
+      }
+      lasts = Math.min(lasts, Math.max(Math.max(least(), MOST_DOUBT_MS), 2 * otherWayMs));
+      doubts.put(leg, new Doubt(lasts, time + lasts));
+    }
+    reconsider();
+  }
+
+  /**
+   * A neighbour's news replaces all that it told before. We know our own links better, unless they
+   * run one way.
+   */
   synchronized void heard(String neighbour, List<Outage> news) {
     Peer peer = peer(neighbour);
     peer.heard =
         news.stream()
-            .filter(each -> each.distance() < MAX_DISTANCE && !each.leg().from().equals(self))
+            .filter(each -> each.distance() < MAX_DISTANCE)
+            .filter(each -> !each.leg().from().equals(self) || oneWay.test(each.leg()))
             .map(
                 each ->
                     new Belief(
@@ -148,6 +181,12 @@ final class Outages {
 
   private void reconsider() {
     Map<Leg, Belief> nearest = new HashMap<>();
+    doubts.forEach(
+        (leg, doubt) -> {
+          if (doubt.until > time) {
+            nearest.put(leg, new Belief(leg, doubt.until, 0, self));
+          }
+        });
     silentSince.forEach(
         (leg, since) -> {
           long lasts = Math.max(least(), Math.min(MOST_MS, time - since));

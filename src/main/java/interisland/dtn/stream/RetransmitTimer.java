@@ -3,6 +3,7 @@ package interisland.dtn.stream;
 import interisland.base.time.MissionClock;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Packet;
 import interisland.dtn.link.Ranges;
 import interisland.dtn.link.TimerDeferral;
 import java.util.ArrayDeque;
@@ -42,6 +43,9 @@ final class RetransmitTimer {
     long acksAtResend = NONE;
     long backoff;
 
+    /** How much longer than the quickest way its way may take. */
+    long lateMs;
+
     /** How many were unacknowledged at the last look, and when that last changed. */
     long missing;
 
@@ -58,6 +62,7 @@ final class RetransmitTimer {
       rest.leftAt = leftAt;
       rest.acksAtResend = acksAtResend;
       rest.backoff = backoff;
+      rest.lateMs = lateMs;
       to = number;
       return rest;
     }
@@ -84,6 +89,9 @@ final class RetransmitTimer {
   private long frontMovedAt;
   private @Nullable Trip inherited;
   private boolean begun;
+  private long lateMs;
+  private long mostLateMs;
+  private long unansweredMs;
 
   RetransmitTimer(String self, String island, Transport.Channel channel) {
     this.island = island;
@@ -101,7 +109,7 @@ final class RetransmitTimer {
       while (toResend.isEmpty()
           && !away.isEmpty()
           && isOverdue(away.getFirst(), streams, outlook, clock)) {
-        giveUp(takeOverdue(), them);
+        giveUp(takeOverdue(), them, clock.now());
       }
     }
     if (toResend.isEmpty()) {
@@ -110,6 +118,22 @@ final class RetransmitTimer {
     long from = toResend.first();
     long to = toResend.remove(from, from + MAX_FRAGMENTS).getLast().to();
     return Optional.of(new TransportCommand.Resend(island, channel, from, to));
+  }
+
+  /** The bulk that leaves now takes a way that is so much slower than the quickest. */
+  void setLate(long ms) {
+    lateMs = lane.priority() >= Packet.BULK_PRIORITY ? ms : 0;
+    mostLateMs = Math.max(mostLateMs, lateMs);
+  }
+
+  /**
+   * If fragments have just been given up that look like more than a chance loss, how long the
+   * stream has stood still. Otherwise 0.
+   */
+  long takeUnansweredMs() {
+    long taken = unansweredMs;
+    unansweredMs = 0;
+    return taken;
   }
 
   void clockStepped(PeerStreams them, long forwardMs) {
@@ -144,7 +168,9 @@ final class RetransmitTimer {
     }
     begun = true;
     boolean stillHere = custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1);
-    if (inherited != null && !stillHere && inherited.end.orElse(Long.MAX_VALUE) < clock.now()) {
+    if (inherited != null
+        && !stillHere
+        && inherited.end.orElse(Long.MAX_VALUE) < clock.now() - mostLateMs) {
       inherited = null;
       long end = them.heardAt > since ? streams.unacknowledged.firstAbsent(first) : first + 1;
       toResend.add(first, Math.min(end, first + MAX_FRAGMENTS));
@@ -167,6 +193,7 @@ final class RetransmitTimer {
       inCustody.add(batch);
       watchedBelow = streams.next;
     }
+    inCustody.forEach(batch -> batch.lateMs = Math.max(batch.lateMs, lateMs));
     while (!inCustody.isEmpty() && !custody.holdsBelow(lane, inCustody.getFirst().custodyBelow)) {
       inCustody.getFirst().leftAt = now;
       away.add(inCustody.removeFirst());
@@ -204,7 +231,11 @@ final class RetransmitTimer {
   /**
    * An island that has not answered since the last time gets one fragment, not another copy of all.
    */
-  private void giveUp(Batch batch, PeerStreams them) {
+  private void giveUp(Batch batch, PeerStreams them, long now) {
+    if (batch.from >= front || batch.acksAtResend != NONE) {
+      unansweredMs = now - progressAt;
+    }
+    batch.lateMs = 0;
     batch.backoff = Math.min(MAX_BACKOFF_MS, 2 * batch.backoff + MARGIN_MS);
     if (them.acks != batch.acksAtResend) {
       them.on(channel)
@@ -230,7 +261,8 @@ final class RetransmitTimer {
         streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
     long margin = margin(clock);
     long movedAt = Math.max(progressAt, frontMovedAt);
-    long start = (overtaken ? batch.leftAt : Math.max(batch.leftAt, movedAt)) + margin;
+    long leftAt = batch.leftAt + batch.lateMs;
+    long start = (overtaken ? leftAt : Math.max(leftAt, movedAt)) + margin;
     long latest = clock.now() - margin - batch.backoff;
     if (clock.now() - margin < progressAt && overtaken) {
       return false; // the gap has only just shown, and the last hop may be repairing it

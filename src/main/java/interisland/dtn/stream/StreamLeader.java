@@ -113,9 +113,15 @@ final class StreamLeader {
     AckForecast outlook =
         new AckForecast(topology.get().routes(), custody.silent(), link.failedLinks());
     for (PeerStreams them : correspondents.busy()) {
+      long lateMs = link.lateMs(them.island);
       for (RetransmitTimer reminder : reminders(them)) {
+        reminder.setLate(lateMs);
         var due = reminder.check(them, custody, outlook, replica.clock());
         if (due.isPresent()) {
+          long unansweredMs = reminder.takeUnansweredMs();
+          if (unansweredMs > 0) {
+            link.unanswered(them.island, unansweredMs);
+          }
           return due.get();
         }
       }

@@ -14,6 +14,9 @@ final class Direction {
   /** Makes any link that lasts for ever cheaper than one whose contacts run out. */
   private static final long ENDING_PENALTY_MS = Duration.ofDays(30).toMillis();
 
+  private static final long MEAN_MS = Duration.ofDays(1).toMillis();
+  private static final int MEAN_WINDOWS = 16;
+
   final String from;
   final String to;
   final Leg leg;
@@ -79,6 +82,18 @@ final class Direction {
       now = window.endMs();
     }
     return Optional.empty();
+  }
+
+  /** Bytes a millisecond over the next day, or its first windows if it has many. */
+  double meanRate(long time) {
+    double bytes = 0;
+    long at = time;
+    for (int used = 0; used < MEAN_WINDOWS && at < time + MEAN_MS; used++) {
+      Window window = window(at).orElse(null);
+      bytes += window == null ? 0 : window.bytesBetween(at, time + MEAN_MS);
+      at = Math.min(time + MEAN_MS, window == null ? Long.MAX_VALUE : window.endMs());
+    }
+    return bytes / (at - time);
   }
 
   /** The light time plus the mean wait for a window: a cost that does not depend on the time. */

@@ -6,4 +6,8 @@ package interisland.federation.plan;
  * @param departureMs when the first byte leaves
  * @param arrivalMs when the last byte lands
  */
-public record Hop(String from, String to, long departureMs, long arrivalMs) {}
+public record Hop(String from, String to, long departureMs, long arrivalMs) {
+  public Leg leg() {
+    return new Leg(from, to);
+  }
+}

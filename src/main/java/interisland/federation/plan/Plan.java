@@ -58,6 +58,18 @@ public final class Plan {
     return direction(from, to).flatMap(direction -> direction.carry(time, bytes));
   }
 
+  /** A link's bytes a millisecond from this time on, gaps included, over about a day. */
+  public double meanRate(String from, String to, long time) {
+    return direction(from, to).map(direction -> direction.meanRate(time)).orElse(0.0);
+  }
+
+  /** Whether nothing that crosses this link now or later can be answered straight back. */
+  public boolean isOneWay(Leg leg, long time) {
+    return carry(leg.from(), leg.to(), time, 0)
+        .filter(hop -> currentOrNext(leg.to(), leg.from(), hop.arrivalMs()).isEmpty())
+        .isPresent();
+  }
+
   /** The windows of the chosen contacts that touch a period, in order of their start. */
   public List<Window> timeline(long startMs, long endMs, Predicate<Contact> chosen) {
     record Upcoming(Window window, Contact contact) {}

@@ -10,7 +10,7 @@ public record Route(List<Hop> hops) {
   }
 
   public List<Leg> legs() {
-    return hops.stream().map(hop -> new Leg(hop.from(), hop.to())).toList();
+    return hops.stream().map(Hop::leg).toList();
   }
 
   public long departureMs() {

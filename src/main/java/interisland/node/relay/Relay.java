@@ -120,10 +120,7 @@ public final class Relay implements Link.Keeper, Notices {
   @Override
   public void progressed(Progress progress) {
     transit.record(
-        progress,
-        topology,
-        node.clock().now(),
-        progress.astray().isEmpty() || !isFull());
+        progress, topology, node.clock().now(), progress.astray().isEmpty() || !isFull());
     custody.flush();
   }
 

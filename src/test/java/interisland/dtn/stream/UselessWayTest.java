@@ -7,6 +7,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.state.Formats;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
@@ -60,6 +61,100 @@ class UselessWayTest {
     long before = space.direction("a", "far").packets;
     arrives(a, b, 1, 10_000, oneWay);
     assertThat(space.direction("a", "far").packets).isEqualTo(before);
+  }
+
+  @Test
+  void fromFormat4OnlyAnAcknowledgementEndsTheWaitForOne() {
+    link("a", "b", 10).space.publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    a.gateways.forEach(gateway -> Formats.lower(gateway.state, 3));
+    b.diskNearlyFull = true;
+    a.write("b", Channel.CONTROL, 1, 100);
+    space.run(MINUTE);
+    assertThat(a.post().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
+
+    a.upgrade();
+    arrives(b, a, 1, 100, MINUTE);
+    space.run(HOUR);
+    assertThat(a.post().unansweredSince("b")).isEmpty();
+    assertThat(a.post().unacknowledgedSince("b", Channel.CONTROL).orElseThrow())
+        .isLessThan(Space.START + MINUTE);
+
+    b.diskNearlyFull = false;
+    space.run(MINUTE);
+    assertThat(a.post().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1500", "a, 600000", "r, 1500", "r, 600000"})
+  void aFailedOneWayLinkIsGoneRoundAndTriedAgainLater(String sender, long lightMs) {
+    space.relays("r", "s");
+    link("a", "r", 10).link("r", "s", lightMs).link("s", "b", 50);
+    space.oneWay(sender, "b", ALWAYS, RATE, lightMs, Noise.NONE).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Orbiter(space, "r");
+    var _ = new Orbiter(space, "s");
+    long oneWay = lightMs + SECOND;
+    arrives(a, b, 1, 10_000, oneWay);
+    space.run(2 * oneWay);
+
+    space.direction(sender, "b").down = true;
+    arrives(a, b, 3, 10_000, 4 * oneWay + MINUTE);
+    arrives(a, b, 3, 10_000, oneWay);
+
+    space.direction(sender, "b").down = false;
+    space.run(16 * oneWay + 5 * MINUTE);
+    long before = space.direction("r", "s").packets;
+    arrives(a, b, 1, 10_000, oneWay);
+    assertThat(space.direction("r", "s").packets).isEqualTo(before);
+  }
+
+  @Test
+  void aWideOneWayLinkThatHasFailedDoesNotSwallowABacklog() {
+    space.link("a", "b", ALWAYS, 64_000, SECOND, Noise.NONE).relays("r");
+    space.oneWay("a", "r", ALWAYS, RATE, 2 * SECOND, Noise.NONE);
+    link("r", "b", 10).space.publish();
+    var _ = new Orbiter(space, "r");
+    space.direction("a", "r").down = true;
+    arrives(new Island(space, "a"), new Island(space, "b"), 10, 100_000, 10 * MINUTE);
+  }
+
+  /** The thin link alone would take over half an hour. */
+  @ParameterizedTest
+  @CsvSource({"a, 50, 100000", "a, 60000, 2000", "r, 50, 100000", "r, 60000, 100000"})
+  void aBacklogLeavesAThinWayForAWideOneThatIsLater(String thinFrom, long laterMs, int size) {
+    space.relays("r", "wide").link(thinFrom, "b", ALWAYS, 8000, 1500, Noise.NONE);
+    link("a", "r", 10).link("a", "wide", 1500).link("wide", "b", laterMs).space.publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Orbiter(space, "r");
+    var _ = new Orbiter(space, "wide");
+
+    arrives(a, b, 2_000_000 / size, size, 3 * laterMs + MINUTE);
+    space.run(10 * MINUTE);
+    long pieces = a.status().destinations().getFirst().sentFragments();
+    assertThat(space.direction("a", "wide").packets + space.direction(thinFrom, "b").packets)
+        .as("nothing is sent twice")
+        .isLessThanOrEqualTo(pieces);
+
+    long before = space.direction("a", "wide").packets;
+    arrives(a, b, 1, 100, 3 * SECOND);
+    assertThat(space.direction("a", "wide").packets).isEqualTo(before);
+  }
+
+  @Test
+  void aFlowThatTheThinWayCanCarryStaysOnIt() {
+    space.relays("wide").link("a", "b", ALWAYS, 8000, 100, Noise.NONE);
+    link("a", "wide", 10).link("wide", "b", MINUTE).space.publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Orbiter(space, "wide");
+    for (long end = HOUR / 4; space.elapsed() < end; space.run(3 * SECOND)) {
+      arrives(a, b, 1, 3000, 15 * SECOND);
+    }
+    assertThat(space.direction("a", "wide").packets).isZero();
   }
 
   private UselessWayTest link(String one, String other, long lightMs) {
