@@ -904,7 +904,7 @@ components:
       properties:
         changed: {type: boolean}
     Answer:
-      description: "status is ok, nodata, nxdomain, referral, unknown_type, too_long or refused. A ticket adds ticket, name and type, and an inbox seq."
+      description: "status is ok, nodata, nxdomain, referral, unknown_type, too_long, incomplete or refused. A ticket adds ticket, name and type, and an inbox seq."
       type: object
       properties:
         status: {type: string}
@@ -919,7 +919,7 @@ components:
         name: {type: string}
         type: {type: string}
         seq: {type: integer}
-        awaiting: {type: string, description: "In a ticket whose alias has moved: the target that is on its way."}
+        awaiting: {type: string, description: "With the status incomplete: the name that an answered ticket needs, and that is on its way."}
         expected_at: {type: [string, "null"]}
         link_silent: {type: boolean}
     ZoneRead:

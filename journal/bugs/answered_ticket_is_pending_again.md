@@ -12,9 +12,14 @@ Script: `answered_ticket_is_pending_again` (K30). It was a documented limit.
 
 **Cost.** That reply has no `expected_at`.
 
-**Still open.** In an inbox, the entry of such a ticket still has the status `pending`. Refusing the page would let one hidden zone block all later answers for 30 days. And the two orders still let the name go, so in an outage the 503 lasts until the link returns. Keeping the names of answered tickets through them was not tried.
+**The inbox, later.** There the entry still said `pending`, and a reader that kept its place went past it without an answer. Now the page ends before such an entry, and a call that would begin with it gets 503.
+All the names that the page lacks are asked for at once. If the plan brings the name in more than five minutes, or it has not come five minutes after the entry was first read, the entry is given with the status `incomplete`.
 
-**Test of what is open.** `ApiServerTest.anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain` shows K30.
+**Ways not taken.** Refusing for as long as the name is missing lets one hidden zone block all later answers for 30 days. A new status alone would make every reader handle it, though on an open link the answer is a round trip away.
+
+**Tests.** `ApiServerTest.anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain`, which got `pending` before; `anInboxStopsBeforeAnAnswerWhoseNameIsAboutToComeAgain`; and `InboxHoldsTest`.
+
+**Cost.** An inbox's later answers can wait five minutes behind such an entry. Each gateway counts that time for itself, in memory. The two orders still let the name go, so in an outage the ticket's 503 lasts until the link returns.
 
 ## What the independent checks tried
 

@@ -1,7 +1,16 @@
 # A ticket that was pending in a backup reaches its reader again after the restore
 
-Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the independent check of the operator's tools. **Open.** No fix has been tried yet.
+Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the independent check of the operator's tools. **Open, and it has no fix.**
 
 **How it shows.** In a blackout a host at Tharsis gets five tickets, and Tharsis is backed up. The link returns, and the host collects the five answers from its inbox. Tharsis is restored from the backup, and the host goes on reading from its last seq. The same five tickets come again, under new numbers. Read from 0, the inbox then has no numbers 1 to 5.
 
 **Cause, from reading.** The tickets are pending in the backup, so they are answered again. InboxNumbers.filled puts every answer after a restore in a run that is numbered on from its first reader's place, also those of tickets from before the backup.
+
+**Why there is no fix.** Take one backup, in which five tickets of a host are pending and its inbox is empty, and two histories after it.
+
+1. The five are answered, and the host reads them as 1 to 5.
+2. The five stay pending, as their origin is out of reach. The host misses five names of a nearer island, and reads those as 1 to 5.
+
+In both, the island is restored from that backup, the five are answered, and the host calls with `after=5`. The island's state and the call are the same. In the first history it must give nothing (T3), and in the second all five (R5, B17).
+The origin cannot tell the histories apart either, since it does not know whether its reply was read. So the island can only choose between a repeat and a loss. It repeats, because the ticket's ID is the same and a reader can see that. The manual now says so.
+A folder that survived does know, and `salvage` starts from that.

@@ -1,6 +1,6 @@
 # An inbox's second reader skipped answers after a restore
 
-Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a documented limit. **Open.** The fix below was undone, with its test.
+Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a documented limit. **Open, and it has no fix within the promises.** The fix below was undone, with its test.
 
 **How it showed.** Two readers had got to 5 and 20. After a restore the first read on, and the second then missed 15 of 30 new answers.
 
@@ -16,7 +16,14 @@ Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a docume
 
 **Why it was undone.** The leap put a gap into every inbox after any restore, where the promise is numbers without gaps, and a client that counts its answers read one page for ever (`restore_leaves_gap_in_every_inbox`).
 It also took the epoch for a time: `--after-epoch` leapt by only 100 (`restore_after_epoch_skips_inbox_answers`), and a far epoch made an inbox call propose commands without end (`far_epoch_makes_inbox_call_loop`). That is worse than a second reader's loss.
-No numbering without gaps seems to serve two readers that the gateway cannot tell apart. A token for the epoch, given beside `after`, would, for clients that send it.
+
+**Why there is no fix.** After the restore, 30 answers come, and a reader calls with `after=5`. Numbers have no gaps (T3), so it must get them as 6 to 35. Then a call comes with `after=20`, from the same requester. It has two histories.
+
+1. It is the same reader, which had saved its place at 20 when it crashed. It must get 21 to 35: more would be repeats (T3), and an inbox's only reader is never refused.
+2. It is a second reader, which had got to 20 before the restore. It must get all 30 (R5), or be refused.
+
+The gateway's state and both calls are the same in each, and no reply is right for both. Knowing the highest number that was lost would not help, as numbering past it is the gap. Pages of one answer would not either, since a lone reader may go back.
+Only the client can tell the histories apart. Readers that each send their own `Requester` have an inbox each, and miss nothing. A token for the epoch, given beside `after`, would be a new interface, and would not help a client that follows today's.
 
 ## What the independent checks tried
 

@@ -32,7 +32,7 @@ async function follow(query, first) {
     if (answer instanceof Error) {
       show("answer", element("p", "bad", answer.message));
       ticket = answer.final ? null : ticket;
-    } else if (answer.status === "pending") {
+    } else if (answer.status === "pending" || answer.awaiting) {
       ticket = answer.ticket;
       remember();
       show("ticket", "Ticket ", element("code", "", ticket));

@@ -16,10 +16,15 @@ final class AnswerJson {
     return expected(body.put("status", "pending").put("ticket", ticket), expected);
   }
 
-  /** An answer that ends at an alias whose target is on its way. */
-  static ObjectNode aliases(ObjectNode body, Answer answer, Expectation expected) {
-    records(body, Answer.Status.OK, answer).put("awaiting", answer.last().toString());
-    return expected(body, expected);
+  /** An answered ticket's aliases, if it has any, as far as a name that is on its way. */
+  static ObjectNode incomplete(ObjectNode body, Answer answer, Expectation expected) {
+    body.put("status", "incomplete");
+    if (answer.missesTarget()) {
+      records(body, answer);
+    } else {
+      body.putArray("records");
+    }
+    return expected(body.put("awaiting", answer.last().toString()), expected);
   }
 
   private static ObjectNode expected(ObjectNode body, Expectation expected) {
@@ -39,18 +44,17 @@ final class AnswerJson {
                       ? " cannot be fetched from its origin"
                       : " is in no island's zone"));
     }
-    return records(body, status, answer);
+    return records(body.put("status", status.name().toLowerCase(Locale.ROOT)), answer);
   }
 
-  private static ObjectNode records(ObjectNode body, Answer.Status status, Answer answer) {
+  private static ObjectNode records(ObjectNode body, Answer answer) {
     Answer.Source first = answer.zones().getFirst();
     long ageMs = answer.zones().stream().mapToLong(Answer.Source::ageMs).max().orElseThrow();
-    body.put("status", status.name().toLowerCase(Locale.ROOT));
     body.put("zone", first.zone().apex().toString());
     body.put("serial", Integer.toUnsignedLong(first.serial()));
     body.put("stale", answer.stale()).put("age_s", ageMs / 1000);
     addAll(body.putArray("records"), answer.records());
-    if (status == Answer.Status.REFERRAL) {
+    if (answer.status() == Answer.Status.REFERRAL) {
       addAll(body.putArray("authority"), answer.authority());
     }
     ArrayNode zones = body.putArray("zones");

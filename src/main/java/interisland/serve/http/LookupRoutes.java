@@ -13,10 +13,12 @@ import interisland.ticket.TicketReader;
 import interisland.zone.Zones;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Lookup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,6 +42,7 @@ public final class LookupRoutes implements RouteGroup {
   private final TicketIssuer desk;
   private final TicketReader counter;
   private final LongConsumer usage;
+  private final InboxHolds holds = new InboxHolds();
 
   /** The consumer notes each held name that a lookup reads. */
   public LookupRoutes(
@@ -83,14 +86,13 @@ public final class LookupRoutes implements RouteGroup {
     TicketReader.Collected collected = Call.await(counter.ticket(call.lastSegment()));
     ObjectNode body = Json.MAPPER.createObjectNode();
     TicketReader.Slip slip = collected.slips().getFirst();
-    boolean answered = describe(call, body, slip, collected.zones());
-    if (!answered && slip.seq() != 0) {
+    if (describe(call, body, slip, collected.zones()) != null) {
       throw new Refusal(
           Refusal.Reason.UNAVAILABLE,
           "this ticket is answered, but %s is not held just now; read it again later"
               .formatted(slip.question().name()));
     }
-    call.json(answered ? 200 : 202, body);
+    call.json(slip.seq() == 0 ? 202 : 200, body);
   }
 
   private void inbox(Call call) throws IOException {
@@ -105,34 +107,51 @@ public final class LookupRoutes implements RouteGroup {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode answers = body.putArray("answers");
     long bytes = 0;
+    TicketReader.Slip held = null;
+    // It goes on past a held entry, so that all the names which the page lacks are asked for.
     for (TicketReader.Slip slip : collected.slips()) {
       ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
-      describe(call, answer, slip, collected.zones());
+      Expectation missing = describe(call, answer, slip, collected.zones());
+      if (missing == null) {
+        holds.end(slip.id());
+      } else if (holds.holds(slip.id(), missing, replica.clock().now(), replica.loop().nanos())) {
+        held = held == null ? slip : held;
+      }
       bytes += Json.MAPPER.writeValueAsBytes(answer).length;
-      if (bytes > MAX_PAGE_BYTES && !answers.isEmpty()) {
+      if (bytes > MAX_PAGE_BYTES && (held != null || !answers.isEmpty())) {
         break;
       }
-      answers.add(answer);
+      if (held == null) {
+        answers.add(answer);
+      }
+    }
+    if (held != null && answers.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          "answer %d needs %s, which is being fetched again; call again soon"
+              .formatted(held.seq(), held.question().name()));
     }
     call.json(200, body);
   }
 
-  /** Writes a ticket with its answer, and returns whether it has one. */
-  private boolean describe(Call call, ObjectNode body, TicketReader.Slip slip, Zones zones) {
+  /** Writes a ticket. If it is answered but its name is not held, returns when that will come. */
+  private @Nullable Expectation describe(
+      Call call, ObjectNode body, TicketReader.Slip slip, Zones zones) {
     Question question = slip.question();
     body.put("ticket", slip.id()).put("name", question.name().toString());
     body.put("type", Rdata.typeName(question.type()));
-    Answer answer = slip.seq() == 0 ? null : answer(call, zones, question);
-    if (answer == null || !slip.isAnsweredBy(answer)) {
+    if (slip.seq() == 0) {
       AnswerJson.pending(body, slip.id(), Call.await(counter.expectedAt(slip)));
-      return false;
+      return null;
     }
-    if (answer.missesTarget() && !slip.homeless()) {
-      AnswerJson.aliases(body, answer, Call.await(counter.expectedAt(slip)));
-    } else {
+    Answer answer = answer(call, zones, question);
+    if (answer.status() != Answer.Status.MISS || slip.homeless()) {
       AnswerJson.fill(body, answer);
+      return null;
     }
-    return true;
+    Expectation expected = Call.await(counter.expectedAt(slip));
+    AnswerJson.incomplete(body, answer, expected);
+    return slip.isAnsweredBy(answer) ? null : expected;
   }
 
   private Answer answer(Call call, Zones zones, Question question) {

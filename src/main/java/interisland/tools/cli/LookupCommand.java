@@ -92,6 +92,6 @@ final class LookupCommand implements Callable<Integer> {
   }
 
   private static boolean isPending(JsonNode answer) {
-    return answer.path("status").asString("").equals("pending");
+    return answer.path("status").asString("").equals("pending") || answer.has("awaiting");
   }
 }

@@ -23,6 +23,11 @@ public final class Wording {
               .formatted(
                   answer.path("zone").asString(), answer.path("serial").asString(""), age(answer)));
     }
+    if (answer.has("awaiting")) {
+      text.append(
+          "\n; awaiting %s, expected %s"
+              .formatted(answer.path("awaiting").asString(), expected(answer)));
+    }
     return text.toString();
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import interisland.KnownBug;
 import interisland.base.codec.Json;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
@@ -21,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -135,13 +135,47 @@ class ApiServerTest {
   }
 
   @Test
-  @KnownBug("K30")
   void anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain() {
     assertThat(get("/v1/lookup?name=www.earth").code).isEqualTo(202);
     island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));
     assertThat(get("/v1/inbox?wait_s=60").field("/answers/0/status")).isEqualTo("ok");
     island.remove("earth.");
-    assertThat(get("/v1/inbox").field("/answers/0/status")).as("K30").isNotEqualTo("pending");
+    Reply inbox = get("/v1/inbox");
+    assertThat(inbox.field("/answers/0/status")).isEqualTo("incomplete");
+    assertThat(inbox.field("/answers/0/awaiting")).isEqualTo("www.earth.");
+  }
+
+  @Test
+  void anInboxStopsBeforeAnAnswerWhoseNameIsAboutToComeAgain() {
+    island.repliesAt = Instant.EPOCH;
+    for (String zone : List.of("a.earth.", "b.earth.", "c.earth.")) {
+      String ticket = get("/v1/lookup?name=" + zone).field("/ticket");
+      island.install("earth", Island.build(zone, 7, zone + " 60 IN A 192.0.2.3"));
+      assertThat(get("/v1/tickets/" + ticket).code).isEqualTo(200);
+    }
+    island.remove("b.earth.");
+    assertThat(get("/v1/inbox").json().findValuesAsString("name")).containsExactly("a.earth.");
+    assertThat(get("/v1/inbox?after=1").code).isEqualTo(503);
+
+    island.install("earth", Island.build("b.earth.", 8, "b.earth. 60 IN A 192.0.2.3"));
+    assertThat(get("/v1/inbox?after=1").json().findValuesAsString("status"))
+        .containsExactly("ok", "ok");
+  }
+
+  @Test
+  void aTicketThatEndsAtAnAliasDoesNotPassForAWholeAnswer() {
+    island.install("earth", Island.build("shop.earth.", 7, "www.shop.earth. 60 IN CNAME a.earth."));
+    String ticket = "/v1/tickets/" + get("/v1/lookup?name=www.shop.earth").field("/ticket");
+    island.install("earth", Island.build("a.earth.", 7, "a.earth. 60 IN A 192.0.2.3"));
+    assertThat(get(ticket).field("/status")).isEqualTo("ok");
+    island.install("earth", Island.build("shop.earth.", 8, "www.shop.earth. 60 IN CNAME b.earth."));
+
+    Reply reply = get(ticket);
+    assertThat(reply.code).isEqualTo(200);
+    assertThat(reply.field("/status")).isEqualTo("incomplete");
+    assertThat(reply.field("/records/0")).endsWith("CNAME b.earth.");
+    assertThat(reply.field("/awaiting")).isEqualTo("b.earth.");
+    assertThat(get("/v1/inbox").field("/answers/0/status")).isEqualTo("incomplete");
   }
 
   @Test

@@ -57,6 +57,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   final TicketIssuer desk;
   final Tickets tickets;
   volatile boolean current = true;
+  volatile Instant repliesAt = Instant.parse("2040-01-02T03:04:05Z");
   private final ThreadLoop loop = new ThreadLoop("state");
   private final IslandState state;
   private final StoredLedger ledger;
@@ -193,7 +194,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
 
   @Override
   public OptionalLong roundTrip(String to, long time) {
-    return OptionalLong.of(Instant.parse("2040-01-02T03:04:05Z").toEpochMilli());
+    return OptionalLong.of(repliesAt.toEpochMilli());
   }
 
   @Override
