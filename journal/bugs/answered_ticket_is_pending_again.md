@@ -12,8 +12,10 @@ Script: `answered_ticket_is_pending_again` (K30). It was a documented limit.
 
 **Cost.** That reply has no `expected_at`.
 
-**The inbox, later.** There the entry still said `pending`, and a reader that kept its place went past it without an answer. Now the page ends before such an entry, and a call that would begin with it gets 503.
+**The inbox, later.** There the entry still said `pending`, and a reader that kept its place went past it without an answer. Now the page ends before such an entry, and a call that would begin with it waits up to two seconds for the name, and then gets 503.
 All the names that the page lacks are asked for at once. If the plan brings the name in more than five minutes, or it has not come five minutes after the entry was first read, the entry is given with the status `incomplete`.
+
+**A first try** gave the 503 at once. In a recorded run, readers then called a thousand times within one round trip, gave up, and missed 33 answers.
 
 **Ways not taken.** Refusing for as long as the name is missing lets one hidden zone block all later answers for 30 days. A new status alone would make every reader handle it, though on an open link the answer is a round trip away.
 

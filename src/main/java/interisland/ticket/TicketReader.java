@@ -21,6 +21,8 @@ public final class TicketReader {
   /** The most answers in one page of an inbox. */
   public static final int MAX_PAGE = 1000;
 
+  private static final long NAME_POLL_MS = 200;
+
   /**
    * A ticket, as its holder sees it.
    *
@@ -170,6 +172,28 @@ public final class TicketReader {
     return page.isEmpty() && leftMs > 0
         ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
         : collect(page);
+  }
+
+  /** Ends once an answered ticket has something to show, after this long, or if it cannot wait. */
+  public CompletableFuture<?> awaitName(Requester requester, Slip slip, long waitMs) {
+    long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    return views
+        .read()
+        .thenComposeAsync(_ -> pollName(requester.inbox(), slip, deadline), replica.loop())
+        .exceptionally(_ -> false);
+  }
+
+  private CompletableFuture<Boolean> pollName(byte[] inbox, Slip slip, long deadline) {
+    Question question = slip.question;
+    Answer answer =
+        Lookup.answer(
+            views.latest().zones(), question.name(), question.type(), replica.clock().now());
+    return slip.isAnsweredBy(answer) || replica.loop().nanos() - deadline >= 0
+        ? CompletableFuture.completedFuture(true)
+        : tickets
+            .watchers
+            .watch(inbox, NAME_POLL_MS)
+            .thenCompose(_ -> pollName(inbox, slip, deadline));
   }
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {

@@ -121,6 +121,24 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void aReaderCanWaitForANameThatIsFetchedAgain() {
+    String id = mars.ask("a.earth.");
+    world.settle();
+    TicketReader.Slip slip = mars.slip(id);
+    world.link(false);
+    mars.replica.entry(mars.partials::restored);
+    earth.replica.entry(earth.partials::restored);
+    var brief = mars.counter.awaitName(host(1), slip, 1000);
+    var patient = mars.counter.awaitName(host(1), slip, 60_000);
+    world.settle();
+    assertThat(brief).isCompleted();
+    assertThat(patient).isNotDone();
+    world.link(true);
+    world.settle();
+    assertThat(patient).isCompleted();
+  }
+
+  @Test
   void aGatewayWhoseLogIsFullStillShowsItsPendingTickets() {
     world.link(false);
     String stored = mars.ask("a.earth.");

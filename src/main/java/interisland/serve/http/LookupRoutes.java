@@ -33,6 +33,9 @@ public final class LookupRoutes implements RouteGroup {
   /** A page of an inbox is longer only if its one answer is. */
   public static final int MAX_PAGE_BYTES = 1 << 20;
 
+  /** How long an inbox call waits for a name that is being fetched again, before it gets 503. */
+  private static final Duration NAME_WAIT = Duration.ofSeconds(2);
+
   // What a record takes as objects and as text, on its way into a reply.
   private static final long HEAP_A_RECORD = 160;
   private static final long HEAP_A_BYTE = 5;
@@ -98,6 +101,25 @@ public final class LookupRoutes implements RouteGroup {
   private void inbox(Call call) throws IOException {
     call.requireNetwork();
     Duration wait = wait(call.parameter("wait_s").orElse("0"));
+    Page page = page(call, wait);
+    if (page.blocker() != null) {
+      Call.await(counter.awaitName(requester(call), page.blocker(), NAME_WAIT.toMillis()));
+      page = page(call, Duration.ZERO);
+    }
+    TicketReader.Slip held = page.blocker();
+    if (held != null) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          "answer %d needs %s, which is being fetched again; call again soon"
+              .formatted(held.seq(), held.question().name()));
+    }
+    call.json(200, page.body());
+  }
+
+  /** The blocker is the ticket that the page would begin with, if that is held back. */
+  private record Page(ObjectNode body, TicketReader.@Nullable Slip blocker) {}
+
+  private Page page(Call call, Duration wait) {
     TicketReader.Collected collected =
         Call.await(
             counter.inbox(requester(call), call.count("after"), wait.toMillis()),
@@ -125,13 +147,7 @@ public final class LookupRoutes implements RouteGroup {
         answers.add(answer);
       }
     }
-    if (held != null && answers.isEmpty()) {
-      throw new Refusal(
-          Refusal.Reason.UNAVAILABLE,
-          "answer %d needs %s, which is being fetched again; call again soon"
-              .formatted(held.seq(), held.question().name()));
-    }
-    call.json(200, body);
+    return new Page(body, answers.isEmpty() ? held : null);
   }
 
   /** Writes a ticket. If it is answered but its name is not held, returns when that will come. */
