@@ -112,8 +112,10 @@ final class Asking {
     origins.values().forEach(again::upgraded);
   }
 
-  /** Format 3 left rows behind when a zone moved. */
-  void clearLeftovers() {
+  /** Format 3 left rows behind when a zone moved, and some names outstanding. */
+  void enterFormat4() {
+    origins.values().forEach(EarlyReplies::sortByZone);
+    origins.values().forEach(again::noteUnanswered);
     origins.values().forEach(leftovers::clearEarlier);
     leftovers.clearEarlier();
   }

@@ -10,6 +10,7 @@ import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.Origin.Wanted;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.lookup.Delegations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +53,26 @@ final class AskingAgain {
     replica.store().put(PartialTable.UPGRADED.key(origin.island).toBytes(), Cbor.encode(0L));
   }
 
+  /** Before format 4, an origin whose root zone is whole never ended a delegated name's wait. */
+  void noteUnanswered(Origin origin) {
+    Zone root = replica.zones().snapshot().get(Name.ROOT);
+    if (root != null
+        && root.info().origin().equals(origin.island)
+        && !Delegations.isResolvers(root)) {
+      replica.store().put(PartialTable.UNANSWERED.key(origin.island).toBytes(), new byte[0]);
+    }
+  }
+
   /**
    * The origin had told everything at this time. What format 1 may have lost is sought only once
    * replies have flowed for a round trip, so that no request on its way is repeated (P7).
    */
   void toldAll(Origin origin, long time) {
+    byte[] unanswered = PartialTable.UNANSWERED.key(origin.island).toBytes();
+    if (post.format(origin.island) > 3 && replica.store().get(unanswered) != null) {
+      replica.store().delete(unanswered);
+      begin(origin, Scope.OUTSTANDING);
+    }
     byte[] key = PartialTable.UPGRADED.key(origin.island).toBytes();
     byte[] row = replica.store().get(key);
     long first = row == null ? 0 : Cbor.decode(row, Long.class);

@@ -1,5 +1,7 @@
 package interisland.replication.partial;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
@@ -9,6 +11,7 @@ import interisland.replication.partial.ReplySection.Item;
 import interisland.replication.partial.ReplySection.Seal;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import java.util.List;
 
 /**
  * Takes replies for a zone that is held whole. Its names need no subscription, so a reply only
@@ -29,26 +32,75 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
         origin.forget(section.apex(), item.name());
       }
       if (item.asked()) {
-        Early early =
-            new Early(
-                section.apex(), seal.epoch(), seal.sequence(), item.name(), replica.elapsed());
-        if (isAhead(origin, early)) {
-          origin.early.add(Cbor.encode(early));
-        } else {
-          settle(origin, early);
-        }
+        confirm(origin, section.apex(), seal.epoch(), seal.sequence(), item.name());
       }
     }
   }
 
+  /** Notes a whole zone's seal, since the late replies that follow it name no version. */
+  void sealed(Origin origin, Name apex, Seal seal) {
+    if (replica.format() > 3) {
+      byte[] version = new ByteWriter().varint(seal.epoch()).varint(seal.sequence()).toBytes();
+      replica.store().put(origin.lastSealKey(apex), version);
+    }
+  }
+
+  /**
+   * Takes a late verdict, which is no newer than its zone's last seal. Returns false if that came
+   * before the zone was whole.
+   */
+  boolean confirmLate(Origin origin, Name apex, Name name) {
+    byte[] version = replica.store().get(origin.lastSealKey(apex));
+    if (version != null) {
+      ByteReader in = new ByteReader(version);
+      confirm(origin, apex, in.varint(), in.varint(), name);
+    }
+    return version != null;
+  }
+
+  private void confirm(Origin origin, Name apex, long epoch, long sequence, Name name) {
+    Early early = new Early(apex, epoch, sequence, name, replica.elapsed());
+    if (!isAhead(origin, early)) {
+      settle(origin, early);
+    } else if (replica.format() > 3) {
+      origin.earlyByZone.add(apex, Cbor.encode(early));
+    } else {
+      origin.early.add(Cbor.encode(early));
+    }
+  }
+
+  /** On entering format 4. Until then, all of an origin's zones share one queue. */
+  static void sortByZone(Origin origin) {
+    while (!origin.early.isEmpty()) {
+      byte[] early = origin.early.take();
+      origin.earlyByZone.add(Cbor.decode(early, Early.class).apex, early);
+    }
+  }
+
   boolean isDue(Origin origin, long now) {
-    Early early = origin.early.isEmpty() ? null : Cbor.decode(origin.early.first(), Early.class);
-    return early != null && (!isAhead(origin, early) || now - early.arrivedAt > LIMIT_MS);
+    return (!origin.early.isEmpty() && isDue(origin, origin.early.first(), now))
+        || origin.earlyByZone.apexes().stream()
+            .anyMatch(apex -> isDue(origin, origin.earlyByZone.first(apex), now));
+  }
+
+  private boolean isDue(Origin origin, byte[] queued, long now) {
+    Early early = Cbor.decode(queued, Early.class);
+    return !isAhead(origin, early) || now - early.arrivedAt > LIMIT_MS;
   }
 
   void release(Origin origin) {
-    for (int i = 0; i < AT_ONCE && isDue(origin, replica.elapsed()); i++) {
+    long now = replica.elapsed();
+    int left = AT_ONCE;
+    for (; left > 0 && !origin.early.isEmpty() && isDue(origin, now); left--) {
       settle(origin, Cbor.decode(origin.early.take(), Early.class));
+    }
+    ZoneQueues queues = origin.earlyByZone;
+    for (Name apex : List.copyOf(queues.apexes())) {
+      for (;
+          left > 0 && queues.apexes().contains(apex) && isDue(origin, queues.first(apex), now);
+          left--) {
+        settle(origin, Cbor.decode(queues.take(apex), Early.class));
+      }
     }
   }
 

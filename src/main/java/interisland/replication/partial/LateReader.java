@@ -9,7 +9,10 @@ import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.zone.Zone;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Brings {@link LateReply late replies} into the partial replicas. It is for the state loop. */
@@ -19,34 +22,74 @@ record LateReader(
     Holdings holdings,
     ReplicaDrafts drafts,
     Repairs repairs,
+    EarlyReplies early,
     Partials.Listener listener) {
   boolean isDue(Origin origin) {
-    return due(origin) != null;
+    return sealedZone(origin) != null || due(origin) != null;
+  }
+
+  /** A zone whose verdicts have waited for its seal. They go in before it is told of again. */
+  @Nullable Name sealedZone(Origin origin) {
+    return origin.lateByZone.apexes().stream()
+        .filter(apex -> origin.ended.isEmpty() && origin.staged(apex).isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether a zone lacks none of this many late replies. An apex may wait for its other zone. */
+  boolean hasAll(Origin origin, Name apex, long count) {
+    return count == origin.applied.late
+        && origin.lateByZone.apexes().stream()
+            .noneMatch(other -> other.isWithin(apex) || apex.isWithin(other));
   }
 
   /** Takes those that are due, until they come to this many names. */
   void release(Origin origin, int names) {
     for (int taken = 0; taken < names; ) {
-      LateReply reply = due(origin);
+      Name sealed = sealedZone(origin);
+      LateReply reply =
+          sealed == null ? due(origin) : LateReply.read(origin.lateByZone.take(sealed));
       if (reply == null) {
         return;
       }
-      origin.late.dropFirst();
-      take(origin, reply);
+      if (sealed == null) {
+        origin.late.dropFirst();
+        origin.applied.late = reply.number();
+        origin.applied.save();
+      }
+      take(origin, setAside(origin, reply));
       taken += 1 + reply.sections().stream().mapToInt(part -> part.items().size()).sum();
     }
   }
 
-  /** The next late reply, if the replies before it have been shown and none is under way. */
+  /**
+   * The next late reply, if the replies before it have been shown. Before format 4, none of its
+   * zones may have a reply under way either.
+   */
   private @Nullable LateReply due(Origin origin) {
     if (origin.late.isEmpty() || !origin.ended.isEmpty()) {
       return null;
     }
     LateReply reply = LateReply.read(origin.late.first());
     return reply.after() <= origin.applied.replies
-            && reply.sections().stream().allMatch(part -> origin.staged(part.apex()).isEmpty())
+            && (replica.format() > 3 || unsealed(origin, reply).isEmpty())
         ? reply
         : null;
+  }
+
+  private static List<ReplySection> unsealed(Origin origin, LateReply reply) {
+    return reply.sections().stream().filter(part -> !origin.staged(part.apex()).isEmpty()).toList();
+  }
+
+  /** Queues the names of zones that await a seal, and returns the rest. */
+  private static LateReply setAside(Origin origin, LateReply reply) {
+    LateReply rest = reply;
+    for (ReplySection part : unsealed(origin, reply)) {
+      Set<Name> names = part.items().stream().map(Item::name).collect(Collectors.toSet());
+      origin.lateByZone.add(part.apex(), rest.only(names::contains).toBytes());
+      rest = rest.only(name -> !names.contains(name));
+    }
+    return rest;
   }
 
   private void take(Origin origin, LateReply reply) {
@@ -67,6 +110,14 @@ record LateReader(
         Name name = item.name();
         Origin.Wanted wanted = origin.wanted(name);
         if (wanted == null || wanted.sentAt() == 0) {
+          continue;
+        }
+        boolean confirms =
+            zone != null
+                && zone.whole()
+                && !reply.hasTwoVerdicts(name)
+                && wanted.sentAt() <= reply.heard();
+        if (confirms && early.confirmLate(origin, apex, name)) {
           continue;
         }
         boolean right =
@@ -94,8 +145,6 @@ record LateReader(
       }
     }
     settle(origin, arrivals);
-    origin.applied.late = reply.number();
-    origin.applied.save();
   }
 
   private void settle(Origin origin, Map<Name, Arrival> arrivals) {

@@ -2,7 +2,11 @@ package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.replication.partial.ReplySection.Item;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * First verdicts that are very large, or are for requesters who await many, on the channel that
@@ -26,6 +30,24 @@ record LateReply(long number, long after, long heard, List<ReplySection> section
         in.varint(),
         in.varint(),
         ReplySection.readList(in, () -> ReplySection.read(in)));
+  }
+
+  /** What it says of some of its names. */
+  LateReply only(Predicate<Name> chosen) {
+    List<ReplySection> parts = new ArrayList<>();
+    for (ReplySection section : sections) {
+      List<Item> items = section.items().stream().filter(item -> chosen.test(item.name())).toList();
+      if (!items.isEmpty()) {
+        parts.add(new ReplySection(section.apex(), false, items, null));
+      }
+    }
+    return new LateReply(number, after, heard, parts);
+  }
+
+  /** Whether both of an apex's zones speak of it. */
+  boolean hasTwoVerdicts(Name name) {
+    return sections.stream().anyMatch(section -> section.apex().equals(name))
+        && only(name::equals).sections.size() > 1;
   }
 
   byte[] toBytes() {

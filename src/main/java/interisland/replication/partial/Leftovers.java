@@ -1,8 +1,6 @@
 package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
-import interisland.base.store.Page;
-import interisland.base.store.Store;
 import interisland.base.store.StoredQueue;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
@@ -11,7 +9,6 @@ import interisland.replication.partial.ReplySection.Item;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,7 +26,8 @@ record Leftovers(
     Repairs repairs,
     Partials.Listener listener) {
   private static final List<PartialTable> BY_ORIGIN_AND_APEX =
-      List.of(PartialTable.STAGED, PartialTable.REPAIRS, PartialTable.AHEAD);
+      List.of(
+          PartialTable.STAGED, PartialTable.REPAIRS, PartialTable.AHEAD, PartialTable.LAST_SEALS);
 
   /** Whether what an origin says of this zone may be taken. */
   static boolean speaksFor(Origin origin, Zones zones, Name apex) {
@@ -58,6 +56,7 @@ record Leftovers(
     drafts.remove(origin, apex);
     repairs.forget(origin, apex);
     replica.store().delete(origin.aheadKey(apex));
+    replica.store().delete(origin.lastSealKey(apex));
   }
 
   /** Ends the zones that an origin has lost. */
@@ -124,16 +123,7 @@ record Leftovers(
     return apexes;
   }
 
-  /** The apexes that follow this prefix in any key. */
   private SortedSet<Name> apexes(byte[] prefix) {
-    SortedSet<Name> apexes = new TreeSet<>();
-    byte[] end = Store.after(prefix);
-    for (byte[] key = Page.read(replica.store(), prefix, end, 0).next(); key != null; ) {
-      Name apex = Name.fromWire(key, prefix.length);
-      apexes.add(apex);
-      byte[] past = Store.after(Arrays.copyOf(key, prefix.length + apex.length()));
-      key = Page.read(replica.store(), past, end, 0).next();
-    }
-    return apexes;
+    return ZoneQueues.apexesAfter(replica.store(), prefix);
   }
 }

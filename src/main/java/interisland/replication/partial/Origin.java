@@ -23,16 +23,22 @@ final class Origin {
    * @param turn the best of its requesters'
    * @param waiters 0 if it was stored in format 1, and so is not in the backlog
    * @param number its number in the backlog
+   * @param twoAnswers two zones have answered it, and neither has been sealed since
    */
-  record Wanted(long sentAt, Turn turn, long waiters, long number) {
+  record Wanted(long sentAt, Turn turn, long waiters, long number, boolean twoAnswers) {
     static final Wanted UNCOUNTED = new Wanted(0, Turn.LAST, 0, 0);
+
+    Wanted(long sentAt, Turn turn, long waiters, long number) {
+      this(sentAt, turn, waiters, number, false);
+    }
 
     static Wanted read(byte[] row) {
       ByteReader in = new ByteReader(row);
       long sentAt = in.varint();
       return in.remaining() == 0
           ? UNCOUNTED.sent(sentAt)
-          : new Wanted(sentAt, new Turn(in.u8(), in.u8()), in.varint(), in.varint());
+          : new Wanted(
+              sentAt, new Turn(in.u8(), in.u8()), in.varint(), in.varint(), in.remaining() > 0);
     }
 
     byte[] toBytes() {
@@ -40,7 +46,7 @@ final class Origin {
       if (waiters > 0) {
         out.u8(turn.level()).u8(turn.weight()).varint(waiters).varint(number);
       }
-      return out.toBytes();
+      return (twoAnswers ? out.u8(1) : out).toBytes();
     }
 
     Wanted sent(long time) {
@@ -58,6 +64,8 @@ final class Origin {
   final StoredQueue early;
   final StoredQueue ended;
   final StoredQueue late;
+  final ZoneQueues earlyByZone;
+  final ZoneQueues lateByZone;
   final RequestCounts applied;
   final StoredQueue reviews;
   final RequestBacklog backlog;
@@ -73,6 +81,8 @@ final class Origin {
     early = new StoredQueue(store, PartialTable.EARLY.key(island).toBytes());
     ended = new StoredQueue(store, PartialTable.ENDED.key(island).toBytes());
     late = new StoredQueue(store, PartialTable.LATE.key(island).toBytes());
+    earlyByZone = new ZoneQueues(store, PartialTable.EARLY_BY_ZONE.key(island).toBytes());
+    lateByZone = new ZoneQueues(store, PartialTable.LATE_BY_ZONE.key(island).toBytes());
     applied = new RequestCounts(store, PartialTable.APPLIED.key(island).toBytes());
     reviews = new StoredQueue(store, PartialTable.TO_ASK_AGAIN.key(island).toBytes());
     backlog = new RequestBacklog(store, island);
@@ -127,6 +137,25 @@ final class Origin {
     }
   }
 
+  /** Both of an apex's zones have answered, and only the one that is sealed last ends the wait. */
+  void expectTwoAnswers(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.sentAt != 0 && wanted.waiters > 0) {
+      put(name, new Wanted(wanted.sentAt, wanted.turn, wanted.waiters, wanted.number, true));
+    }
+  }
+
+  /** Notes that an answer has taken effect, and returns whether it ends the name's wait. */
+  boolean answered(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.twoAnswers) {
+      put(name, wanted.sent(wanted.sentAt));
+      return false;
+    }
+    settle(name, wanted);
+    return true;
+  }
+
   void forget(Name apex, Name name) {
     unsent.add(new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST));
   }
@@ -136,7 +165,10 @@ final class Origin {
   }
 
   void settle(Name name) {
-    Wanted wanted = wanted(name);
+    settle(name, wanted(name));
+  }
+
+  private void settle(Name name, @Nullable Wanted wanted) {
     if (wanted != null) {
       store.delete(key(name));
       NameCount.add(store, -1);
@@ -178,16 +210,27 @@ final class Origin {
     return PartialTable.AHEAD.key(island).raw(apex.wire()).toBytes();
   }
 
+  byte[] lastSealKey(Name apex) {
+    return PartialTable.LAST_SEALS.key(island).raw(apex.wire()).toBytes();
+  }
+
+  void dropLateReplies() {
+    late.clear();
+    lateByZone.clear();
+  }
+
   /** Drops all that was under way. The outstanding names must then be asked for again. */
   void startOver() {
     unsent.clear();
     parked.clear();
     early.clear();
+    earlyByZone.clear();
     ended.clear();
     reviews.clear();
     store.deletePrefix(PartialTable.STAGED.key(island).toBytes());
     store.deletePrefix(PartialTable.AHEAD.key(island).toBytes());
     store.deletePrefix(PartialTable.REPAIRS.key(island).toBytes());
+    store.deletePrefix(PartialTable.LAST_SEALS.key(island).toBytes());
   }
 
   private Wanted counted(Name name, Turn turn) {

@@ -73,7 +73,15 @@ enum PartialTable {
   /** Asking: origin, to when it first replied after the upgrade, or 0, until losses are sought. */
   UPGRADED,
   /** Origin: a queue of marked subscriptions for each island and zone; see {@link Marks}. */
-  ZONE_MARKS;
+  ZONE_MARKS,
+  /** Asking: from format 4, {@link #EARLY} with a queue for each origin and apex. */
+  EARLY_BY_ZONE,
+  /** Asking: a queue, for each origin and apex, of late verdicts that await that zone's seal. */
+  LATE_BY_ZONE,
+  /** Asking: origin and apex, to the epoch and sequence of the last seal of a whole replica. */
+  LAST_SEALS,
+  /** Asking: origin, to nothing. Its outstanding names are asked for again once it has format 4. */
+  UNANSWERED;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

@@ -234,8 +234,7 @@ public final class Partials implements StateModule<PartialCommand> {
       return new Fetch(island);
     }
     boolean own = island.equals(replica.island());
-    if (!own && !Objects.equals(zone, zones.enclosing(anchor)) && post.format(island) == 1) {
-      // That origin would only repeat the delegation.
+    if (replica.format() < 4 && onlyRepeatsDelegation(zones, anchor)) {
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
     }
@@ -253,6 +252,18 @@ public final class Partials implements StateModule<PartialCommand> {
       lists.follow(island);
     }
     return Fetch.of(island, asking.origin(island).ask(name, turn, newWaiter));
+  }
+
+  /**
+   * Whether the name needs a resolver, and its origin seems to have format 1. So does any island
+   * that has not been heard from, and only its reply makes this sure.
+   */
+  private boolean onlyRepeatsDelegation(Zones zones, Name anchor) {
+    String island = Misses.islandOf(zones, anchor);
+    return island != null
+        && !island.equals(replica.island())
+        && post.format(island) == 1
+        && !Objects.equals(Misses.source(zones, anchor, replica.format()), zones.enclosing(anchor));
   }
 
   /** Looks a name up as every member of the island does, for a command. */
@@ -407,7 +418,7 @@ public final class Partials implements StateModule<PartialCommand> {
     } else if (format == 3) {
       subscriptions.markAll();
     } else if (format == 4) {
-      asking.clearLeftovers();
+      asking.enterFormat4();
     }
   }
 
@@ -503,7 +514,11 @@ public final class Partials implements StateModule<PartialCommand> {
   private final class Broadcast implements Listener {
     @Override
     public void arrived(Name name, Arrival arrival) {
-      listeners.forEach(listener -> listener.arrived(name, arrival));
+      boolean inVain =
+          arrival == Arrival.REPLY
+              && replica.format() > 3
+              && onlyRepeatsDelegation(replica.zones().snapshot(), name);
+      listeners.forEach(listener -> listener.arrived(name, inVain ? Arrival.NO_ZONE : arrival));
     }
 
     @Override

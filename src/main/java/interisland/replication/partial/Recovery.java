@@ -88,7 +88,7 @@ final class Recovery {
 
   private void askAgain(Origin origin, boolean suspect, Predicate<Zone> comparable) {
     startOver(origin, new Doubt(false, suspect), comparable);
-    origin.late.clear();
+    origin.dropLateReplies();
     origin.applied.clear();
     again.begin(origin, Scope.HELD);
     again.begin(origin, Scope.DOUBTED);
@@ -110,7 +110,7 @@ final class Recovery {
     if (applied.previous != UNREAD
         && applied.previous != (extras == null ? 0 : extras.previous())) {
       repair(origin, true);
-      origin.late.clear();
+      origin.dropLateReplies();
       applied.late = reply.late();
     }
     if (extras != null || applied.previous != 0) {

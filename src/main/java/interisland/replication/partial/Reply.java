@@ -7,7 +7,10 @@ import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.Comparison.Finding;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +90,21 @@ record Reply(
   /** It has 32 bits, and is never 0. */
   static long hash(byte[] message) {
     return Math.max(1, ReplySection.digest(Sha256.of(message)) >>> Integer.SIZE);
+  }
+
+  /** The names whose requests are answered by two zones. */
+  List<Name> answeredTwice() {
+    List<Name> twice = new ArrayList<>();
+    Map<Name, Name> answeredBy = new HashMap<>();
+    for (ReplySection section : sections.size() > 1 ? sections : List.<ReplySection>of()) {
+      for (ReplySection.Item item : section.items()) {
+        Name other = item.asked() ? answeredBy.put(item.name(), section.apex()) : null;
+        if (other != null && !other.equals(section.apex())) {
+          twice.add(item.name());
+        }
+      }
+    }
+    return twice;
   }
 
   boolean suitsFormat1() {

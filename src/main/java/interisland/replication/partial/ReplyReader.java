@@ -77,8 +77,8 @@ final class ReplyReader {
     this.drafts = drafts;
     this.recovery = recovery;
     this.leftovers = leftovers;
-    late = new LateReader(replica, lists, holdings, drafts, repairs, listener);
     early = new EarlyReplies(replica, holdings, listener);
+    late = new LateReader(replica, lists, holdings, drafts, repairs, early, listener);
     this.listener = listener;
   }
 
@@ -93,10 +93,7 @@ final class ReplyReader {
     recovery.follow(origin, reply, message);
     noteSize(origin, reply.sections(), message);
     boolean light = items(reply) < HEAVY_ITEMS && longRuns(origin, reply).isEmpty();
-    if (light
-        && origin.parked.isEmpty()
-        && origin.ended.isEmpty()
-        && lists.accepts(origin.island, reply.epoch())) {
+    if (light && origin.parked.isEmpty() && mayTake(origin, reply.epoch())) {
       take(origin, reply);
     } else {
       origin.parked.add(message);
@@ -188,9 +185,13 @@ final class ReplyReader {
   }
 
   private boolean canUnpark(Origin origin) {
-    return !origin.parked.isEmpty()
-        && origin.ended.isEmpty()
-        && lists.accepts(origin.island, Reply.epochOf(origin.parked.first()));
+    return !origin.parked.isEmpty() && mayTake(origin, Reply.epochOf(origin.parked.first()));
+  }
+
+  private boolean mayTake(Origin origin, long epoch) {
+    return origin.ended.isEmpty()
+        && late.sealedZone(origin) == null
+        && lists.accepts(origin.island, epoch);
   }
 
   private void take(Origin origin, Reply reply) {
@@ -198,6 +199,9 @@ final class ReplyReader {
     long confirmedAt = Math.min(reply.time(), replica.time());
     if (reply.extras() != null) {
       reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
+    }
+    if (replica.format() > 3) {
+      reply.answeredTwice().forEach(origin::expectTwoAnswers);
     }
     Zones zones = replica.zones().snapshot();
     for (ReplySection section : reply.sections()) {
@@ -222,7 +226,8 @@ final class ReplyReader {
             new ReplySection(section.apex(), false, section.items(), new ReplySection.Gone()));
       } else if (section.end() instanceof Seal seal) {
         // A digest counts every late reply that was written, so it waits for them.
-        Seal checked = reply.late() == origin.applied.late ? seal : seal.withDigest(null);
+        Seal checked =
+            late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
         seal(origin, section, checked, reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt);
       } else {
         remove(origin, section);
@@ -315,9 +320,11 @@ final class ReplyReader {
     Zone zone = requireNonNull(editor.snapshot().get(apex));
     if (zone.whole()) {
       repairs.end(origin, apex);
+      early.sealed(origin, apex, seal);
       end(origin, last);
       return;
     }
+    replica.store().delete(origin.lastSealKey(apex));
     // A replica without an SOA may have been whole until now, and its head says what it showed.
     boolean outrun = askToPass(origin, zone, seal);
     boolean behind = zone.soa() == null && (outrun || seal.isBehind(zone.head()));
@@ -451,7 +458,7 @@ final class ReplyReader {
       holdings.put(held, origin.island, replica.elapsed());
     }
     if (item.asked()) {
-      settle(origin, item.name(), Arrival.REPLY);
+      listener.arrived(item.name(), origin.answered(item.name()) ? Arrival.REPLY : Arrival.OTHER);
     } else if (added && item.verdict() != null && origin.isOutstanding(item.name())) {
       listener.arrived(item.name(), Arrival.OTHER);
     }
@@ -491,6 +498,7 @@ final class ReplyReader {
     repairs.end(origin, apex);
     end(origin, last);
     replica.store().delete(origin.aheadKey(apex));
+    replica.store().delete(origin.lastSealKey(apex));
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone == null || zone.whole()) {
       return;

@@ -235,12 +235,17 @@ final class ReplyWriter {
       }
       if (state == null || asked) {
         // Below a delegation, it is the resolver's verdict that ends the wait.
-        boolean answers =
-            asked && (zone.apex().isRoot() || finder.resolving(homes.getFirst(), name) == null);
+        boolean answers = asked && (zone.apex().isRoot() || !isResolved(homes.getFirst(), name));
         Cause cause = zone.equals(sooner) ? Cause.COMPANION : answers ? Cause.ANSWER : Cause.CHANGE;
         tell(subscription, zone, state, cause, late, turn, depth);
       }
     }
+  }
+
+  /** A root zone that is whole resolves nothing, though it is told of a delegated name too. */
+  private boolean isResolved(Zone zone, Name name) {
+    Zone root = finder.resolving(zone, name);
+    return root != null && !(replica.format() > 3 && root.whole());
   }
 
   /**

@@ -16,9 +16,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +38,8 @@ final class Sweep {
 
   private final long beganAt;
   private @Nullable Zone version;
+
+  /** The next key of the watches, or their end and then the {@link Latecomers}. */
   private byte[] from;
 
   private Sweep(Name apex, boolean afresh, long id, long beganAt, byte[] from) {
@@ -98,7 +98,12 @@ final class Sweep {
     if (version == null) {
       return new PartialCommand.BeginSweep(island, apex);
     }
-    Page page = Page.read(replica.store(), from, Watches.within(apex, apex).to(), ROWS_AT_ONCE);
+    byte[] end = Watches.within(apex, apex).to();
+    boolean pastWatches = Arrays.compareUnsigned(from, end) >= 0;
+    Page page =
+        pastWatches
+            ? new Page(List.of(), null)
+            : Page.read(replica.store(), from, end, ROWS_AT_ONCE);
     List<Item> items = new ArrayList<>();
     byte[] next = page.next();
     long bytes = 0;
@@ -125,39 +130,19 @@ final class Sweep {
       }
     }
     if (next == null && replica.format() > 2) {
-      items.addAll(latecomers(replica, subscriptions, version, island, format));
+      NameSubscriber subscriber = requireNonNull(subscriptions.find(island));
+      Latecomers latecomers =
+          pastWatches
+              ? Latecomers.read(Arrays.copyOfRange(from, end.length, from.length))
+              : new Latecomers(0, subscriber.served(apex).names);
+      Latecomers rest =
+          latecomers.addSome(items, replica, subscriptions, subscriber, version, format);
+      next = rest == null ? null : rest.write(new ByteWriter().raw(end)).toBytes();
     }
     ByteWriter section = new ByteWriter();
     new ReplySection(apex, false, items, next == null ? seal(version, format) : null)
         .write(section);
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
-  }
-
-  /**
-   * The new names that were asked for during the sweep. They join its seal, since the next may be a
-   * whole sweep away. Their requests stay queued, and are answered as usual afterwards.
-   */
-  private List<Item> latecomers(
-      Replica replica, Subscriptions subscriptions, Zone zone, String island, int format) {
-    Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions, format);
-    Map<Name, Item> items = new LinkedHashMap<>();
-    long work = 0;
-    for (NameRequest request :
-        requireNonNull(subscriptions.find(island)).heldUp.peek(ReplyWriter.MAX_WORK)) {
-      Name name = request.name();
-      if (request.kind() == NameRequest.Kind.ASK
-          && work < ReplyWriter.MAX_WORK
-          && homes.of(name).stream().anyMatch(home -> home.apex().equals(apex))
-          && subscriptions.watches.get(new Subscription(island, apex, name)) == null) {
-        Verdict verdict = subscriptions.verdictToTell(zone, name);
-        byte[] encoded = ReplySection.encode(apex, name, verdict);
-        work += ReplyWriter.work(verdict, encoded);
-        if (verdict != null && ReplyWriter.canTell(verdict, encoded, format)) {
-          items.put(name, new Item(name, verdict, false));
-        }
-      }
-    }
-    return List.copyOf(items.values());
   }
 
   /** The version is as old as the sweep, and no heartbeat vouches for it. */

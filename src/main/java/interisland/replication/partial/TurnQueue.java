@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Store;
 import interisland.base.store.StoredQueue;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
@@ -50,13 +49,17 @@ final class TurnQueue {
     return NameRequest.read(new ByteReader(levels[nextLevel()].take()));
   }
 
-  /** Up to so many of the next requests, which stay queued. */
-  List<NameRequest> peek(int limit) {
-    return Arrays.stream(levels)
-        .flatMap(level -> LongStream.range(0, Math.min(limit, level.size())).mapToObj(level::get))
-        .limit(limit)
-        .map(bytes -> NameRequest.read(new ByteReader(bytes)))
-        .toList();
+  /** Up to so many of the requests that follow the first few. They stay queued. */
+  List<NameRequest> peek(long first, int limit) {
+    List<NameRequest> requests = new ArrayList<>();
+    long skipped = first;
+    for (StoredQueue level : levels) {
+      for (long i = skipped; i < level.size() && requests.size() < limit; i++) {
+        requests.add(NameRequest.read(new ByteReader(level.get(i))));
+      }
+      skipped = Math.max(0, skipped - level.size());
+    }
+    return requests;
   }
 
   long size() {

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a lookup.
@@ -12,9 +13,15 @@ import java.util.List;
  * @param authority the SOA of a negative answer, or the NS set of a referral
  * @param zones each zone that the answer was read from, in the order of the chain
  * @param chain the name asked for, then each name that an alias led to
+ * @param end the zone that the last name was read from, if it was
  */
 public record Answer(
-    Status status, List<Rr> records, List<Rr> authority, List<Source> zones, List<Name> chain) {
+    Status status,
+    List<Rr> records,
+    List<Rr> authority,
+    List<Source> zones,
+    List<Name> chain,
+    @Nullable Zone end) {
   /** How a chain ended. */
   public enum Status {
     /** With records, or with an alias that is not followed further. */
@@ -48,7 +55,7 @@ public record Answer(
 
   /** Whether the chain ended in a zone that an island other than this one could confirm. */
   public boolean endsAbroad(String island) {
-    String origin = zones.getLast().zone().info().origin();
+    String origin = end == null ? island : end.info().origin();
     return !origin.equals(island) && !origin.equals(LocalZones.ORIGIN);
   }
 

@@ -169,6 +169,11 @@ final class Walk {
     return zonesRead;
   }
 
+  /** Before format 4, a chain that came back to a zone counted as ending in the one it had left. */
+  @Nullable Zone endZone() {
+    return format > 3 || zonesRead.isEmpty() ? last().zone : zonesRead.getLast();
+  }
+
   ChainStep last() {
     return links[count - 1];
   }

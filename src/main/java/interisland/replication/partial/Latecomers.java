@@ -1,0 +1,71 @@
+package interisland.replication.partial;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.replication.partial.ReplySection.Item;
+import interisland.replication.partial.Watches.Subscription;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The new names that were asked for during a {@link Sweep}. They join its seal, since the next may
+ * be a whole sweep away. Their requests stay queued, and are answered as usual afterwards.
+ *
+ * @param passed how many of the held-up requests have been looked at
+ * @param room how many more names may join. A sweep at most doubles, so a flood cannot keep it from
+ *     its seal
+ */
+record Latecomers(long passed, long room) {
+  static Latecomers read(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Latecomers(in.varint(), in.varint());
+  }
+
+  ByteWriter write(ByteWriter out) {
+    return out.varint(passed).varint(room);
+  }
+
+  /** Adds a message's worth, as they are in this version. Returns those that are still to join. */
+  @Nullable Latecomers addSome(
+      List<Item> section,
+      Replica replica,
+      Subscriptions subscriptions,
+      NameSubscriber subscriber,
+      Zone version,
+      int format) {
+    Name apex = version.apex();
+    Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions, format);
+    Map<Name, Item> items = new LinkedHashMap<>();
+    long work = 0;
+    long looked = passed;
+    for (NameRequest request : subscriber.heldUp.peek(passed, ReplyWriter.MAX_WORK)) {
+      if (work >= ReplyWriter.MAX_WORK) {
+        break;
+      }
+      looked++;
+      Name name = request.name();
+      if (request.kind() == NameRequest.Kind.ASK
+          && homes.of(name).stream().anyMatch(home -> home.apex().equals(apex))
+          && subscriptions.watches.get(new Subscription(subscriber.island, apex, name)) == null) {
+        Verdict verdict = subscriptions.verdictToTell(version, name);
+        byte[] encoded = ReplySection.encode(apex, name, verdict);
+        work += ReplyWriter.work(verdict, encoded);
+        if (verdict != null && ReplyWriter.canTell(verdict, encoded, format)) {
+          items.put(name, new Item(name, verdict, false));
+        }
+      }
+    }
+    section.addAll(items.values());
+    // Large verdicts use up the room sooner, as each takes the link for longer.
+    long left = room - items.size() - work;
+    return replica.format() > 3 && left > 0 && looked < subscriber.heldUp.size()
+        ? new Latecomers(looked, left)
+        : null;
+  }
+}
