@@ -58,6 +58,7 @@ final class AskingAgain {
     Zone root = replica.zones().snapshot().get(Name.ROOT);
     if (root != null
         && root.info().origin().equals(origin.island)
+        && root.soa() != null
         && !Delegations.isResolvers(root)) {
       replica.store().put(PartialTable.UNANSWERED.key(origin.island).toBytes(), new byte[0]);
     }
@@ -72,6 +73,8 @@ final class AskingAgain {
     if (post.format(origin.island) > 3 && replica.store().get(unanswered) != null) {
       replica.store().delete(unanswered);
       begin(origin, Scope.OUTSTANDING);
+    } else if (replica.format() > 3 && post.format(origin.island) < 4) {
+      noteUnanswered(origin);
     }
     byte[] key = PartialTable.UPGRADED.key(origin.island).toBytes();
     byte[] row = replica.store().get(key);
