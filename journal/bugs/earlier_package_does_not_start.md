@@ -8,6 +8,6 @@ Script: `earlier_package_does_not_start` (K63). Found when that row of the list 
 
 **Fix.** The launcher now logs to `cache.log`, and deletes `start.log`. If it finds one, an earlier version has been there, so it makes its cache again.
 
-**Test.** The script, which builds both packages, is the only test. It stays in the project as `checks/earlier_package.py`.
+**Test.** `PackageIT` checks that a package which has made its cache leaves no `start.log`. Only the script runs 0.1 itself.
 
 **Cost.** None. Going back from 0.2 or 0.3 to 0.1 still needs an emptied folder, since those launchers are released.

@@ -17,7 +17,8 @@ public final class CertifiedKeys {
   private CertifiedKeys() {}
 
   /** Takes PKCS #8 in base64. TLS would take another's key too, and then fail every handshake. */
-  public static PrivateKey read(String base64, Certificate certificate) throws GeneralSecurityException {
+  public static PrivateKey read(String base64, Certificate certificate)
+      throws GeneralSecurityException {
     PrivateKey key =
         KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
             .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));

@@ -1,14 +1,13 @@
 package interisland.cluster.peer;
 
-import interisland.base.codec.CertifiedKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.codec.CertifiedKeys;
 import interisland.base.codec.Pem;
 import interisland.base.health.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
@@ -16,8 +15,6 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;

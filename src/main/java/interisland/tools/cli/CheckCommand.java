@@ -1,8 +1,5 @@
 package interisland.tools.cli;
 
-import java.io.IOException;
-import interisland.node.config.GatewayConfig;
-import interisland.serve.http.ServerTls;
 import static interisland.tools.client.Wording.count;
 import static java.util.Objects.requireNonNull;
 
@@ -15,14 +12,17 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
 import interisland.node.config.FederationFile;
+import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.PlanFile;
 import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
 import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
+import interisland.serve.http.ServerTls;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

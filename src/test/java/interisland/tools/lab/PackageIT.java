@@ -24,5 +24,9 @@ class PackageIT {
                 .ok())
         .contains("STALE", "ticket");
     assertThat(elsewhere.resolve("target")).as("a package builds nothing").doesNotExist();
+    assertThat(elsewhere.resolve("lib/node.aot")).exists();
+    assertThat(elsewhere.resolve("lib/start.log"))
+        .as("version 0.1 would take it to mean that the cache is its own")
+        .doesNotExist();
   }
 }
