@@ -1,9 +1,15 @@
-# A gateway that starts on a full disk answers nothing
+# A gateway that started on a full disk answered nothing
 
-**Open.** K76.
+K76. Found by reading the manual.
 
-**How it shows.** A lone gateway restarts with 32 MiB free. It answers no lookup in 30 s, and answers once there is room.
+**How it showed.** A lone gateway restarted with 32 MiB free, and answered no lookup until there was more.
 
-**Cause.** With under 64 MiB free, a start waits for room before it loads its state.
+**Cause.** With under 64 MiB free, a start waited for room. That limit is meant to keep a node that has failed a write from going in and out of the log.
 
-**Test.** `simulation.KnownBugsTest.aGatewayThatStartsOnAFullDiskAnswersLookups`.
+**Fix.** A node that has yet to join tries with any room. That is safe now that [a failed write is not taken for damage](full_disk_passes_for_damage.md).
+
+**Test.** `DiskFaultTest.aNodeThatStartsWithLittleRoomJoins` timed out without the fix.
+
+**Cost.** None.
+
+**Still open.** With no room at all, or in an island that cannot write, it answers nothing. A start copies its native libraries and its store's recent writes, and joins the fence only behind a new log entry. `simulation.KnownBugsTest.aGatewayThatStartsWithNoRoomAtAllAnswersLookups` shows that.

@@ -52,9 +52,11 @@ public final class Founder {
             "%s already holds a node's state, begun with --epoch %s; start the node, or move it away first"
                 .formatted(config.data(), noted.getLast()));
       }
+      if (!Founding.holdsState(disk)) {
+        FoundingNote.write(config, disk, genesis.epoch());
+      }
       genesis.found(disk, Curves.REAL, List.of());
       Founding.assign(disk, config.node());
-      FoundingNote.write(config, genesis.epoch());
       SettingsFile.formed(config);
     }
     return genesis.epoch();

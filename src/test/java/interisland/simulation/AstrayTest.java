@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway's state is changed behind the log's back, as a bug or bad memory would change it. */
 class AstrayTest {
@@ -123,6 +124,27 @@ class AstrayTest {
     assertAllRight();
     assertThat(alarms(right)).isEmpty();
     assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
+  }
+
+  /** Neither hears for a while what the other does, and takes it for running. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1000, 1500, 2000})
+  void twoOfThreeNeverLeaveTogether(int cutAfterMs) {
+    start(3);
+    Machine odd = site.leader().orElseThrow();
+    Machine copy = follower();
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    changeRecord(odd);
+    copy.start();
+    await(() -> alarms(odd).contains("astray") || alarms(copy).contains("astray"));
+    world.run(cutAfterMs);
+
+    site.lan.cut(odd.member.address(), copy.member.address());
+    site.lan.cut(copy.member.address(), odd.member.address());
+    world.run(5000);
+    site.lan.heal();
+    assertAllRight();
   }
 
   /** The wrong zone fits its head, so only the mark of a copy protects the right member. */

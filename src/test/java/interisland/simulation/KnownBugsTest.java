@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
-import interisland.base.store.DamagedException;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
@@ -100,38 +99,17 @@ class KnownBugsTest {
 
   @Test
   @KnownBug("K76")
-  void aGatewayThatStartsOnAFullDiskAnswersLookups() {
+  void aGatewayThatStartsWithNoRoomAtAllAnswersLookups() {
     start(1);
     Machine node = machine("earth");
     node.kill();
-    node.disk.setFreeBytes(32 << 20);
+    node.disk.setFreeBytes(0);
     node.start();
     boolean served = world.runUntil(node::serves, 30_000);
 
     node.disk.setFreeBytes(1L << 40);
     assertThat(world.runUntil(node::serves, 30_000)).isTrue();
     assertThat(served).as("K76").isTrue();
-  }
-
-  /** An exception that leaves a loop's task ends the process, and here the run. */
-  @Test
-  @KnownBug("K75")
-  void damageThatTheLeaderMeetsWhileItSendsHistoryEndsNoProcess() {
-    world = new World(linked(island("earth", 1), island("mars", 1, "earth.")), 1);
-    RottingDisk disk = new RottingDisk(machine("earth").disk);
-    machine("earth").realFiles = disk.asDisk();
-    world.start().run(10_000);
-    // The second waits for the sender's next turn, which is outside any command.
-    apply(addresses(EARTH, "first", 1));
-    apply(addresses(EARTH, "second", 1));
-
-    disk.failNextScanOfHistory();
-    Throwable uncaught = catchThrowable(() -> world.run(10_000));
-    assertThat(disk.hasFailed()).isTrue();
-    if (uncaught != null) {
-      assertThat(uncaught).isInstanceOf(DamagedException.class);
-    }
-    assertThat(uncaught).as("K75").isNull();
   }
 
   @Test

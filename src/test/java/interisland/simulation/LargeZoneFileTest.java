@@ -3,6 +3,7 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
+import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
@@ -60,6 +61,62 @@ class LargeZoneFileTest {
     world.run(1000);
     world.await(node.gateway().cluster().pinCheckpoint()).close();
     assertThat(node.disk.root().resolve("twins")).doesNotExist();
+  }
+
+  @Test
+  void aLeaderThatSendsItToAnEmptyMemberWritesItAfresh() throws IOException {
+    start(3);
+    world.run(15_000);
+    Machine leader = site.leader().orElseThrow();
+    Machine emptied = others(leader).getFirst();
+    damage(leader);
+    emptied.kill();
+    emptied.disk = new MemoryDisk();
+    emptied.start();
+
+    assertThat(world.runUntil(emptied::serves, 40_000)).isTrue();
+    save(emptied, "after");
+    assertThat(leader.disk.root().resolve("set-aside")).doesNotExist();
+  }
+
+  @Test
+  void aMemberThatFindsItWithoutAMajorityKeepsItsStateAndMendsLater() throws IOException {
+    start(3);
+    Machine damaged = site.leader().orElseThrow();
+    List<Machine> others = others(damaged);
+    others.forEach(Machine::kill);
+    damage(damaged);
+    damaged.gateway().cluster().scrub();
+    world.run(30_000);
+
+    others.getFirst().start();
+    world.run(20_000);
+    save(damaged, "after");
+    damaged.kill();
+    damaged.start();
+    assertThat(world.runUntil(damaged::serves, 20_000)).isTrue();
+  }
+
+  @Test
+  void aCopyThatTheReceiversDiskSpoilsLeavesTheSenderInTheLog() {
+    start(3);
+    Machine leader = site.leader().orElseThrow();
+    Machine bad = others(leader).getFirst();
+    bad.kill();
+    bad.disk = new MemoryDisk();
+    bad.disk.spoilFetchedFiles();
+    bad.start();
+
+    for (int i = 0; i < 100; i++) {
+      world.run(100);
+      assertThat(leader.alarms().active()).noneMatch(alarm -> alarm.kind().equals("disk-failed"));
+    }
+    assertThat(bad.serves()).isFalse();
+    save(leader, "after");
+  }
+
+  private List<Machine> others(Machine one) {
+    return site.machines().stream().filter(node -> !node.equals(one)).toList();
   }
 
   private void start(int count) {

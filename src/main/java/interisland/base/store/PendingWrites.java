@@ -3,6 +3,7 @@ package interisland.base.store;
 import interisland.base.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
@@ -50,6 +51,10 @@ final class PendingWrites {
 
     private int byteAt(int index) {
       return index < key.length ? key[index] & 0xff : 0;
+    }
+
+    byte[] key() {
+      return key;
     }
 
     byte @Nullable [] value() {
@@ -137,6 +142,23 @@ final class PendingWrites {
     }
     Write written = recent[wanted.recentSlot()];
     return wanted.equals(written) ? written : null;
+  }
+
+  /**
+   * Gives, in order, the writes in a range that the database would not take. A full disk thus fails
+   * no read, and is reported by a later write or sync.
+   */
+  synchronized List<Write> flushOrList(byte[] from, byte[] to) {
+    try {
+      flush();
+      return List.of();
+    } catch (RocksDBException _) {
+      return writes.values().stream()
+          .filter(write -> Arrays.compareUnsigned(write.key, from) >= 0)
+          .filter(write -> Arrays.compareUnsigned(write.key, to) < 0)
+          .sorted()
+          .toList();
+    }
   }
 
   /** After a failure the writes are still pending, and readable. */

@@ -1,5 +1,12 @@
 package interisland.base.store;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +24,7 @@ final class RocksRemains {
   /** Above the number of any file of a new store. */
   private static final int FIRST_NUMBER = 100_000;
 
+  private static final int SECTOR_BYTES = 4096;
   private static final Logger LOG = LoggerFactory.getLogger(RocksRemains.class);
 
   private RocksRemains() {}
@@ -29,10 +37,28 @@ final class RocksRemains {
     RocksStore.writable(Folders.create(working), RocksSettings.scratch()).close();
     int number = FIRST_NUMBER;
     for (Path file : numbered(folder, "log")) {
-      Folders.copy(file, working.resolve(number++ + ".log"));
+      copyReadable(file, working.resolve(number++ + ".log"));
     }
     try (Store recent = RocksStore.readOnly(working, RocksSettings.remains())) {
       Page.copy(recent, from, new byte[] {-1}, target);
+    }
+  }
+
+  /** A sector that cannot be read is left as zeros, which the replay passes over. */
+  private static void copyReadable(Path file, Path copy) {
+    try (FileChannel in = FileChannel.open(file);
+        FileChannel out = FileChannel.open(copy, CREATE_NEW, WRITE)) {
+      for (long at = 0; at < in.size(); at += SECTOR_BYTES) {
+        ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
+        try {
+          in.read(sector, at);
+        } catch (IOException e) {
+          LOG.warn("{} cannot be read at {}: {}", file, at, e.getMessage());
+        }
+        Folders.write(out, at, Arrays.copyOf(sector.array(), sector.position()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

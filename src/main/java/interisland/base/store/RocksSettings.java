@@ -59,8 +59,9 @@ final class RocksSettings {
               "cannot execute a library in %s. Is it mounted noexec? (%s)"
                   .formatted(folder, e.getMessage()),
               e));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | UncheckedIOException | ExceptionInInitializerError e) {
+      throw new UnwritableException(
+          "cannot copy a library to " + folder + ": " + e.getMessage(), e);
     } finally {
       Folders.delete(folder);
     }

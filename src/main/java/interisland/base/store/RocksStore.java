@@ -76,26 +76,37 @@ final class RocksStore implements Store {
    * or gap in them, and is damaged if that comes before its mark.
    */
   static RocksStore durable(Path folder) {
-    RocksStore store = null;
+    boolean marked = isMarkedAndWhole(folder);
+    RocksStore store;
     try {
-      long synced = SyncMark.read(folder);
-      if (synced >= 0) {
-        // Opening it to write deletes all that follows a fault, which a salvage may need.
-        try (RocksStore trial = readOnly(folder, RocksSettings.durable(true))) {
-          long found = trial.database.getLatestSequenceNumber();
-          if (found < synced) {
-            throw new IOException(
-                "only %d of %d synced writes can be read".formatted(found, synced));
-          }
-        }
-      }
-      store = writable(folder, RocksSettings.durable(synced >= 0));
+      store = writable(folder, RocksSettings.durable(marked));
+    } catch (UncheckedIOException e) {
+      throw marked ? UnwritableException.of(e) : e;
+    }
+    try {
       store.mark = new SyncMark(folder, store.database.getLatestSequenceNumber());
       return store;
-    } catch (IOException e) {
-      if (store != null) {
-        store.close();
+    } catch (IOException | UncheckedIOException e) {
+      store.close();
+      throw new UnwritableException(folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** It only reads: opening to write deletes all that follows a fault, which a salvage may need. */
+  private static boolean isMarkedAndWhole(Path folder) {
+    try {
+      long synced = SyncMark.read(folder);
+      if (synced < 0) {
+        return false;
       }
+      try (RocksStore trial = readOnly(folder, RocksSettings.durable(true))) {
+        long found = trial.database.getLatestSequenceNumber();
+        if (found < synced) {
+          throw new IOException("only %d of %d synced writes can be read".formatted(found, synced));
+        }
+      }
+      return true;
+    } catch (IOException e) {
       throw new UncheckedIOException(folder + ": " + e.getMessage(), e);
     }
   }
@@ -181,7 +192,12 @@ final class RocksStore implements Store {
 
   @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-    runFlushed(() -> scan(new ReadOptions(), from, to, visitor));
+    run(
+        () -> {
+          Overlay unwritten = new Overlay(pending.flushOrList(from, to), visitor);
+          scan(new ReadOptions(), from, to, unwritten.isEmpty() ? visitor : unwritten::stored);
+          unwritten.finish();
+        });
   }
 
   private void scan(
@@ -337,10 +353,12 @@ final class RocksStore implements Store {
 
   static UncheckedIOException failure(Path place, Exception cause) {
     String message = place + ": " + cause.getMessage();
-    return cause instanceof RocksDBException rocks
-            && rocks.getStatus() != null
-            && rocks.getStatus().getCode() == Status.Code.Corruption
-        ? new DamagedException(message, cause)
+    Status status = cause instanceof RocksDBException rocks ? rocks.getStatus() : null;
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      return new DamagedException(message, cause);
+    }
+    return status != null && status.getSubCode() == Status.SubCode.NoSpace
+        ? new UnwritableException(message, cause)
         : new UncheckedIOException(message, new IOException(cause));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import interisland.base.store.UnwritableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -87,6 +88,8 @@ record Checkpoint(Path folder, Manifest manifest) {
     try {
       verified().manifest.files().forEach(file -> disk.checkTable(folder.resolve(file.path())));
       return true;
+    } catch (UnwritableException e) {
+      throw e;
     } catch (MalformedException | UncheckedIOException _) {
       return false;
     }

@@ -2,7 +2,6 @@ package interisland.cluster.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.MalformedException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +34,22 @@ final class CheckpointSender {
   private final Environment around;
   private final Peers peers;
   private final Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner;
-  private final Consumer<RuntimeException> damaged;
+  private final Runnable doubted;
   private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
 
   /**
    * @param pinner pins a checkpoint, fresh or not, and ends on the raft loop
-   * @param damaged told when our own files look wrong
+   * @param doubted told when a copy went wrong, which either node's disk may have caused
    */
   CheckpointSender(
       Environment around,
       Peers peers,
       Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner,
-      Consumer<RuntimeException> damaged) {
+      Runnable doubted) {
     this.around = around;
     this.peers = peers;
     this.pinner = pinner;
-    this.damaged = damaged;
+    this.doubted = doubted;
   }
 
   void fetch(Member from, PeerMessage.Fetch fetch) {
@@ -119,9 +117,7 @@ final class CheckpointSender {
   void unsound(Member from, long id) {
     if (use(from, id) != null) {
       end(from);
-      damaged.accept(
-          new MalformedException(
-              "the checkpoint for " + from.name() + " did not match its manifest"));
+      doubted.run();
     }
   }
 

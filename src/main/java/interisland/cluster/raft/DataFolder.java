@@ -4,6 +4,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Store;
+import interisland.base.store.UnwritableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -54,7 +55,7 @@ final class DataFolder {
         new Replacement(
             disk,
             List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder()));
+            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
   }
 
   /** The folder of a node that is not running. */
@@ -71,6 +72,13 @@ final class DataFolder {
 
   Path effects() {
     return disk.root().resolve("effects");
+  }
+
+  /**
+   * Names the founding that is under way, and goes in the step that makes any new contents count.
+   */
+  Path announced() {
+    return disk.root().resolve("founding");
   }
 
   Twins twins() {
@@ -182,7 +190,7 @@ final class DataFolder {
     if (Files.exists(unchecked)) {
       return open();
     }
-    Folders.create(unchecked);
+    UnwritableException.during(() -> Folders.create(unchecked));
     return open(newestCheckpoint().glanced());
   }
 
@@ -276,6 +284,8 @@ final class DataFolder {
     try (LogStore entries = open(spare).log()) {
       long newest = Long.parseLong(String.valueOf(all.getLast().getFileName()));
       return entries.lastAtOpening() < newest ? Optional.empty() : Optional.of(spare);
+    } catch (UnwritableException e) {
+      throw e;
     } catch (MalformedException | UncheckedIOException _) {
       return Optional.empty();
     }
@@ -298,6 +308,8 @@ final class DataFolder {
   private boolean isSound(Path checkpoint) {
     try {
       return Checkpoint.read(checkpoint).isSound(disk);
+    } catch (UnwritableException e) {
+      throw e;
     } catch (MalformedException | UncheckedIOException _) {
       return false;
     }
@@ -305,7 +317,7 @@ final class DataFolder {
 
   /** Opens the log that follows a checkpoint. */
   Contents open(Checkpoint checkpoint) {
-    takeNextLog();
+    UnwritableException.during(this::takeNextLog);
     LogStore opened = new LogStore(disk.open(log));
     try {
       opened.load(checkpoint.manifest().mark());

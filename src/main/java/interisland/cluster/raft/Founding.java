@@ -10,6 +10,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -122,6 +123,19 @@ public final class Founding {
       log.setOwner(member);
       log.sync();
     }
+  }
+
+  /** Says that a founding is about to begin. */
+  public static void announce(Disk disk, long epoch) {
+    Path announced = DataFolder.ofStopped(disk).announced();
+    Folders.create(announced.resolve(Long.toString(epoch)));
+    disk.sync(announced);
+    disk.sync(disk.root());
+  }
+
+  /** Whether a founding was announced, and never took effect. */
+  public static boolean isUnfinished(Disk disk, long epoch) {
+    return Files.exists(DataFolder.ofStopped(disk).announced().resolve(Long.toString(epoch)));
   }
 
   /** Whether the folder holds a founding that no node has ever started on. */

@@ -92,33 +92,67 @@ final class MemberChanges {
       @Nullable String leaving,
       @Nullable Member joining,
       CompletableFuture<List<Member>> done) {
-    List<Step> steps = new ArrayList<>();
-    voters.stream()
-        .filter(voter -> voter.name().equals(leaving))
-        .forEach(voter -> steps.add(new Step(voter, false)));
+    Member old =
+        voters.stream().filter(voter -> voter.name().equals(leaving)).findAny().orElse(null);
+    boolean replaces = leaving != null && joining != null;
+    boolean added = joining != null && voters.contains(joining);
+    boolean repeated =
+        leaving != null
+            && joining != null
+            && !joining.equals(old)
+            && ((old == null && added) || mayBeHalfDone(voters, leaving, joining));
     if (order != null) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.CONFLICT, "another change of members is under way"));
     } else if (voters.isEmpty()) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.UNAVAILABLE, "this node has not reached its island yet"));
-    } else if (leaving != null && steps.isEmpty()) {
+    } else if (leaving != null && old == null && !repeated) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.NOT_FOUND, leaving + " is not a member"));
-    } else if (leaving != null && joining != null && voters.contains(joining)) {
+    } else if (replaces && added && !repeated) {
       done.completeExceptionally(
           new Refusal(
               Refusal.Reason.CONFLICT,
-              joining.name()
+              requireNonNull(joining).name()
                   + " is already a member; a node with an empty folder catches up by itself"));
     } else {
+      List<Step> steps = new ArrayList<>();
+      if (old != null) {
+        steps.add(new Step(old, false));
+      }
       if (joining != null) {
-        // Removing first keeps a dead member from raising the majority.
-        steps.add(voters.size() == 1 ? 0 : steps.size(), new Step(joining, true));
+        steps.add(
+            old != null && addsFirst(voters, old, joining) ? 0 : steps.size(),
+            new Step(joining, true));
       }
       order = new Order(id, steps, done);
       advance(voters);
     }
+  }
+
+  /**
+   * Whether a replacement may have been given before, and interrupted. That leaves an island of the
+   * usual size even, and the config as it was. Otherwise a name is more likely to be mistyped.
+   */
+  private boolean mayBeHalfDone(List<Member> voters, String leaving, Member joining) {
+    List<Member> configured = peers.seeds();
+    return voters.size() % 2 == 0
+        || (!configured.contains(joining)
+            && configured.stream().anyMatch(member -> member.name().equals(leaving)));
+  }
+
+  /**
+   * A member that runs is the spare until the new one votes. One that is down goes first, as it
+   * would raise the majority, and so does one whose name, address or seat the new one needs.
+   */
+  private boolean addsFirst(List<Member> voters, Member old, Member joining) {
+    return voters.size() == 1
+        || (isRunning(old) && !clash(old, joining) && voters.size() < Members.MAX_VOTERS);
+  }
+
+  private static boolean clash(Member one, Member other) {
+    return one.name().equals(other.name()) || one.address().equals(other.address());
   }
 
   void tick(List<Member> voters) {
@@ -171,10 +205,7 @@ final class MemberChanges {
       return null;
     }
     if (change.add()) {
-      if (voters.stream()
-          .anyMatch(
-              voter ->
-                  voter.name().equals(member.name()) || voter.address().equals(member.address()))) {
+      if (voters.stream().anyMatch(voter -> clash(voter, member))) {
         return "a member already has the name or address of " + member.name();
       }
       if (voters.size() == Members.MAX_VOTERS) {

@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
+import interisland.base.store.UnwritableException;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -43,7 +44,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private static final int RETRY_TICKS = 4;
 
-  private static final int LEAVE_TICKS = 2;
+  /** Over twice {@link Peers#FRESH_MS}, so that of two who would leave, one hears the other. */
+  private static final int LEAVE_TICKS = 3;
 
   private static final long MAX_EFFECT_BYTES = 1L << 30;
 
@@ -125,7 +127,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     clock = new RaftClock(around.raft());
     peers = new Peers(self, seeds, around);
     shelf = new CheckpointStore(data, around);
-    sender = new CheckpointSender(around, peers, this::pin, this::failed);
+    sender = new CheckpointSender(around, peers, this::pin, this::scrub);
     changes =
         new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters, format);
     catchUp =
@@ -295,8 +297,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void outvoted(String why) {
     if (astray == null) {
-      // Two that left at the same moment would leave no majority to refill either.
-      leaveTick = ticks + (long) LEAVE_TICKS * standing.voters(raft).indexOf(self);
+      leaveTick = ticks + 1 + LEAVE_TICKS;
     }
     astray = why;
     around.state().execute(() -> withholder.accept(Long.MAX_VALUE));
@@ -405,7 +406,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     ticks++;
     standing.measureDisk();
     shelf.allowSpare(!standing.wantsRoom());
-    if (condition == Condition.STOPPED && ticks >= retryTick && standing.hasRoomToStart()) {
+    if (condition == Condition.STOPPED && ticks >= retryTick && mayStart()) {
       open();
     }
     if (objections != null) {
@@ -436,6 +437,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     sender.tick();
     changes.tick(standing.voters(raft));
     report();
+  }
+
+  /** A node that has never joined answers nothing, so it loses nothing by a try. */
+  private boolean mayStart() {
+    return standing.hasRoomToStart() || !proposer.joined().isDone();
   }
 
   private void makeRoom() {
@@ -476,6 +482,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         contents = data.withLogRewritten(contents);
       }
       scrubber.opened();
+    } catch (UnwritableException e) {
+      throw e;
     } catch (MalformedException | UncheckedIOException e) {
       if (data.mendCheckpoint() || data.dropDamagedCheckpoint()) {
         open();
@@ -669,6 +677,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void report() {
-    standing.report(condition, raft, term, leader, applier.applied(), format.getAsInt());
+    standing.report(
+        condition, astray != null, raft, term, leader, applier.applied(), format.getAsInt());
   }
 }

@@ -33,18 +33,19 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
           case PeerMessage.Forward forward -> out.u8('W').sized(forward.operation());
           case PeerMessage.Hello hello ->
               write(
-                  hello
-                      .yours()
-                      .write(
-                          Members.writeAll(
-                              out.u8('H')
-                                  .u8(CONDITIONS.indexOf(hello.condition()))
-                                  .u8(bit(hello.leading()))
-                                  .u8(bit(hello.diskNearlyFull()))
-                                  .varint(hello.committed()),
-                              hello.voters()))
-                      .u8(hello.reads()),
-                  hello.alarms());
+                      hello
+                          .yours()
+                          .write(
+                              Members.writeAll(
+                                  out.u8('H')
+                                      .u8(CONDITIONS.indexOf(hello.condition()))
+                                      .u8(bit(hello.leading()))
+                                      .u8(bit(hello.diskNearlyFull()))
+                                      .varint(hello.committed()),
+                                  hello.voters()))
+                          .u8(hello.reads()),
+                      hello.alarms())
+                  .u8(bit(hello.leaving()));
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case PeerMessage.WantEffects want ->
@@ -98,7 +99,8 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
               Members.readAll(in),
               Incarnation.read(in),
               in.remaining() > 0 ? in.u8() : 1,
-              alarms(in));
+              alarms(in),
+              in.remaining() > 0 && in.u8() != 0);
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'Y' -> new PeerMessage.Replaying(in.varint());
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);

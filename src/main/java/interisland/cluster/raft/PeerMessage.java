@@ -20,6 +20,8 @@ sealed interface PeerMessage {
    * @param yours the latest incarnation of the receiver that the sender knows
    * @param reads the highest format that the sender reads. It and the sender's alarms come last,
    *     where a version that reads only format 1 neither writes nor looks for them
+   * @param leaving whether the sender waits to leave the log and be refilled. Versions before 0.4
+   *     neither write nor look for it
    */
   record Hello(
       Condition condition,
@@ -29,7 +31,8 @@ sealed interface PeerMessage {
       List<Member> voters,
       Incarnation yours,
       int reads,
-      List<Alarm> alarms)
+      List<Alarm> alarms,
+      boolean leaving)
       implements PeerMessage {}
 
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */

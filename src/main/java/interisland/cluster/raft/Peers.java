@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class Peers {
+  /** A little over the time between two greetings. */
+  static final long FRESH_MS = 700;
+
   private static final int MAX_PEERS = 64;
   private static final long REACHABLE_MS = 1600;
   private static final long FORGET_MS = 30_000;
@@ -44,6 +47,11 @@ final class Peers {
     this.self = self;
     this.seeds = seeds;
     this.around = around;
+  }
+
+  /** The members in the config. */
+  List<Member> seeds() {
+    return seeds;
   }
 
   long cluster() {
@@ -183,6 +191,12 @@ final class Peers {
       }
     }
     return running;
+  }
+
+  /** Whether a peer has been heard within {@link #FRESH_MS}. */
+  boolean isFresh(Member member) {
+    Peer peer = known.get(member);
+    return peer != null && silentMs(peer) < FRESH_MS;
   }
 
   /** The latest committed voters, which a node outside the log learns only from greetings. */

@@ -7,6 +7,7 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
+import interisland.base.store.UnwritableException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -79,9 +80,7 @@ public final class Salvage {
       Checkpoint checkpoint = usable(disk.root(), () -> data.standIn().orElseGet(this::newest));
       state.restore(checkpoint);
       try (LogStore log = log(checkpoint)) {
-        if (log != null) {
-          replay(log, checkpoint, state);
-        }
+        replay(log, checkpoint, state);
       }
       owner.amend();
       return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
@@ -123,19 +122,16 @@ public final class Salvage {
     return Checkpoint.seal(disk, folder, old.cluster(), old.mark(), null, disk::checkTable);
   }
 
-  /** Null if none of it can be read. */
-  private @Nullable LogStore log(Checkpoint checkpoint) {
+  private LogStore log(Checkpoint checkpoint) {
     try {
       return data.open(checkpoint).log();
+    } catch (UnwritableException e) {
+      throw e;
     } catch (MalformedException | UncheckedIOException _) {
       owner.logDamaged();
       inPieces = true;
     }
-    try {
-      return data.remainsOfLog(checkpoint.position());
-    } catch (UncheckedIOException _) {
-      return null;
-    }
+    return data.remainsOfLog(checkpoint.position());
   }
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {

@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ final class Scrubber {
   /** A node that has just started has other work to do first. */
   private static final long FIRST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long LEAST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** An hour for each gigabyte. */
@@ -66,6 +68,7 @@ final class Scrubber {
                 (_, failure) -> {
                   if (failure == null) {
                     busy = false;
+                    applier.shareFiles(true);
                   } else {
                     mend(Failures.cause(failure), damaged);
                   }
@@ -81,6 +84,11 @@ final class Scrubber {
             .whenCompleteAsync(
                 (_, failure) -> {
                   busy = false;
+                  if (failure != null && Failures.cause(failure) instanceof Refusal) {
+                    // There is no majority or no room yet. The store reports its own damage.
+                    dueNanos = around.raft().nanos() + RETRY_NANOS;
+                    return;
+                  }
                   applier.shareFiles(true);
                   if (failure != null) {
                     damaged.accept(new MalformedException(String.valueOf(damage.getMessage())));

@@ -64,10 +64,20 @@ final class StatusReporter {
     return voters.stream().filter(this::hasRoom).count() > voters.size() / 2;
   }
 
-  /** Whether the voters that are running could commit, and so refill this node, without it. */
+  /**
+   * Whether the voters that are running could commit, and so refill this node, without it. Of those
+   * that wait to be refilled, the earlier in the list goes first.
+   */
   boolean othersAreAMajority() {
     List<Member> voters = status.voters();
-    return voters.stream().filter(peers.running()::containsKey).count() > voters.size() / 2;
+    Map<Member, PeerMessage.Hello> running = peers.running();
+    running
+        .entrySet()
+        .removeIf(
+            peer ->
+                peer.getValue().leaving() && voters.indexOf(peer.getKey()) < voters.indexOf(self));
+    return voters.stream().filter(running::containsKey).filter(peers::isFresh).count()
+        > voters.size() / 2;
   }
 
   private boolean isNearlyFull(@Nullable Member peer) {
@@ -106,6 +116,7 @@ final class StatusReporter {
 
   void report(
       Condition condition,
+      boolean leaving,
       @Nullable RaftDriver raft,
       int term,
       @Nullable Member leader,
@@ -127,7 +138,8 @@ final class StatusReporter {
                 ownVoters,
                 yours,
                 ReplicatedMachine.NEWEST_FORMAT,
-                alarms));
+                alarms,
+                leaving));
     diskNearlyFull =
         ownDiskNearlyFull
             || isNearlyFull(leader)

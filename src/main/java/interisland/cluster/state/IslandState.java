@@ -83,7 +83,9 @@ public final class IslandState implements ReplicatedMachine, Replica {
     this.store = store;
     this.zones = zones;
     this.log = log;
-    this.node = node;
+    this.node =
+        new Surroundings(
+            new DamageProofLoop(node.loop()), node.background(), node.clock(), node.alarms());
     this.publisher = publisher;
     quarantine = new Quarantine(node.loop()::nanos);
     this.view = new View(0, List.of(), zones.snapshot());

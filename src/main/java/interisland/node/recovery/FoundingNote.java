@@ -35,7 +35,9 @@ public final class FoundingNote {
     List<String> epochs = read(config);
     boolean noted = epochs.contains(Long.toString(epoch));
     boolean unused =
-        noted && epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk);
+        noted
+            && (Founding.isUnfinished(disk, epoch)
+                || (epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk)));
     boolean old = config.clock().now() - epoch > config.clock().during(LONGEST_FOUNDING.toMillis());
     if (old || (noted && !unused)) {
       throw new Refusal(
@@ -60,8 +62,14 @@ public final class FoundingNote {
     }
   }
 
-  /** A config may lie where nothing can be written, and the founding stands all the same. */
-  public static void write(NodeConfig config, long epoch) {
+  /**
+   * Call it before the founding, which a node could run on from the moment that it takes effect. A
+   * config may lie where nothing can be written, and the founding goes ahead all the same.
+   */
+  public static void write(NodeConfig config, Disk disk, long epoch) {
+    if (!read(config).contains(Long.toString(epoch))) {
+      Founding.announce(disk, epoch);
+    }
     try {
       Folders.sync(
           Files.writeString(

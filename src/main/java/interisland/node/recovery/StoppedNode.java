@@ -88,10 +88,10 @@ public final class StoppedNode implements AutoCloseable {
     Folders.delete(unpacked);
     try {
       BackupFile.Label label = BackupFile.unpack(backup, unpacked);
-      Renewal renewal = renew(unpacked, label.takenAt(), members, choices);
       if (choices.epoch() != null) {
-        FoundingNote.write(config, choices.epoch());
+        FoundingNote.write(config, disk, choices.epoch());
       }
+      Renewal renewal = renew(unpacked, label.takenAt(), members, choices);
       SettingsFile.restored(config);
       return renewal;
     } finally {

@@ -37,6 +37,8 @@ public final class MemoryDisk implements Disk {
   private final Set<Object> syncedFiles = new HashSet<>();
   private byte[] durableMark = {};
   private int copies;
+  private boolean spoilsFetched;
+  private boolean fillsAtOpen;
   private long freeBytes = 1L << 40;
 
   /**
@@ -116,6 +118,18 @@ public final class MemoryDisk implements Disk {
     freeBytes = bytes;
   }
 
+  /** Has the disk fill just as its log is next opened. */
+  public void fillAtNextOpen() {
+    fillsAtOpen = true;
+  }
+
+  /**
+   * From now on, each file of a checkpoint that is being fetched loses its contents when synced.
+   */
+  public void spoilFetchedFiles() {
+    spoilsFetched = true;
+  }
+
   @Override
   public Path root() {
     return root;
@@ -123,6 +137,10 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public Store open(Path folder) {
+    if (fillsAtOpen) {
+      fillsAtOpen = false;
+      freeBytes = 0;
+    }
     needRoom();
     Path marker = Folders.create(folder).resolve(MARKER);
     if (!Files.exists(marker)) {
@@ -151,6 +169,9 @@ public final class MemoryDisk implements Disk {
   @Override
   public void sync(Path path) {
     needRoom();
+    if (spoilsFetched && path.toString().contains("/incoming-") && Files.isRegularFile(path)) {
+      write(path, new byte[0]);
+    }
     syncedFiles.add(key(path));
     madeDurable(path);
   }
@@ -175,7 +196,7 @@ public final class MemoryDisk implements Disk {
 
   private void needRoom() {
     if (freeBytes == 0) {
-      throw new UncheckedIOException(new IOException("No space left on device"));
+      throw new UnwritableException("No space left on device", new IOException());
     }
   }
 

@@ -332,9 +332,64 @@ class ClusterNodeTest {
     CompletableFuture<List<Member>> voters =
         leader.log.replace(island.followers().getFirst().member.name(), fresh.member);
     island.run(10_000);
-    assertThat(island.voters()).hasSize(2);
+    assertThat(island.voters()).hasSize(4);
     island.shown = null;
     assertThat(island.await(voters)).hasSize(3);
+  }
+
+  @Test
+  void aReplacementSurvivesTheDeathOfAnotherMemberBetweenItsSteps() {
+    Node leader = island.leader();
+    Node old = island.followers().getFirst();
+    Node victim = island.followers().getLast();
+    Node fresh = island.newNode();
+    fresh.start();
+    CompletableFuture<List<Member>> voters = leader.log.replace(old.member.name(), fresh.member);
+    island.await("the first step", () -> leader.log.status().voters().size() != 3, 10_000);
+    victim.kill();
+
+    assertThat(island.await(voters))
+        .containsExactlyInAnyOrder(leader.member, victim.member, fresh.member);
+    island.assertConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplacementThatWasInterruptedIsGivenAgain(boolean oldRuns) {
+    Node leader = island.leader();
+    Node old = island.followers().getFirst();
+    Node taker = island.followers().getLast();
+    if (!oldRuns) {
+      old.kill();
+    }
+    Node fresh = island.newNode();
+    fresh.start();
+    island.run(3000);
+    island.shown = island.members().subList(0, 3);
+    var _ = taker.log.replace(old.member.name(), fresh.member);
+    island.run(5000);
+    assertThat(island.voters()).hasSize(oldRuns ? 4 : 2);
+    taker.restartOn(taker.disk);
+    island.shown = null;
+    island.assertConverges();
+
+    for (int again = 0; again < 2; again++) {
+      assertThat(island.await(taker.log.replace(old.member.name(), fresh.member)))
+          .containsExactlyInAnyOrder(leader.member, taker.member, fresh.member);
+    }
+  }
+
+  @Test
+  void aReplacementWithAMistakenNameIsRefused() {
+    Node leader = island.leader();
+    Member one = island.followers().getFirst().member;
+    Member other = island.followers().getLast().member;
+    assertThat(refusalOf(island, leader.log.replace("nobody", island.newNode().member)))
+        .hasMessageContaining("nobody is not a member");
+    assertThat(refusalOf(island, leader.log.replace(one.name(), one)))
+        .hasMessageContaining("already a member");
+    assertThat(refusalOf(island, leader.log.replace(one.name(), other)))
+        .hasMessageContaining("already a member");
   }
 
   @Test

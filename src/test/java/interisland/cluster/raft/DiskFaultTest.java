@@ -407,4 +407,25 @@ class DiskFaultTest {
     island.assertConverges();
     assertThat(a.alarmKinds()).isEmpty();
   }
+
+  @Test
+  void aDiskThatFillsWhileTheLogIsOpenedIsNotTakenForDamage() {
+    SimulatedIsland alone = new SimulatedIsland(1, 1);
+    Node only = alone.leader();
+    alone.write(only, 3);
+    only.disk.fillAtNextOpen();
+    only.restartOn(only.disk);
+    alone.run(3000);
+    assertThat(only.alarmKinds()).contains("disk-failed").doesNotContain("untrusted-folder");
+
+    only.disk.setFreeBytes(1L << 40);
+    alone.assertConverges();
+  }
+
+  @Test
+  void aNodeThatStartsWithLittleRoomJoins() {
+    b.disk.setFreeBytes(32 << 20);
+    b.restartOn(b.disk);
+    island.await("it joins", () -> b.log.joined().isDone(), 10_000);
+  }
 }

@@ -55,7 +55,8 @@ class PeerEnvelopeTest {
               List.of(MEMBER),
               INCARNATION,
               2,
-              List.of(new Alarm("disk-failed", "a", "why"))),
+              List.of(new Alarm("disk-failed", "a", "why")),
+              true),
           new PeerMessage.Behind(5),
           new PeerMessage.Fetch(-1, true),
           new PeerMessage.Offer(

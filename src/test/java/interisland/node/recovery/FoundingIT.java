@@ -79,6 +79,20 @@ class FoundingIT {
         .contains("has been given the epoch");
   }
 
+  @Test
+  void aRestoreNotesItsEpochBeforeItTakesEffectAndCanBeRepeatedUntilThen() throws Exception {
+    Path backup = backUp(epoch);
+    long next = epoch + 1;
+    assertThat(
+            Shell.interisland("restore", backup, config(2), "--epoch", next, "--serial=no.zone.=1")
+                .err())
+        .contains("no zone of earth");
+    assertThat(site.resolve("earth-2.epoch")).content().contains(Long.toString(next));
+
+    Shell.interisland("restore", backup, config(2), "--epoch", next).ok();
+    assertThat(data(2).resolve("founding")).doesNotExist();
+  }
+
   private Path backUp(long takenAt) throws IOException {
     Path checkpoint = Folders.list(data(1).resolve("checkpoints")).getFirst();
     Path file = site.resolve("backup");
