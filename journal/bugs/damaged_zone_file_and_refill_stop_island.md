@@ -1,6 +1,6 @@
 # A damaged zone file and a refill stopped an island of three
 
-Script: `damaged_zone_file_and_refill_stop_island`. @@damaged_zone_file_and_refill_stop_island@@
+Script: `damaged_zone_file_and_refill_stop_island`. Found by the check of the cluster's core.
 
 **How it showed.** The leader sent a damaged zone file to an empty member, and then gave up its own folder. Two of three waited for a majority.
 

@@ -1,6 +1,6 @@
 # A follower's bad disk took the leader out of the log
 
-Script: `followers_bad_disk_takes_leader_out`. @@followers_bad_disk_takes_leader_out@@
+Script: `followers_bad_disk_takes_leader_out`. Found by the check of other checks' suspicions.
 
 **How it showed.** An empty follower spoiled each checkpoint that it fetched. At each try the leader raised `disk-failed` and left the log.
 

@@ -1,6 +1,6 @@
 # A disk that filled during a large change ended the gateway
 
-Script: `full_disk_kills_gateway`. @@full_disk_kills_gateway@@
+Script: `full_disk_kills_gateway`. Found by the check of the cluster's core.
 
 **How it showed.** A write to the store failed for lack of room. Within 5 s the process ended, and local names no longer resolved.
 

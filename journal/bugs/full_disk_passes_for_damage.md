@@ -1,6 +1,6 @@
 # A full disk passed for damage
 
-Script: `full_disk_passes_for_damage`. @@full_disk_passes_for_damage@@
+Script: `full_disk_passes_for_damage`. Found by the check of the cluster's core.
 
 **How it showed.** A disk was full only now and then. A lone gateway raised `untrusted-folder`, and took no update until it was restarted.
 

@@ -1,6 +1,6 @@
 # An interrupted `member replace` could not be repeated
 
-Script: `interrupted_replace_is_half_done`. @@interrupted_replace_is_half_done@@
+Script: `interrupted_replace_is_half_done`. Found by the check of the operator's tools.
 
 **How it showed.** The gateway that took the order died between its two steps. The same order was then refused, and the island stayed at four of five.
 

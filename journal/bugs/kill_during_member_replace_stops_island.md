@@ -1,6 +1,6 @@
 # A death during `member replace` stopped an island of three
 
-Script: `kill_during_member_replace_stops_island` (K66). @@kill_during_member_replace_stops_island@@
+Script: `kill_during_member_replace_stops_island` (K66). Found when the list of known bugs was tried.
 
 **How it showed.** Another member died just as the old one was removed. The leader was left alone of two, though three gateways ran.
 

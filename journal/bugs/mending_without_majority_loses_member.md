@@ -1,6 +1,6 @@
 # A gateway that could not mend without a majority gave up its state
 
-Script: `mending_without_majority_loses_member`. @@mending_without_majority_loses_member@@
+Script: `mending_without_majority_loses_member`. Found by the review of the code.
 
 **How it showed.** A gateway found a damaged zone file while it was alone. It left the log, so the return of a second gateway brought no majority.
 

@@ -17,10 +17,13 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A gateway's state is changed behind the log's back, as a bug or bad memory would change it. */
 class AstrayTest {
@@ -126,25 +129,36 @@ class AstrayTest {
     assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
   }
 
-  /** Neither hears for a while what the other does, and takes it for running. */
+  /** The island's network fails for a while, and at first each takes the others for running. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 500, 1000, 1500, 2000})
-  void twoOfThreeNeverLeaveTogether(int cutAfterMs) {
+  @MethodSource("moments")
+  void twoOfThreeNeverLeaveTogether(int phaseMs, int cutAfterMs) {
     start(3);
+    Machine right = nodes.getFirst();
+    right.kill();
+    world.run(2000);
+    right.start();
+    world.run(PATIENCE_MS);
     Machine odd = site.leader().orElseThrow();
-    Machine copy = follower();
+    Machine copy = third(odd, right);
     copy.kill();
     copy.disk = new MemoryDisk();
     changeRecord(odd);
+    world.run(phaseMs);
     copy.start();
     await(() -> alarms(odd).contains("astray") || alarms(copy).contains("astray"));
     world.run(cutAfterMs);
 
-    site.lan.cut(odd.member.address(), copy.member.address());
-    site.lan.cut(copy.member.address(), odd.member.address());
+    for (Machine from : nodes) {
+      nodes.forEach(to -> site.lan.cut(from.member.address(), to.member.address()));
+    }
     world.run(5000);
     site.lan.heal();
     assertAllRight();
+  }
+
+  private static Stream<Arguments> moments() {
+    return IntStream.range(0, 40).mapToObj(i -> Arguments.of(i % 4 * 125, i / 4 * 200));
   }
 
   /** The wrong zone fits its head, so only the mark of a copy protects the right member. */
