@@ -209,7 +209,7 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates made since the last load."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
@@ -904,7 +904,7 @@ components:
       properties:
         changed: {type: boolean}
     Answer:
-      description: "status is ok, nodata, nxdomain, referral, unknown_type, too_long or refused. A ticket adds ticket, name and type, and an inbox seq."
+      description: "status is ok, nodata, nxdomain, referral, unknown_type, too_long, incomplete or refused. A ticket adds ticket, name and type, and an inbox seq."
       type: object
       properties:
         status: {type: string}
@@ -919,7 +919,7 @@ components:
         name: {type: string}
         type: {type: string}
         seq: {type: integer}
-        awaiting: {type: string, description: "In a ticket whose alias has moved: the target that is on its way."}
+        awaiting: {type: string, description: "With the status incomplete: the name that an answered ticket needs, and that is on its way."}
         expected_at: {type: [string, "null"]}
         link_silent: {type: boolean}
     ZoneRead:
