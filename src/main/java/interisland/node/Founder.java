@@ -45,6 +45,9 @@ public final class Founder {
       // The settings are written last, so a founding without them was interrupted.
       if (!Founding.holdsState(disk) || SettingsFile.read(config.data()) == null) {
         epoch.ifPresent(given -> FoundingNote.requireFirstTime(config, disk, given));
+        if (leap == 0 && !Founding.holdsState(disk)) {
+          FoundingNote.requireNoEarlierLife(config, genesis.epoch());
+        }
         Founding.retract(disk);
       } else if (!noted.isEmpty()) {
         throw new Refusal(

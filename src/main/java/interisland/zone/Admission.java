@@ -110,7 +110,11 @@ public final class Admission {
 
   /** Whether the zone's SOA is signed. */
   public static boolean isSigned(Zone zone) {
-    return zone.at(zone.apex()).stream().anyMatch(record -> covered(record) == Type.SOA);
+    return isSigned(zone.at(zone.apex()));
+  }
+
+  public static boolean isSigned(List<Rr> atApex) {
+    return atApex.stream().anyMatch(record -> covered(record) == Type.SOA);
   }
 
   /** Refuses to give a zone another serial than its own if its SOA is signed. */

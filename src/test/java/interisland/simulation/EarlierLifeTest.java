@@ -307,6 +307,70 @@ class EarlierLifeTest {
     assertThat(alarms("earth")).doesNotContain("hiding-unknown");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "NOTHING", mode = EnumSource.Mode.EXCLUDE)
+  void aZoneThatOutranTheLeapLeapsAgainOnceANeighbourIsHeard(Neighbour mars) {
+    start(mars);
+    Path backup = backUp();
+    assertThat(setSerial(500_000_000)).isNull();
+    world.run(20_000);
+    restore(backup);
+    assertThat(serial("earth")).isEqualTo(600_000_000);
+  }
+
+  @Test
+  void aSecondRebuildingLeapsPastTheFirstOnceANeighbourIsHeard() {
+    start(Neighbour.WHOLE);
+    formAgain(1000);
+    order("mars", new FeedCommand.Adopt("earth"));
+    assertThat(setSerial(1002)).isNull();
+    world.run(20_000);
+    formAgain(1000);
+    assertThat(serial("earth")).isEqualTo(100_001_002);
+  }
+
+  @Test
+  void aResolverIsRefusedOnceNoLeapIsSafe() {
+    start(Neighbour.NOTHING);
+    Name outside = Name.of("outside.earth.");
+    var open =
+        new OutsideCommand.Open(
+            new WayOut(outside, Servers.RESOLVER, World.DAY, 300, 99, List.of()));
+    order("earth", open);
+    order("earth", new OutsideCommand.Close(outside));
+    for (int i = 0; i < 2; i++) {
+      world.site("earth").restore(backUp(), world.site("earth").machines(), 1 << 30);
+      world.run(40_000);
+    }
+    assertThatThrownBy(() -> order("earth", open)).hasMessageContaining("no leap is safe");
+
+    add(outside, 7, true);
+    order("earth", new OwnZoneCommand.Remove(outside));
+    order("earth", open);
+    assertThat(Serials.of(gateway("earth").fence().latest().zones().get(outside).soa()))
+        .isEqualTo(8);
+  }
+
+  @Test
+  void aTrialRestoreThatReachesANeighbourLeavesTheRealIslandServing() {
+    start(Neighbour.WHOLE);
+    Site earth = world.site("earth");
+    Path backup = backUp();
+    earth.machines().forEach(Machine::kill);
+    List<MemoryDisk> real = earth.machines().stream().map(machine -> machine.disk).toList();
+    restore(backup);
+
+    for (int i = 0; i < real.size(); i++) {
+      earth.machines().get(i).kill();
+      earth.machines().get(i).disk = real.get(i);
+    }
+    world.start();
+    order("mars", new FeedCommand.Refill(EARTH));
+    world.run(60_000);
+    assertThat(alarms("earth")).contains("old-epoch").doesNotContain("formed-again");
+    assertThat(serial("earth")).isEqualTo(278);
+  }
+
   private void formAgain(int leap) {
     formAgain(leap, world.now());
   }
@@ -348,8 +412,12 @@ class EarlierLifeTest {
   }
 
   private void add(Name apex, int serial) {
+    add(apex, serial, false);
+  }
+
+  private void add(Name apex, int serial, boolean keepSerial) {
     byte[] part = CopyCodec.encode(zone(apex, serial)).next();
-    order("earth", new OwnZoneCommand.Add(apex, 1, 0, part, true, World.DAY, false));
+    order("earth", new OwnZoneCommand.Add(apex, 1, 0, part, true, World.DAY, keepSerial));
   }
 
   private @Nullable Refusal setSerial(int serial) {

@@ -173,6 +173,9 @@ final class Histories {
       zone.apply(number, written.get(number), world.now());
       outcomes.put(number, zone.head());
     }
+    if (atOrigin && sequence == zone.head().sequence + 1 && number < 0) {
+      zone.leapAgain(delta.serial(), world.now());
+    }
     Version version = zone.version(epoch, sequence);
     if (version == null
         || step.sequence() != sequence

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
-import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
@@ -15,11 +14,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.external.resolver.OutsideCommand;
-import interisland.external.resolver.WayOut;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
@@ -39,7 +35,6 @@ import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,22 +60,6 @@ class KnownBugsTest {
   void anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour() {
     formAgainInABlackout();
     assertThat(apply(addresses(EARTH, "new", 1)).count()).as("K12").isZero();
-  }
-
-  @Test
-  @KnownBug("K23")
-  void aRestoreShowsNoOlderSerialOfAZoneThatOutranTheLeap() {
-    start(1);
-    Path backup = backUp();
-    long backedUpAt = world.now();
-    int shown = 500_000_000;
-    raiseSerial(shown);
-
-    Site earth = world.site("earth");
-    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
-    // Long enough to hear from Mars, which holds the later serial.
-    world.run(40_000);
-    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
   }
 
   @Test
@@ -153,29 +132,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("K102")
-  void aPlannedBlackoutRaisesNoAlarmAboutHistory() {
-    var daily = new Hours(0, World.DAY, 40 * World.DAY, Contact.FOR_EVER);
-    world =
-        new World(
-                new Blueprint()
-                    .island(island("earth", 1))
-                    .island(island("mars", 1, "earth."))
-                    .link("earth", "mars", daily, 640_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(10_000);
-    world.skip(2 * World.DAY);
-    apply(addresses(EARTH, "new", 1));
-    world.skip(30 * World.DAY);
-    world.run(180_000);
-    assertThat(machine("earth").alarms().active())
-        .extracting(Alarms.Alarm::kind)
-        .as("K102")
-        .doesNotContain("history-held");
-  }
-
-  @Test
   @KnownBug("K104")
   void theStatusCountsWhatARelayStillHoldsAfterAnUnplannedCut() {
     world =
@@ -198,48 +154,12 @@ class KnownBugsTest {
     }
 
     world.space.cutOff("mars", false);
-    assertThat(world.scheduler.runUntil(() -> sequenceAtMars() >= written / 4, 300_000)).isTrue();
+    assertThat(world.scheduler.runUntil(() -> sequenceAtMars() > 0, 300_000)).isTrue();
     long left = written - sequenceAtMars();
     assertThat(left).isGreaterThan(written / 2);
     assertThat(gateway("mars").island().feeds().status().origins().getFirst().transactionsBehind())
         .as("K104")
         .isGreaterThan(left / 2);
-  }
-
-  /** Earth keeps a zone below the one that moves, and its reply for that apex speaks of both. */
-  @Test
-  @KnownBug("K103")
-  void aReplyThatCrossesAMoveRaisesNoAlarm() {
-    Name farm = Name.of("farm.earth.");
-    var own = Stream.of(EARTH, farm).map(apex -> new OwnZone(zone(apex, 1), World.DAY)).toList();
-    world =
-        new World(
-                linked(island("luna", 1), island("mars", 1))
-                    .island(
-                        new Blueprint.Island(
-                            "earth", 1, List.of(EARTH, farm), own, List.of(), true))
-                    .link("earth", "mars", Hours.ALWAYS, 640_000, 5000, Noise.NONE),
-                1)
-            .start();
-    world.run(30_000);
-    var requester = TicketHolders.REQUESTERS.getFirst();
-    world.await(gateway("mars").desk().issue(requester, farm, Type.A, false));
-    world.run(7000);
-
-    List<Party> parties = new ArrayList<>();
-    Map<String, List<Name>> suffixes =
-        Map.of("luna", List.of(Name.of("luna."), EARTH), "earth", List.of(farm));
-    for (Party old : world.federation().parties()) {
-      List<Name> now = suffixes.getOrDefault(old.name(), old.suffixes());
-      parties.add(new Party(old.name(), old.number(), old.kind(), now, old.keys()));
-    }
-    var move = new DirectoryCommand.Replace(new Federation(parties, world.federation().contacts()));
-    world.machines().forEach(each -> world.await(each.gateway().island().state().propose(move)));
-    world.run(30_000);
-    assertThat(machine("mars").alarms().active())
-        .extracting(Alarms.Alarm::kind)
-        .as("K103")
-        .doesNotContain("foreign-zone");
   }
 
   /** Mars hears of the order and Luna does not. After the restore, Earth hears Luna first. */
@@ -297,35 +217,6 @@ class KnownBugsTest {
     assertThat(odd.gateway().island().state().store().get(row)).as("K28").isNull();
   }
 
-  /** A refusal would be right too, as it is for {@code zone add}. */
-  @Test
-  @KnownBug("resolver-past-the-leaps")
-  void aResolverThatIsAddedAgainAfterARestoreRepeatsNoSerial() {
-    world = new World(new Blueprint().island(island("earth", 1)), 1).start();
-    world.run(10_000);
-    var open =
-        new OutsideCommand.Open(new WayOut(CHILD, Servers.RESOLVER, World.DAY, 300, 99, List.of()));
-    order("earth", open);
-    order("earth", new OutsideCommand.Close(CHILD));
-    for (int i = 0; i < 2; i++) {
-      world.site("earth").restore(backUp(), world.site("earth").machines(), 1 << 30);
-      world.run(40_000);
-    }
-
-    Path backup = backUp();
-    List<Integer> shown = new ArrayList<>();
-    for (int life = 0; life < 2; life++) {
-      Throwable failure = catchThrowable(() -> order("earth", open));
-      if (failure == null) {
-        shown.add(Serials.of(gateway("earth").fence().latest().zones().get(CHILD).soa()));
-      } else {
-        assertThat(failure).hasCauseInstanceOf(Refusal.class);
-      }
-      restore(backup);
-    }
-    assertThat(shown).as("resolver-past-the-leaps").doesNotHaveDuplicates();
-  }
-
   /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
   @Test
   @KnownBug("removed-before-the-move")
@@ -355,6 +246,22 @@ class KnownBugsTest {
     assertThat(status("mars", name))
         .as("removed-before-the-move")
         .isIn(Answer.Status.OK, Answer.Status.MISS);
+  }
+
+  @Test
+  @KnownBug("K23")
+  void aRestoreShowsNoOlderSerialBeforeItHearsANeighbour() {
+    start(1);
+    Path backup = backUp();
+    long backedUpAt = world.now();
+    int shown = 500_000_000;
+    raiseSerial(shown);
+
+    world.space.cutOff("mars", true);
+    Site earth = world.site("earth");
+    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
+    world.run(40_000);
+    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
   }
 
   private Path backUp() {

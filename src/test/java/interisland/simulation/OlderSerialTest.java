@@ -116,10 +116,10 @@ class OlderSerialTest {
   }
 
   @Test
-  void aSerialThatOutranTheLeapOfARestoreIsNotUndoneByAdopting() {
+  void aSerialThatOutranTheOperatorsChoiceAtARestoreIsNotUndoneByAdopting() {
     Path backup = backUp();
     setSerial("earth", 5000);
-    restore(backup, 100);
+    restore(backup, 100, Map.of(FARM, 120));
     order("ceres", new FeedCommand.Adopt("earth"));
     watch();
     assertThat(barred("ceres")).isTrue();
@@ -131,7 +131,7 @@ class OlderSerialTest {
   void aZoneThatIsAddedAfterARestoreLeapsToo() {
     Name dairy = Name.of("dairy.earth.");
     order("earth", new OwnZoneCommand.Remove(FARM));
-    restore(backUp(), 1000);
+    restore(backUp(), 1000, Map.of());
     assertThat(add("earth", FARM, 1, false)).isEqualTo(1021);
     assertThat(add("earth", dairy, 7, false)).isEqualTo(1007);
     assertThat(add("earth", Name.of("new.earth."), 7, true)).isEqualTo(7);
@@ -171,9 +171,9 @@ class OlderSerialTest {
   }
 
   /** A leap that is too short breaks the promise at the origin, which is not under test. */
-  private void restore(Path backup, int leap) {
+  private void restore(Path backup, int leap, Map<Name, Integer> serials) {
     Site earth = world.site("earth");
-    earth.restore(backup, earth.machines(), leap);
+    earth.restore(backup, earth.machines(), leap, serials);
     newest.remove("earth");
     world.start();
     watch();

@@ -9,6 +9,7 @@ import interisland.cluster.raft.Founding;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.View;
+import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.gateway.Genesis;
@@ -76,6 +77,11 @@ public final class Site {
 
   /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
   Restoration.Outcome restore(Path checkpoint, List<Machine> onto, int leap) {
+    return restore(checkpoint, onto, leap, Map.of());
+  }
+
+  Restoration.Outcome restore(
+      Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
     for (Machine machine : machines) {
       machine.kill();
       machine.disk = new MemoryDisk();
@@ -83,7 +89,7 @@ public final class Site {
     world.skip(1);
     voters = onto.stream().map(machine -> machine.member).toList();
     votersAt = 0;
-    var restoration = new Restoration(name(), world.now(), voters, leap, Map.of());
+    var restoration = new Restoration(name(), world.now(), voters, leap, serials);
     var outcomes =
         onto.stream()
             .map(machine -> restoration.found(machine.disk, checkpoint, CheapCurves.INSTANCE))

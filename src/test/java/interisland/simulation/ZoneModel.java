@@ -119,6 +119,22 @@ final class ZoneModel {
         backup.records().stream().sorted().toList());
   }
 
+  /**
+   * Changes only the serial, if that leaps past one of an earlier epoch which it had not passed.
+   */
+  void leapAgain(int serial, long now) {
+    Version head = head();
+    boolean due =
+        versions.stream()
+            .filter(old -> old.epoch < head.epoch && head.serial - old.serial <= 0)
+            .mapToLong(old -> Integer.toUnsignedLong(old.serial - head.serial) + 100_000_000)
+            .anyMatch(leap -> serial - head.serial == Math.min(leap, Integer.MAX_VALUE));
+    if (due) {
+      head.supersededAt = now;
+      append(serial, -1, List.of(), List.of());
+    }
+  }
+
   @Nullable Version withSerial(int serial) {
     return bySerial.get(serial);
   }

@@ -18,7 +18,21 @@ final class StreamAlarms {
     incoming = new Stalls(replica.alarms(), "stream-gap");
   }
 
-  void check(PeerStreams them) {
+  static void raiseRolledBack(Replica replica, String island) {
+    replica
+        .alarms()
+        .raise(
+            "rolled-back",
+            island,
+            "it remembers messages that this island has forgotten, so all our disks went back in"
+                + " time. Serials and tickets may repeat: back up and restore, for a new epoch");
+  }
+
+  /** Nothing is awaited of a party that is no longer in the federation. */
+  void check(PeerStreams them, boolean isParty) {
+    if (them.ourEpoch == replica.epoch() && them.startedOverAt > them.ourEpoch) {
+      raiseRolledBack(replica, them.island);
+    }
     long settled = 0;
     long delivered = 0;
     boolean gap = false;
@@ -33,14 +47,14 @@ final class StreamAlarms {
     check(
         outgoing,
         them.island,
-        settled > 0,
+        isParty && settled > 0,
         settled,
         "our messages to it go unacknowledged, though the plan has had time for three round trips."
             + " They are sent again. Check that island, the relays between, and their addresses");
     check(
         incoming,
         them.island,
-        gap,
+        isParty && gap,
         delivered,
         "its messages wait behind a fragment that has not come in three round trips. Check that"
             + " island's alarms, and the relays between");

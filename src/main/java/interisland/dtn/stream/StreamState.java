@@ -295,8 +295,13 @@ final class StreamState {
     if (streamFrame.theirEpoch() != 0 && streamFrame.theirEpoch() != them.announcedEpoch()) {
       // It was meant for an earlier life of ours, and an acknowledgement tells them of this one.
       them.owesAck |= streamFrame.theirEpoch() < them.announcedEpoch();
-      // A wrong clock can give an earlier life the later epoch.
-      announceEarlierEpoch(them);
+      // A wrong clock can give an earlier life the later epoch, but they would never have
+      // acknowledged this one then.
+      if (streamFrame.theirEpoch() < them.announcedEpoch()
+          || them.acks == 0
+          || replica.format() < 4) {
+        announceEarlierEpoch(them);
+      }
       if (streamFrame.theirEpoch() > them.announcedEpoch()) {
         replica
             .alarms()
@@ -382,13 +387,7 @@ final class StreamState {
    * heads.
    */
   private void startOver(PeerStreams them) {
-    replica
-        .alarms()
-        .raise(
-            "rolled-back",
-            them.island,
-            "it remembers messages that this island has forgotten, so all our disks went back in"
-                + " time. Serials and tickets may repeat: back up and restore, for a new epoch");
+    StreamAlarms.raiseRolledBack(replica, them.island);
     them.startedOverAt = Math.max(them.announcedEpoch() + 1, replica.time());
     correspondents.restart(them, false);
     them.owesAck = true;

@@ -102,7 +102,14 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);
     replica.loop().repeat(ROLE_POLL_MS, this::poll);
     StreamAlarms alarms = new StreamAlarms(replica, this::outlook);
-    replica.loop().repeat(ALARM_POLL_MS, () -> correspondents.all().forEach(alarms::check));
+    replica
+        .loop()
+        .repeat(
+            ALARM_POLL_MS,
+            () ->
+                correspondents
+                    .all()
+                    .forEach(them -> alarms.check(them, topology().knows(them.island))));
   }
 
   /** See {@link Link#receive}. Call it on the link's loop. */

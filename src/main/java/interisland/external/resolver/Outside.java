@@ -371,6 +371,9 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
       throw new Refusal(
           Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
     }
+    if (known == null && replica.format() > 3) {
+      endings.requireNewerSerial(apex);
+    }
     boolean otherTypes = known != null && !way(apex).types().equals(way.types());
     ways.put(apex, way);
     troubles.put(apex, null);

@@ -15,6 +15,7 @@ import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.Rewind;
+import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.Endings;
@@ -204,6 +205,13 @@ public final class ZoneRoutes implements RouteGroup {
         requireHidden(apex);
       }
       Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
+      if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "the zone "
+                + apex
+                + " is held back, and this file changes nothing; see `interisland status`");
+      }
       if (delta.isPresent() && !force && !dryRun) {
         guard.checkLoad(held, file, delta.get());
       }
@@ -295,7 +303,7 @@ public final class ZoneRoutes implements RouteGroup {
     if (zone == null || !zone.whole()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
     }
-    if (zone.info().withheld()) {
+    if (zone.info().withheld() && !orders.read(() -> island.feeds().isWithdrawn(zone))) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           "the zone " + apex + " is withheld here; `interisland status` says why");

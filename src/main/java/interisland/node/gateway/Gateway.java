@@ -21,6 +21,7 @@ import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Notifier;
 import interisland.external.xfr.Refresher;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.ReusedSerials;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.origin.update.Updater;
@@ -119,7 +120,13 @@ public final class Gateway {
     cluster.onAstray(fence::withhold);
     island.tickets().useSecret(secret);
     counter = new TicketReader(island.tickets(), fence);
-    transfers = new Transfers(fence, island.ledger(), around.state(), ports.background());
+    transfers =
+        new Transfers(
+            fence,
+            island.ledger(),
+            (apex, serial) -> ReusedSerials.has(island.state().store(), apex, serial),
+            around.state(),
+            ports.background());
     refresher = new Refresher(state, island.upstream());
     SignedRequests exchange =
         new KeyedExchange(

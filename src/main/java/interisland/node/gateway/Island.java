@@ -60,7 +60,7 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
-    state.add(new SerialGuard(state, feeds::released));
+    state.add(new SerialGuard(state, ledger, feeds::released));
     return new Island(
         state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside,
         ownZones);

@@ -133,6 +133,7 @@ public record Restoration(
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
               made.feeds().restored();
+              made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
               made.outside().leap(leap);

@@ -40,12 +40,24 @@ public final class FoundingNote {
     if (old || (noted && !unused)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "%s, and may have saved updates since. Start it with an empty data folder, and the others will refill it. If no gateway of this epoch has been started yet, empty all their folders and begin again without --epoch"
+          "%s, and may have saved updates since. Start it with an empty data folder, and the others will refill it. If no gateway of this epoch has been started yet, empty all their folders, delete their .epoch files, and begin again without --epoch"
               .formatted(
                   noted
                       ? config.node() + " has been given the epoch " + epoch + " before"
                       : "the epoch is over %d hours old by this clock, so %s may have been given it before"
                           .formatted(LONGEST_FOUNDING.toHours(), config.node())));
+    }
+  }
+
+  /** Refuses to form as a new island one whose clients may have seen later serials. */
+  public static void requireNoEarlierLife(NodeConfig config, long epoch) {
+    List<String> epochs = read(config);
+    if (!epochs.isEmpty() && !epochs.contains(Long.toString(epoch))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("%s was founded before, in the epoch %s, and clients may have seen later serials than its zone files have."
+                  + " If other gateways of the island run, start it with an empty data folder. Otherwise restore a backup, or form it with --rebuilt. If the island never served, delete %s")
+              .formatted(config.node(), epochs.getLast(), file(config)));
     }
   }
 

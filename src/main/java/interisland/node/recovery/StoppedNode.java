@@ -119,10 +119,11 @@ public final class StoppedNode implements AutoCloseable {
   private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
     long now = config.clock().now();
     long epoch = choices.epoch() == null ? now : choices.epoch();
-    if (epoch < asOf) {
+    // The usual leap goes by the state's age, which is then unknown.
+    if (epoch < asOf && choices.leap() == null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the new epoch would begin at %s, before the state's own time, %s; check the clock"
+          "the new epoch would begin at %s, before the state's own time, %s; check the clock. If it is right, give --leap with more than any serial has risen since that state, by updates and by earlier restores"
               .formatted(Instant.ofEpochMilli(epoch), Instant.ofEpochMilli(asOf)));
     }
     // No later epoch could follow one that lies far ahead, and replicas would wait for it.

@@ -44,6 +44,13 @@ public record LastShown(String origin, long epoch, long sequence, int serial) {
         && sequence < zone.head().sequence();
   }
 
+  /** Whether the zone's origin made it no later than this version, unless it has forked. */
+  boolean follows(Zone zone) {
+    return origin.equals(zone.info().origin())
+        && epoch == zone.head().epoch()
+        && sequence >= zone.head().sequence();
+  }
+
   private static byte[] key(Name apex) {
     return Keyspace.SHOWN.key(0).raw(apex.wire()).toBytes();
   }

@@ -9,9 +9,11 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,11 +50,36 @@ public final class SerialGuard implements StateModule<Rewind> {
   private Zones before;
 
   /** {@code released} hears of each barred or own zone that is shown again. */
-  public SerialGuard(Replica replica, Consumer<Name> released) {
+  public SerialGuard(Replica replica, Ledger ledger, Consumer<Name> released) {
     this.replica = replica;
     this.released = released;
     before = replica.zones().snapshot();
     replica.zones().onChange(apex -> changed.add(apex));
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head from, Ledger.Owners owners) {}
+
+          @Override
+          public void replaced(Name apex) {
+            noteReuse(apex);
+          }
+        });
+  }
+
+  private void noteReuse(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (replica.format() < 4 || zone == null || !zone.whole()) {
+      return;
+    }
+    LastShown justNow = LastShown.of(before.get(apex));
+    LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
+    boolean earlierCopy =
+        justNow != null && !isOwn(zone) && !zone.info().barred() && justNow.follows(zone);
+    if (last != null && !earlierCopy) {
+      ReusedSerials.note(
+          replica.store(), apex, Serials.of(requireNonNull(zone.soa())), last.serial());
+    }
   }
 
   /** Whether the island gives this zone its serials, and no primary or resolver does. */

@@ -2,6 +2,7 @@ package interisland.origin.serial;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dns.Name;
@@ -22,6 +23,15 @@ public final class SignerWaits {
 
   public static boolean has(Store store, Name apex) {
     return store.get(key(apex)) != null;
+  }
+
+  /** For a change that would leave the zone held back. */
+  public static Refusal refusal(Name apex) {
+    return new Refusal(
+        Refusal.Reason.CONFLICT,
+        "the zone "
+            + apex
+            + " is held back, and takes only a new signed version; see `interisland status`");
   }
 
   static void end(Store store, Name apex) {

@@ -22,6 +22,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
@@ -37,11 +38,22 @@ public final class Transfers {
 
   private final Views views;
   private final Ledger ledger;
+  private final BiPredicate<Name, Integer> reused;
   private final Executor stateLoop;
   private final Executor background;
   private final TransferPlaces places;
 
-  public Transfers(Views views, Ledger ledger, Loop stateLoop, Executor background) {
+  /**
+   * @param reused whether a zone's serial may have stood for other records. It runs on the state
+   *     loop
+   */
+  public Transfers(
+      Views views,
+      Ledger ledger,
+      BiPredicate<Name, Integer> reused,
+      Loop stateLoop,
+      Executor background) {
+    this.reused = reused;
     this.views = views;
     this.ledger = ledger;
     this.stateLoop = stateLoop;
@@ -158,7 +170,7 @@ public final class Transfers {
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
   private OptionalLong sequenceOf(Zone zone, int serial) {
-    if (!isInHistory(zone)) {
+    if (!isInHistory(zone) || reused.test(zone.apex(), serial)) {
       return OptionalLong.empty();
     }
     OptionalLong found = ledger.sequenceOf(zone.apex(), serial);

@@ -169,6 +169,11 @@ final class Change {
     return judgesApex && owner.equals(apex);
   }
 
+  /** Whether the edits make a new version whose SOA is signed. */
+  boolean signsNewVersion() {
+    return (draft.pieces() > 0 || !changesNothing()) && Admission.isSigned(standing(apex));
+  }
+
   /** Whether the edits leave the zone as it is. */
   boolean changesNothing() {
     Delta delta = exact(this::judgeDname);

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -105,10 +106,12 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
-  int applyTo(Draft draft, int format) {
+  int applyTo(Draft draft, int format, Consumer<Change> check) {
     int rcode = check(draft, format);
     if (rcode == Rcode.NOERROR) {
-      over(draft, format).apply();
+      Change change = over(draft, format);
+      check.accept(change);
+      change.apply();
     }
     return rcode;
   }

@@ -62,13 +62,19 @@ final class Staging {
   private final Replica replica;
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
+  private final Consumer<Change> checkShowable;
   private final Doubts doubts;
   private final LeaderTask expiry;
   private @Nullable Slot slot;
   private int silentTurns;
   private volatile @Nullable Hold hold;
 
-  Staging(Replica replica, Ledger ledger, Consumer<Name> checkUpdatable) {
+  Staging(
+      Replica replica,
+      Ledger ledger,
+      Consumer<Name> checkUpdatable,
+      Consumer<Change> checkShowable) {
+    this.checkShowable = checkShowable;
     this.replica = replica;
     this.ledger = ledger;
     this.checkUpdatable = checkUpdatable;
@@ -111,6 +117,7 @@ final class Staging {
       }
       Change change = Transaction.read(new ByteReader(part.bytes())).over(draft, replica.format());
       if (part.last()) {
+        checkShowable.accept(change);
         doubts.settle(draft, change);
         ledger.commit(draft);
         save(null);

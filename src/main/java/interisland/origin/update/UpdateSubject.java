@@ -1,5 +1,7 @@
 package interisland.origin.update;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -34,7 +36,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
-    staging = new Staging(replica, ledger, this::checkUpdatable);
+    staging = new Staging(replica, ledger, this::checkUpdatable, this::checkShowable);
     receipts = new Receipts(replica);
   }
 
@@ -118,7 +120,9 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       for (; in.remaining() > 0; count++) {
         Transaction transaction = Transaction.read(in);
         Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
-        transaction.over(draft, replica.format()).apply();
+        Change change = transaction.over(draft, replica.format());
+        checkShowable(change);
+        change.apply();
         serials.put(transaction.zone(), Serials.of(draft.soa()));
       }
       return new Applied(count, serials, null);
@@ -144,7 +148,10 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   /** The rcode, or a refusal whose reason the client is to be told. */
   private Object dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
     try {
-      return update.applyTo(drafts.computeIfAbsent(update.zone(), this::draft), replica.format());
+      return update.applyTo(
+          drafts.computeIfAbsent(update.zone(), this::draft),
+          replica.format(),
+          this::checkShowable);
     } catch (Refusal refusal) {
       return refusal;
     }
@@ -170,6 +177,16 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
               + (claim.island().equals(Claim.NOBODY)
                   ? " is no longer under any island's suffix"
                   : " has moved to the island " + claim.island() + "; update it there"));
+    }
+  }
+
+  /** An acknowledgement states a serial, so a zone that is held back takes only what frees it. */
+  private void checkShowable(Change change) {
+    Zone zone = requireNonNull(replica.zones().snapshot().get(change.soa().owner()));
+    if (replica.format() > 3
+        && SerialGuard.isHeldBack(replica.island(), zone)
+        && !change.signsNewVersion()) {
+      throw SignerWaits.refusal(zone.apex());
     }
   }
 

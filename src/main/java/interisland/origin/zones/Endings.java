@@ -95,7 +95,8 @@ public final class Endings {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("this island's restores add up to half the range of serials, so no leap is safe for %s."
-                  + " Use --keep-serial, with a serial above the last that was served if it is not new")
+                  + " Use `zone add --keep-serial`, with a serial above the last that was served if it is not new."
+                  + " For a resolver, then remove that zone")
               .formatted(apex));
     }
   }

@@ -76,11 +76,17 @@ public record AdoptionLoss(String origin, int removed, int replaced, int intact,
       }
     }
     for (Name apex : feed.state.forkedPartials) {
-      if (feed.isSetAside(apex) && feed.catalog.get(apex) == null) {
+      if (feed.keepsUnlisted(apex)) {
         Zone zone = requireNonNull(context.zone(apex));
         items.add(
             new Item(
-                apex, serial(requireNonNull(zone.soa())), zone.size(), true, true, null, null));
+                apex,
+                serial(requireNonNull(zone.soa())),
+                zone.size(),
+                zone.whole(),
+                true,
+                null,
+                null));
       }
     }
     items.sort(

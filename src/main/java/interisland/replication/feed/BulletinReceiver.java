@@ -202,8 +202,14 @@ final class BulletinReceiver {
 
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
+      if (context.replica().format() > 3) {
+        state.nextZoneId = list.bulletin.nextZoneId();
+      }
       return beat;
     } else {
+      if (state.offeredEpoch != told.epoch() && context.replica().format() > 3) {
+        ShortLeaps.tell(context, feed.origin, told.epoch());
+      }
       state.offeredEpoch = told.epoch();
       if (context.replica().format() > 2) {
         state.unoffered =

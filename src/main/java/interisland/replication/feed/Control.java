@@ -29,13 +29,15 @@ record Control(String origin, long session, Body body) {
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
   private static final int NOTE = 11;
+  private static final int HIDDEN = 12;
+  private static final int SHOWN = 13;
 
   /** What is said. */
   sealed interface Body {
     /** The first format that has this message. */
     default int format() {
       return switch (this) {
-        case Ask _, Kept _, CarriedHeads _, Note _ -> 4;
+        case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -93,6 +95,16 @@ record Control(String origin, long session, Body body) {
    * An origin's {@link HidingNote}: from the upstream to keep, or on its way back to the origin.
    */
   record Note(long time, byte[] sealed) implements Body {}
+
+  /** From a zone's old origin to its new one, in no session: these zones were hidden. */
+  record Hidden(List<ZonePattern> apexes) implements Body {}
+
+  /**
+   * To an origin that has begun this epoch, in no session: the serials that are held from before.
+   *
+   * @param more whether another such message follows
+   */
+  record Shown(long epoch, SortedMap<Name, Integer> serials, boolean more) implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   record Unknown() implements Body {}
@@ -181,6 +193,12 @@ record Control(String origin, long session, Body body) {
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
       case Note note -> table.u8(NOTE).varint(note.time()).sized(note.sealed());
+      case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
+      case Shown shown -> {
+        table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
+        shown.serials().forEach((apex, serial) -> table.sized(apex.wire()).u32(serial));
+        table.u8(shown.more() ? 1 : 0);
+      }
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -223,6 +241,15 @@ record Control(String origin, long session, Body body) {
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
       case NOTE -> new Note(in.varint(), in.sized());
+      case HIDDEN -> new Hidden(patterns(in));
+      case SHOWN -> {
+        long epoch = in.varint();
+        SortedMap<Name, Integer> serials = new TreeMap<>();
+        for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
+          serials.put(Name.fromWire(in.sized()), in.u32());
+        }
+        yield new Shown(epoch, serials, in.u8() == 1);
+      }
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> throw new MalformedException("a feed control message of an unknown kind");

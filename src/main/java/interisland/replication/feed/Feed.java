@@ -11,10 +11,12 @@ import interisland.dns.ZonePattern;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +126,8 @@ final class Feed {
 
     /**
      * Partial replicas whose history is not the origin's, and from format 4 whole ones that have
-     * forked and then left the list.
+     * forked and then left the list. Either kind outlives its listing if the origin forgot the
+     * zone.
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> forkedPartials = new TreeSet<>();
@@ -152,6 +155,30 @@ final class Feed {
     /** The islands whose word is awaited for that. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> witnesses = new TreeSet<>();
+
+    /** See {@link Trail}. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int trail;
+
+    /** The first zone number that the origin had not given out at the last heartbeat, or else 0. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long nextZoneId;
+
+    /** The forked zones that the origin has hidden or removed. They are kept, and not shown. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> withdrawn = new TreeSet<>();
+
+    /**
+     * Of our own feed: the islands that hold transactions which we have forgotten in this epoch.
+     */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<String> outrunBy = new TreeSet<>();
+
+    /**
+     * Whether the origin has been heard since a restore, but some of its zones are still withheld.
+     */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean recovering;
 
     /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
     long restoredAt;
@@ -263,6 +290,33 @@ final class Feed {
     return zone != null && zone.whole() && context.replica().format() > 3;
   }
 
+  /** Whether a forked replica of either kind is kept that the list does not have. */
+  boolean keepsUnlisted(Name apex) {
+    Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
+    return zone != null
+        && zone.soa() != null
+        && catalog.get(apex) == null
+        && context.replica().format() > 3;
+  }
+
+  /** The replicas that have something to show, and are withheld until they have caught up. */
+  Stream<Zone> behind() {
+    return Stream.concat(
+            catalog.ids().stream().map(id -> catalog.require(id).apex()),
+            state.forkedPartials.stream())
+        .filter(apex -> !state.withdrawn.contains(apex))
+        .map(context::zone)
+        .filter(Objects::nonNull)
+        .filter(
+            zone ->
+                zone.info().origin().equals(origin) && zone.info().behind() && zone.soa() != null);
+  }
+
+  /** Whether zones may be withheld because this island was restored. */
+  boolean awaitsRecovery() {
+    return state.unconfirmed || (state.recovering && behind().findAny().isPresent());
+  }
+
   boolean isForked() {
     return !state.forked.isEmpty() || !state.forkedPartials.isEmpty();
   }
@@ -298,6 +352,7 @@ final class Feed {
       context.store().deletePrefix(FeedTable.PARKED.key(origin).toBytes());
     }
     state.parkedBytes = 0;
+    state.trail = Trail.NOT_BEGUN;
     state.messagesReceived = new long[2];
     state.messagesComplete = new long[2];
     state.messagesApplied = new long[2];

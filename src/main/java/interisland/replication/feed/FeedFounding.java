@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** The state that feeds start from, written offline before an island's log runs. */
@@ -171,6 +172,8 @@ final class FeedFounding {
     registry.settings.firstLife = false;
     if (context.replica().format() > 3) {
       Hiding.doubt(registry.own());
+      registry.own().state.outrunBy.clear();
+      registry.settings.serialsHeard = new TreeSet<>();
     }
     for (Feed feed : registry.all()) {
       if (!feed.own && context.replica().format() > 2) {

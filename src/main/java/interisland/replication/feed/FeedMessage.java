@@ -48,9 +48,20 @@ sealed interface FeedMessage {
    * itself is not sent.
    *
    * @param complete whether the entries are the whole list
+   * @param nextZoneId see {@link Feed.State#nextZoneId}. It ends the table, where formats before 4
+   *     do not look
    */
-  record Bulletin(SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted)
+  record Bulletin(
+      SignedHeartbeat beat,
+      boolean complete,
+      List<Entry> entries,
+      List<Long> delisted,
+      long nextZoneId)
       implements FeedMessage {
+    Bulletin(SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
+      this(beat, complete, entries, delisted, 0);
+    }
+
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
@@ -67,6 +78,9 @@ sealed interface FeedMessage {
       }
       table.varint(delisted.size());
       delisted.forEach(id -> ids.write(table, id));
+      if (nextZoneId != 0) {
+        table.varint(nextZoneId);
+      }
       Packing.write(out, table);
       return out.toBytes();
     }
@@ -105,8 +119,9 @@ sealed interface FeedMessage {
                 return new Entry(
                     id, table.u8() == 1 ? Listing.Shape.read(table) : null, sequence, confirmedAt);
               });
+      List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
       return new Bulletin(
-          beat, complete, entries, Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table)));
+          beat, complete, entries, delisted, table.remaining() > 0 ? table.varint() : 0);
     }
   }
 

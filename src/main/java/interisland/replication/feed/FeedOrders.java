@@ -138,7 +138,7 @@ final class FeedOrders {
     Feed feed = registry.get().find(origin);
     // Names can be fetched before their origin's list has come.
     boolean mayHold = feed != null && (feed.listed() || context.replica().format() > 2);
-    if (feed == null || feed.own || !feed.state.unconfirmed || !mayHold) {
+    if (feed == null || feed.own || !feed.awaitsRecovery() || !mayHold) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
     }

@@ -170,6 +170,7 @@ final class FeedSender {
     }
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
+    long nextZoneId = feed.state.nextZoneId;
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -183,7 +184,8 @@ final class FeedSender {
               new SignedHeartbeat(beat.epoch(), beat.number(), beat.time(), beat.root(), signature),
               complete,
               entries,
-              delisted);
+              delisted,
+              nextZoneId);
         });
   }
 

@@ -67,6 +67,14 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long noteSent;
 
+    /** See {@link Trail}. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int trail;
+
+    /** Whether its format was unknown when its notice was sent, so that it may have ignored it. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean noticeInDoubt;
+
     /** The islands that an earlier plan put behind it during this session. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> formerlyBehind = new TreeSet<>();
@@ -99,6 +107,10 @@ final class FeedSubscriber {
   /** Whether it has no session here, and only keeps the history that its hub has lost. */
   boolean isStandIn() {
     return state.session == 0 && state.suspended;
+  }
+
+  boolean readsFormat4(Context context) {
+    return context.replica().format() > 3 && (state.seeded || context.post().format(island) > 3);
   }
 
   boolean wants(Name apex) {

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +207,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     listeners.forEach(listener -> listener.zoneChanged(apex));
   }
 
+  public boolean isIsland(String name) {
+    return registry().topology().isIsland(name);
+  }
+
   /** Starts following an island's zone list, if we do not yet. Only while a command is applied. */
   public void follow(String origin) {
     if (registry().topology().isIsland(origin)) {
@@ -276,6 +282,12 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed != null && feed.state.forkedPartials.contains(apex);
   }
 
+  /** Whether a forked replica is withheld because its origin has hidden or removed the zone. */
+  public boolean isWithdrawn(Zone zone) {
+    Feed feed = registry().feeds.get(zone.info().origin());
+    return feed != null && feed.state.withdrawn.contains(zone.apex());
+  }
+
   /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
   public boolean isHidden(Name apex) {
     return registry().isHidden(apex);
@@ -340,6 +352,15 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void restored() {
     founding().restored();
     finishEntry();
+  }
+
+  /**
+   * At a restore: the zones whose serials the operator chose, which no other island's word moves.
+   */
+  public void keepSerials(Set<Name> apexes) {
+    if (context.replica().format() > 3) {
+      registry().settings.chosenSerials = new TreeSet<>(apexes);
+    }
   }
 
   private FeedFounding founding() {
@@ -453,6 +474,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void finishEntry() {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
+    hiding.followMoves();
     if (hiding.endDoubt()) {
       registry().own().catalog.all().forEach(listing -> released(listing.apex()));
     }

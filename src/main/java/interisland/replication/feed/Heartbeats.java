@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * command is applied.
  */
 final class Heartbeats {
-  /** The listings that end, those that begin, and those that go on in the same history. */
-  private record Sorted(List<Listing> gone, List<Listing> added, List<Listing> moved) {}
+  /**
+   * The listings that end, those that begin, and those that go on in the same history.
+   *
+   * @param forgotten those that end because the origin went back to a time before it had them
+   */
+  private record Sorted(
+      List<Listing> gone, List<Listing> added, List<Listing> moved, Set<Listing> forgotten) {}
 
   private final Context context;
   private final Serving serving;
@@ -69,7 +76,7 @@ final class Heartbeats {
     }
     feed.catalog.forgetDelisted(oldestSent);
     if (!feed.own) {
-      sorted.gone.forEach(old -> remove(feed, old, feed.catalog.get(old.apex()), newEpoch));
+      sorted.gone.forEach(old -> remove(feed, sorted, old, feed.catalog.get(old.apex()), newEpoch));
       long time = vouch(feed, beat, arrivedAt);
       show(feed, sorted.added, sorted.moved);
       confirmRestore(feed, time);
@@ -93,7 +100,7 @@ final class Heartbeats {
     for (Listing old : sorted.gone) {
       Listing successor = successors.apply(old.apex());
       // Its names would otherwise be answered from the zone above until the successor is entered.
-      if (remove(feed, old, successor, epoch != feed.epoch())
+      if (remove(feed, sorted, old, successor, epoch != feed.epoch())
           && successor != null
           && replicas.isEntitled(feed, old.apex())) {
         replicas.place(feed, successor);
@@ -137,7 +144,9 @@ final class Heartbeats {
 
   /** Sorts a change, stops following the histories that end, and notes where the others stood. */
   private Sorted letGo(Feed feed, boolean newEpoch, Catalog.Change change) {
-    Sorted sorted = new Sorted(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Sorted sorted =
+        new Sorted(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashSet<>());
+    boolean keepsForks = !feed.own && !newEpoch && context.replica().format() > 3;
     change.delisted().forEach(id -> sorted.gone.add(requireNonNull(feed.catalog.get(id))));
     for (Listing listing : change.listed()) {
       Listing old = feed.catalog.get(listing.id());
@@ -153,15 +162,22 @@ final class Heartbeats {
         sorted.added.add(listing);
         if (old != null) {
           sorted.gone.add(old);
+          if (keepsForks) {
+            sorted.forgotten.add(old); // its number is in use again
+          }
         }
       }
     }
     List<FeedSubscriber> served = feed.served();
     for (Listing old : sorted.gone) {
-      if (!newEpoch
-          && context.replica().format() > 3
-          && feed.state.forked.contains(old.id())
-          && !feed.state.refills.contains(old.id())) {
+      if (keepsForks && feed.state.nextZoneId != 0 && old.id() >= feed.state.nextZoneId) {
+        sorted.forgotten.add(old);
+      }
+      boolean forked = feed.state.forked.contains(old.id());
+      if (keepsForks
+          && (forked
+              ? !feed.state.refills.contains(old.id())
+              : sorted.forgotten.contains(old) && holdsNames(feed, old.apex()))) {
         // It may be the only copy of its changes, so only an adoption lets it go.
         feed.state.forkedPartials.add(old.apex());
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
@@ -172,14 +188,30 @@ final class Heartbeats {
     return sorted;
   }
 
+  private boolean holdsNames(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    return zone != null
+        && zone.info().origin().equals(feed.origin)
+        && zone.soa() != null
+        && zone.size() > 0;
+  }
+
   /**
    * A whole zone that is listed anew is served as it is until its copy comes. Returns whether the
    * apex is now free.
    */
-  private boolean remove(Feed feed, Listing old, @Nullable Listing successor, boolean newEpoch) {
+  private boolean remove(
+      Feed feed, Sorted sorted, Listing old, @Nullable Listing successor, boolean newEpoch) {
     Name apex = old.apex();
     Zone zone = context.zone(apex);
+    if (sorted.forgotten.contains(old) && feed.state.forkedPartials.contains(apex)) {
+      replicas.stopClock(feed, apex);
+      return false;
+    }
     if (feed.isSetAside(apex)) {
+      if (successor == null && feed.state.nextZoneId != 0) {
+        replicas.withdraw(feed, apex);
+      }
       return false;
     }
     if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
@@ -209,6 +241,7 @@ final class Heartbeats {
     if (state.unconfirmed && time >= state.restoredAt) {
       // The origin's heads after the restore are no older than anything shown before it.
       state.unconfirmed = false;
+      state.recovering = context.replica().format() > 3;
       for (long id : feed.holdings.keys()) {
         Holding holding = requireNonNull(feed.holdings.get(id));
         Listing listing = requireNonNull(feed.catalog.get(id));
@@ -221,5 +254,6 @@ final class Heartbeats {
         replicas.refresh(feed, listing);
       }
     }
+    state.recovering = state.recovering && feed.behind().findAny().isPresent();
   }
 }

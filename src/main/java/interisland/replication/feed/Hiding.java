@@ -111,6 +111,22 @@ final class Hiding {
     return announce(before);
   }
 
+  /**
+   * Hides the zones that have moved here and were hidden, as far as the limit of patterns allows.
+   */
+  void followMoves() {
+    List<ZonePattern> moved = registry.get().hiddenMoves.finishEntry();
+    if (!moved.isEmpty()) {
+      List<ZonePattern> before = registry.get().settings.hidden;
+      Stream<ZonePattern> added =
+          moved.stream().filter(each -> !registry.get().isHidden(each.name()));
+      registry
+          .get()
+          .hide(Stream.concat(before.stream(), added).limit(Choice.MAX_PATTERNS).toList());
+      var _ = announce(before);
+    }
+  }
+
   /** At a restore. The backup may be older than an order to hide, of which these islands know. */
   static void doubt(Feed own) {
     own.state.witnesses.addAll(own.subscribers.keySet());
@@ -155,9 +171,7 @@ final class Hiding {
     }
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       FeedSubscriber.State state = subscriber.state;
-      if (state.noteSent != note.time()
-          && !state.suspended
-          && (state.seeded || context.post().format(subscriber.island) > 3)) {
+      if (state.noteSent != note.time() && !state.suspended && subscriber.readsFormat4(context)) {
         state.noteSent = note.time();
         context.send(subscriber.island, new Control(feed.origin, state.session, note));
       }

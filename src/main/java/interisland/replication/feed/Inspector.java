@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,16 @@ final class Inspector {
   /** Past this many lagging zones, a subscriber's backlog is estimated from an even sample. */
   private static final int MAX_ZONES_MEASURED = 500;
 
+  /** A planned round trip that takes longer than this crosses a blackout. */
+  private static final long BLACKOUT_MS = 3_600_000;
+
   private record Key(String kind, String subject) {}
+
+  /** A backlog that was first too large at one time, and may grow to this size until another. */
+  private record Excuse(long since, long until, long bytes) {}
+
+  /** By origin and subscriber. */
+  private final Map<List<String>, Excuse> excuses = new HashMap<>();
 
   private final Context context;
   private final Serving serving;
@@ -207,7 +217,11 @@ final class Inspector {
                     : feed.catalog.require(state.forked.first()).apex())
                 + ", have another history at "
                 + state.upstream
-                + " than here. They are served as they were and grow stale. To take the origin's, "
+                + " than here. They are served as they were and grow stale"
+                + (state.withdrawn.isEmpty()
+                    ? ""
+                    : ", but those that the origin has hidden or removed can only be exported")
+                + ". To take the origin's, "
                 + adopt);
       } else if (state.rejection != null) {
         now.put(
@@ -217,14 +231,18 @@ final class Inspector {
                 + feed.origin);
       }
       checkStopped(feed, now);
-      if (state.inDoubt && !feed.subscribers.isEmpty()) {
+      state.outrunBy.forEach(island -> raiseRolledBack(context, island));
+      if (state.inDoubt) {
         now.put(
             new Key("hiding-unknown", feed.origin),
             "this island was restored, and sends none of its zones until it hears from one of "
                 + state.witnesses
                 + " what it hid after the backup. To go on without them, repeat any later `interisland hide`, and `interisland dismiss` each");
       }
-      if (!feed.own && state.unconfirmed && feed.listed() && holdsNames(feed, measure)) {
+      if (!feed.own
+          && (state.unconfirmed || state.recovering)
+          && feed.listed()
+          && holdsNames(feed, measure)) {
         now.put(
             new Key("withheld", feed.origin),
             "this island was restored, and the zones of "
@@ -251,15 +269,24 @@ final class Inspector {
 
   /** A long list is searched for partial replicas only at a measure. */
   private boolean holdsNames(Feed feed, boolean measure) {
-    if (!feed.holdings.rows().isEmpty()) {
+    if (feed.state.unconfirmed && !feed.holdings.rows().isEmpty()) {
       return true;
     }
     if (!measure && feed.catalog.size() > MAX_ZONES_MEASURED) {
       return raised.containsKey(new Key("withheld", feed.origin));
     }
-    return feed.catalog.all().stream()
-        .map(listing -> context.zone(listing.apex()))
-        .anyMatch(zone -> zone != null && zone.info().behind() && zone.size() > 0);
+    return feed.behind().anyMatch(zone -> zone.size() > 0);
+  }
+
+  /** It stays until the restore that it asks for. */
+  static void raiseRolledBack(Context context, String island) {
+    context
+        .replica()
+        .alarms()
+        .raise(
+            "rolled-back",
+            island,
+            "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
   }
 
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
@@ -340,11 +367,37 @@ final class Inspector {
     }
   }
 
+  /**
+   * Whether a planned blackout explains a backlog: it lasts, or the island is catching up since.
+   */
+  private boolean isPlanned(List<String> key, FeedStatus.Downstream status) {
+    long now = context.replica().clock().now();
+    Excuse excuse =
+        excuses.computeIfAbsent(
+            key,
+            _ -> {
+              long back = context.post().roundTrip(key.getLast(), now).orElse(now);
+              return new Excuse(now, back - now > BLACKOUT_MS ? back + BLACKOUT_MS : now, 0);
+            });
+    if (now < excuse.until) {
+      excuses.put(
+          key,
+          new Excuse(excuse.since, excuse.until, Math.max(excuse.bytes, status.backlogBytes())));
+      return true;
+    }
+    return status.lastHeard() > excuse.since
+        && context.since(status.lastHeard()) <= SILENCE_ALARM_MS
+        && status.backlogBytes() <= excuse.bytes;
+  }
+
   private void checkBacklog(Feed feed, FeedSubscriber subscriber, Map<Key, String> alarms) {
     FeedStatus.Downstream status = downstream(feed, subscriber);
     long silence = context.replica().clock().now() - status.lastHeard();
-    if (status.backlogBytes() > BACKLOG_ALARM_BYTES
-        || (status.backlogBytes() > 0 && silence > SILENCE_ALARM_MS)) {
+    List<String> key = List.of(feed.origin, subscriber.island);
+    if (status.backlogBytes() <= BACKLOG_ALARM_BYTES
+        && (status.backlogBytes() == 0 || silence <= SILENCE_ALARM_MS)) {
+      excuses.remove(key);
+    } else if (!isPlanned(key, status)) {
       alarms.put(
           new Key("history-held", subscriber.island),
           Math.ceilDiv(status.backlogBytes(), 1 << 20)

@@ -103,6 +103,9 @@ final class Publisher {
         listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
       }
     }
+    if (context.replica().format() > 3) {
+      own.state.nextZoneId = own.state.lastZoneId + 1;
+    }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     long number = own.state.beat.number() + 1;

@@ -48,10 +48,24 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean firstLife;
 
+    /** The own zones whose serials the operator chose at the last restore. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> chosenSerials = new TreeSet<>();
+
+    /**
+     * The islands that have said since then which serials they held. Null if there was none in
+     * format 4.
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable SortedSet<String> serialsHeard;
+
     List<Orphan> orphans = new ArrayList<>();
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     Successions.@Nullable State successions;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    HiddenMoves.@Nullable State hiddenMoves;
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */
@@ -60,6 +74,7 @@ final class Registry {
   final Settings settings;
   final Moves moves;
   final Successions successions;
+  final HiddenMoves hiddenMoves;
 
   /**
    * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
@@ -104,6 +119,7 @@ final class Registry {
     states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
     moves = new Moves(context, this, listener);
     successions = new Successions(context, this, listener);
+    hiddenMoves = new HiddenMoves(context, this);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
@@ -272,6 +288,7 @@ final class Registry {
       successions.showClaims();
       if (moved) {
         moves.reassign(replicas, serving);
+        hiddenMoves.suffixesMoved(before);
       }
     }
   }

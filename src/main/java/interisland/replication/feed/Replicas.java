@@ -39,8 +39,13 @@ final class Replicas {
         (context.replica().format() > 2 ? feed.catalog.all() : held)
             .stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
-    context.editor().setConfirmedAt(feed.origin, stale);
+    if (feed.state.unconfirmed) {
+      context.editor().setConfirmedAt(feed.origin, stale);
+    } else {
+      held = List.of(); // those that have caught up stay fresh
+    }
     feed.state.unconfirmed = false;
+    feed.state.recovering = false;
     feed.state.restoredAt = 0;
     for (Listing listing : held) {
       Zone zone = context.zone(listing.apex());
@@ -49,7 +54,37 @@ final class Replicas {
       }
       refresh(feed, listing);
     }
+    if (context.replica().format() > 3) {
+      feed.behind()
+          .filter(Zone::whole)
+          .toList()
+          .forEach(zone -> showAsHeld(feed, zone.apex(), stale));
+    }
     return stale;
+  }
+
+  /** For a whole replica that has forked, or has yet to catch up with the origin's first word. */
+  private void showAsHeld(Feed feed, Name apex, long time) {
+    Zone zone = requireNonNull(context.zone(apex));
+    Listing listing = feed.catalog.get(apex);
+    Holding holding = listing == null ? null : feed.holdings.get(listing.id());
+    if (listing != null && holding != null) {
+      feed.holdings.put(listing.id(), new Holding(0, holding.awaited(), holding.marksFrom()));
+    }
+    ZoneInfo info = zone.info();
+    context
+        .editor()
+        .setInfo(
+            apex,
+            info.withWithheld(false).withConfirmedAt(Math.clamp(info.confirmedAt(), 0, time)));
+    listener.zoneChanged(apex);
+  }
+
+  /** Stops showing a zone that is set aside. It can be exported until the adoption. */
+  void withdraw(Feed feed, Name apex) {
+    feed.state.withdrawn.add(apex);
+    context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
+    listener.zoneChanged(apex);
   }
 
   /** Withholds the whole replicas until they have caught up with a heartbeat made from now on. */
@@ -98,6 +133,7 @@ final class Replicas {
       context.ledger().remove(listing.apex());
     }
     feed.state.forkedPartials.remove(listing.apex());
+    feed.state.withdrawn.remove(listing.apex());
     long epoch = listing.shape().epoch();
     long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
     context
@@ -111,7 +147,7 @@ final class Replicas {
 
   /** Empties a forked partial replica, so that it fills from the origin's side of the fork. */
   void adopt(Feed feed, Name apex) {
-    if (feed.isSetAside(apex)) {
+    if (feed.isSetAside(apex) || feed.keepsUnlisted(apex)) {
       remove(feed, apex);
       Listing successor = feed.catalog.get(apex);
       if (successor != null) {
@@ -133,6 +169,7 @@ final class Replicas {
 
   void remove(Feed feed, Name apex) {
     boolean forked = feed.state.forkedPartials.remove(apex);
+    feed.state.withdrawn.remove(apex);
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().origin().equals(feed.origin)) {
       if (!forked) {
@@ -167,11 +204,14 @@ final class Replicas {
     state.failed.remove(id);
   }
 
-  /** Keeps later heartbeats from vouching for a zone. */
+  /** Keeps later heartbeats and replies from vouching for a zone. */
   void stopClock(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       context.editor().setInfo(apex, zone.info().withConfirmedAt(beatTime(feed)));
+    } else if (zone != null && zone.info().confirmedAt() == ZoneInfo.WITH_REPLIES) {
+      long time = context.editor().snapshot().confirmedAt(ZoneInfo.replySource(feed.origin));
+      context.editor().setInfo(apex, zone.info().withConfirmedAt(time));
     }
   }
 

@@ -172,13 +172,10 @@ final class Serving {
                   id, Cursor.stoppedAtFork(requireNonNull(subscriber.cursors.get(id)))));
       Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
       if (feed.own) {
-        context
-            .replica()
-            .alarms()
-            .raise(
-                "rolled-back",
-                subscriber.island,
-                "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
+        Inspector.raiseRolledBack(context, subscriber.island);
+        if (context.replica().format() > 3) {
+          feed.state.outrunBy.add(subscriber.island);
+        }
       }
       context.send(subscriber.island, control);
       if (news && context.post().format(subscriber.island) > 3) {
@@ -273,6 +270,8 @@ final class Serving {
     byte[] message = send.message();
     for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
       int end = Math.min(message.length, start + FeedEnvelope.MAX_BODY_BYTES);
+      byte[] body = Arrays.copyOfRange(message, start, end);
+      int checksum = Trail.checksum(body);
       SortedMap<String, byte[]> heads = new TreeMap<>();
       for (FeedSubscriber each : subscribers) {
         FeedEnvelope head =
@@ -281,14 +280,26 @@ final class Serving {
                 each.state.session,
                 after(each, send),
                 end < message.length,
+                extendTrail(each, send, checksum),
                 new byte[0]);
         heads.put(each.island, head.encode());
         each.state.messagesSent[send.lane().index]++;
       }
-      byte[] body = Arrays.copyOfRange(message, start, end);
       context.post().send(heads, send.lane().channel, body, topology.get().lightMs(feed.origin));
     }
     subscribers.forEach(subscriber -> advance(feed, subscriber, send));
+  }
+
+  /** Returns the trail so far, if this message is to give it. */
+  private @Nullable Integer extendTrail(
+      FeedSubscriber subscriber, FeedCommand.Send send, int checksum) {
+    int trail = subscriber.state.trail;
+    boolean begun = trail != Trail.NOT_BEGUN;
+    if (send.lane() != SessionStream.QUICK || !(begun || subscriber.readsFormat4(context))) {
+      return null;
+    }
+    subscriber.state.trail = Trail.extend(trail, checksum);
+    return !begun || send.listFrom() != send.listTo() ? trail : null;
   }
 
   /** How many messages of the other lane the subscriber must apply first. */

@@ -83,9 +83,17 @@ final class Sessions implements Transport.Reader {
 
   private void read(String from, SessionStream lane, byte[] message) {
     FeedEnvelope envelope = FeedEnvelope.decode(message);
+    if (envelope.trail() != null && context.replica().format() < 4) {
+      throw new MalformedException("a feed message is in a later format");
+    }
     Feed feed = followed(from, envelope.origin(), envelope.session());
-    if (feed != null) {
-      feed.state.heardAt = context.replica().time();
+    if (feed == null) {
+      return;
+    }
+    feed.state.heardAt = context.replica().time();
+    if (lane == SessionStream.QUICK && !Trail.follow(feed.state, envelope)) {
+      feed.endSession(); // the next opening compares the histories
+    } else {
       inbox.receive(feed, lane, envelope, message);
     }
   }
@@ -176,6 +184,8 @@ final class Sessions implements Transport.Reader {
           Hiding.hold(feed, note);
         }
       }
+      case Control.Hidden hidden -> registry.get().hiddenMoves.hear(from, hidden.apexes());
+      case Control.Shown shown -> ShortLeaps.hear(context, registry.get().settings, from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {

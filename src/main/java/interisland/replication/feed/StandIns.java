@@ -102,13 +102,21 @@ final class StandIns {
   void announce(Feed feed, FeedSubscriber subscriber) {
     if (mayClose(subscriber.island)) {
       subscriber.state.notice = NOTICES + feed.nextNumber();
-      context.send(
-          subscriber.island,
-          new Control(feed.origin, subscriber.state.notice, new Control.Close(true)));
+      sendNotice(feed, subscriber);
     }
   }
 
-  /** Stops waiting for the islands that have turned out to be too old to answer a notice. */
+  private void sendNotice(Feed feed, FeedSubscriber subscriber) {
+    subscriber.state.noticeInDoubt = context.post().format(subscriber.island) == 1;
+    context.send(
+        subscriber.island,
+        new Control(feed.origin, subscriber.state.notice, new Control.Close(true)));
+  }
+
+  /**
+   * Stops waiting for the islands that have turned out to be too old to answer a notice. One that
+   * turns out to read format 4 is sent it again, as it may have been upgraded since.
+   */
   void review(Feed feed) {
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       if (subscriber.state.notice != 0 && !mayClose(subscriber.island)) {
@@ -116,6 +124,10 @@ final class StandIns {
         subscriber.state.guessed.forEach(subscriber.cursors::remove);
         feed.touched.addAll(subscriber.state.guessed);
         subscriber.state.guessed.clear();
+      } else if (subscriber.state.notice != 0
+          && subscriber.state.noticeInDoubt
+          && context.post().format(subscriber.island) > 3) {
+        sendNotice(feed, subscriber);
       }
     }
   }

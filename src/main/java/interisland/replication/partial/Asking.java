@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The side that asks: requests to each origin, and their replies. The state loop owns it. */
@@ -34,6 +35,7 @@ final class Asking {
 
   private final ReplicaDrafts drafts;
   private final Leftovers leftovers;
+  private final Predicate<String> isIsland;
   private final Recovery recovery;
   private final ReplyReader reader;
   private final AskingAgain again;
@@ -56,6 +58,7 @@ final class Asking {
 
     drafts = new ReplicaDrafts(replica);
     repairs = new Repairs(replica);
+    isIsland = lists::isIsland;
     leftovers = new Leftovers(replica, lists, holdings, drafts, repairs, listener);
     recovery = new Recovery(replica, post, lists, drafts, leftovers, listener);
     reader = new ReplyReader(replica, post, lists, holdings, drafts, recovery, leftovers, listener);
@@ -138,7 +141,7 @@ final class Asking {
     long now = replica.clock().now();
     for (Origin origin : origins.values()) {
       String island = origin.island;
-      if (origin.backlog.open() == 0) {
+      if (origin.backlog.open() == 0 || !isIsland.test(island)) {
         stalls.done(island);
       } else {
         stalls.waiting(

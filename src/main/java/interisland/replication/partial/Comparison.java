@@ -3,7 +3,9 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.cluster.state.Replica;
 import interisland.dns.Name;
+import interisland.origin.zones.Endings;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -53,6 +55,13 @@ record Comparison(long epoch, long sequence, long check, boolean afresh) {
 
   void write(ByteWriter out) {
     out.varint(epoch).varint(sequence).u64(check).u8(afresh ? 1 : 0);
+  }
+
+  /** Whether this island showed the zone in its present epoch, and has no trace of it left. */
+  boolean isForgotten(Name apex, Replica replica, Ledger ledger) {
+    return epoch == replica.epoch()
+        && replica.zones().snapshot().get(apex) == null
+        && new Endings(replica, ledger).firstSequence(apex) == 0;
   }
 
   /** A zone that is gone, has no history or is in another epoch is not a fork. */

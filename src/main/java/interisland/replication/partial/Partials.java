@@ -254,6 +254,12 @@ public final class Partials implements StateModule<PartialCommand> {
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
     }
+    if (zone != null
+        && replica.format() > 3
+        && lists.isForked(zone.apex())
+        && !lists.isListed(zone.apex())) {
+      return new Fetch(island); // no reply can fill a zone that its origin has forgotten
+    }
     if (zone == null) {
       lists.follow(island);
     }

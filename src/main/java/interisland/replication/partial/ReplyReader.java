@@ -262,12 +262,15 @@ final class ReplyReader {
       }
       if (item.asked()) {
         boolean moved = hasMoved(origin, item.name());
-        denied |= !moved;
+        denied |= !moved && !isStillIts(origin, item.name());
         settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
       }
     }
     // An island that has answered us before may only be telling of a zone that it used to have.
-    if (denied || origin.backlog.answered() == 0) {
+    // So may one that has kept a zone below, since a reply for its apex speaks of both.
+    if (denied
+        || (origin.backlog.answered() == 0
+            && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
       replica
           .alarms()
           .report(
@@ -275,6 +278,11 @@ final class ReplyReader {
               origin.island,
               "it replied for zone " + section.apex() + ", which is not under its suffixes here");
     }
+  }
+
+  private boolean isStillIts(Origin origin, Name name) {
+    Claim claim = replica.zones().snapshot().claim(name);
+    return claim != null && claim.island().equals(origin.island);
   }
 
   /** Whether a name that was asked of this origin would now be asked of another island. */
@@ -502,6 +510,9 @@ final class ReplyReader {
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone == null || zone.whole()) {
       return;
+    }
+    if (replica.format() > 3 && lists.isForked(apex)) {
+      return; // its origin may have forgotten it, so only the list or an adoption lets it go
     }
     // The list decides whether a listed zone exists: it may already know of a successor.
     if (lists.isListed(apex)) {

@@ -188,7 +188,10 @@ final class ReplyWriter {
   /** Has the zone sealed once more, and unless a comparison says otherwise, sent afresh. */
   private void resend(Name apex, @Nullable Comparison comparison) {
     if (comparison != null) {
-      Comparison.Result result = comparison.with(finder.own(zones.get(apex)), subscriptions.ledger);
+      Comparison.Result result =
+          format > 3 && comparison.isForgotten(apex, replica, subscriptions.ledger)
+              ? Comparison.Result.FORKED
+              : comparison.with(finder.own(zones.get(apex)), subscriptions.ledger);
       findings.add(new Finding(apex, result));
       work += WORK_A_COMPARISON;
     }

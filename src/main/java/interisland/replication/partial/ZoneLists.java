@@ -49,8 +49,18 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether it is still in the federation. */
+  default boolean isIsland(String name) {
+    return true;
+  }
+
   static ZoneLists of(Feeds feeds) {
     return new ZoneLists() {
+      @Override
+      public boolean isIsland(String name) {
+        return feeds.isIsland(name);
+      }
+
       @Override
       public void follow(String origin) {
         feeds.follow(origin);

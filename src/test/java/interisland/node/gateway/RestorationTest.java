@@ -127,13 +127,15 @@ class RestorationTest {
   }
 
   @Test
-  void aSignedZoneThatLosesItsSignatureStaysHeldBackUntilItIsRewound() {
+  void aSignedZoneTakesNoUpdateThatLeavesItHeldBackUntilItIsRewound() {
     open(
         restoredSigned(),
         island -> {
-          assertThat(update(island, List.of(SIGNATURE + "AQNR"), List.of())).isOne();
+          assertThat(update(island, List.of(), List.of(SIGNATURE + "AQNR"))).isZero();
+          assertThat(update(island, List.of(SIGNATURE + "AQNR"), List.of())).isZero();
           assertThat(zone(EARTH).info().withheld()).isTrue();
           give(new Rewind(List.of(ZonePattern.of("earth."))));
+          assertThat(update(island, List.of(SIGNATURE + "AQNR"), List.of())).isOne();
           assertThat(zone(EARTH).info().withheld()).isFalse();
           assertThat(alarms()).isEmpty();
         });

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,10 +42,31 @@ class FoundingIT {
   @Test
   void aStrayFormingDoesNotWipeTheNoteOfTheEpoch() throws Exception {
     Folders.delete(data(1));
-    Shell.interisland("form", config(1)).ok();
+    Shell.interisland("form", config(1), "--rebuilt").ok();
     Folders.delete(data(1).resolve("settings.json"));
     assertThat(Shell.interisland("form", config(1), "--epoch", epoch).err())
         .contains("has been given the epoch");
+  }
+
+  @Test
+  void anIslandThatLostItsFolderIsNotFormedAsANewOne() throws Exception {
+    Folders.delete(data(1));
+    assertThat(Shell.interisland("form", config(1)).err()).contains("founded before", "--rebuilt");
+    assertThat(data(1).resolve("checkpoints")).doesNotExist();
+    Files.delete(site.resolve("earth-1.epoch"));
+    Shell.interisland("form", config(1)).ok();
+  }
+
+  @Test
+  void aBackupThatWasTakenUnderAFastClockIsRestoredWithTheOperatorsLeap() throws Exception {
+    long ahead = epoch + Duration.ofDays(365).toMillis();
+    Path backup = backUp(ahead);
+    assertThat(Shell.interisland("restore", backup, config(2)).err()).contains("--leap");
+    List<Object> restore = List.of("restore", backup, config(2), "--leap", 100_000_000, "--json");
+    long first = Shell.interisland(restore).json().path("epoch").asLong();
+    assertThat(first).isStrictlyBetween(epoch, ahead);
+    assertThat(Shell.interisland(restore, "--replace").json().path("epoch").asLong())
+        .isStrictlyBetween(first, ahead);
   }
 
   @Test

@@ -15,6 +15,7 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
+import interisland.origin.serial.ReusedSerials;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
@@ -51,7 +52,12 @@ final class ExchangeRig {
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
   KeyedExchange.Updates updater = (_, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final Transfers transfers =
-      new Transfers(replica, ledger, replica.state.loop(), replica.state.background());
+      new Transfers(
+          replica,
+          ledger,
+          (apex, serial) -> ReusedSerials.has(replica.state.store(), apex, serial),
+          replica.state.loop(),
+          replica.state.background());
   final KeyedExchange exchange =
       new KeyedExchange(
           new Access(

@@ -14,6 +14,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.access.Grant;
 import interisland.dns.access.TsigKey;
+import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.zone.Zone;
@@ -151,6 +152,18 @@ class TransfersTest {
   }
 
   @Test
+  void aSerialThatWasShownWithOtherRecordsGivesTheWholeZone() throws IOException {
+    rig.replica.state.add(new SerialGuard(rig.replica.state, rig.ledger, _ -> {}));
+    rig.create(2, List.of(A));
+    rig.create(1, List.of());
+    rig.change(2, List.of(), List.of(B));
+    rig.change(3, List.of(), List.of());
+    rig.change(4, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(2))).containsExactlyInAnyOrder(soa(4), NS, B, soa(4));
+    assertThat(rig.transfer(ixfr(3))).containsExactly(soa(4), soa(3), soa(4), soa(4));
+  }
+
+  @Test
   void historyThatGoesDuringATransferEndsItWithAnError() throws IOException {
     rig.create(0, List.of());
     rig.change(1, List.of(), texts("t", 200));
@@ -215,7 +228,7 @@ class TransfersTest {
     var state = rig.replica.state;
 
     rig.replica.await(
-        new Transfers(rig.replica, rig.ledger, state.loop(), state.background())
+        new Transfers(rig.replica, rig.ledger, (_, _) -> false, state.loop(), state.background())
             .serve(new KeyedRequest(envelope.message(), signer, client, () -> {})));
 
     assertThat(client.received).hasSize(2);

@@ -224,7 +224,7 @@ final class Archipelago {
       feeds =
           replica.state.add(
               new Feeds(replica.state, ledger, post, directory, () -> name.getBytes(UTF_8)));
-      replica.state.add(new SerialGuard(replica.state, feeds::released));
+      replica.state.add(new SerialGuard(replica.state, ledger, feeds::released));
     }
 
     Partials addPartials() {

@@ -3,9 +3,11 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Head;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,7 @@ class EpochTest {
   @Test
   void aRebuiltOriginsOlderSerialIsNotShownThoughItIsAdopted() {
     Island rebuilt = rebuildEarth();
+    rebuilt.replica.entry(() -> rebuilt.feeds.keepSerials(Set.of(Name.of("earth"))));
     sea.run(200_000);
     hub.order(new FeedCommand.Adopt("earth"));
     sea.run(200_000);

@@ -258,6 +258,22 @@ class HandoverTest {
   }
 
   @Test
+  void nothingIsKeptForABystanderThatIgnoredItsNoticeAndWasThenUpgraded() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island ceres = sea.found("ceres", 3);
+    sea.awaitEqual("earth", earth, sea.found("hub", "earth."));
+    sea.network.formats.put("ceres", 1);
+    sea.found("hub", "earth.");
+    sea.run(70_000);
+    assertThat(subscribers(earth)).contains("ceres");
+
+    ceres.upgrade();
+    sea.run(130_000);
+    assertThat(subscribers(earth)).containsExactly("hub");
+  }
+
+  @Test
   void anOriginOfFormat3IsNotToldOfAFarHubsCopy() {
     Archipelago sea = new Archipelago("earth-near", "near-far", "far-ceres");
     Island earth = sea.found("earth", 3);

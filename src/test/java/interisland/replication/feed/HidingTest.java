@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +152,84 @@ class HidingTest {
     seeded.order(new FeedCommand.Hide(MEDICAL));
 
     assertThat(notesSent()).isOne();
+  }
+
+  @Test
+  void aZoneStaysHiddenWhicheverIslandHearsOfItsMoveFirst() {
+    for (boolean heirFirst : List.of(false, true)) {
+      Archipelago moving = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+      Island old = moving.found("earth");
+      Island luna = moving.found("luna");
+      old.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+      old.add("medical.earth", 3);
+      var move = new DirectoryCommand.Replace(moving.giving("medical.earth", "luna"));
+      for (Island island : heirFirst ? List.of(luna, old) : List.of(old, luna)) {
+        assertThat(luna.feeds.status().hidden()).isEmpty();
+        island.order(move);
+        moving.run(5000);
+        luna.restart();
+      }
+      assertThat(luna.feeds.status().hidden()).isEqualTo(MEDICAL);
+    }
+  }
+
+  @Test
+  void anIslandCannotHideAZoneThatDidNotComeFromIt() {
+    Island mars = sea.found("mars");
+    mars.replica.entry(
+        () ->
+            mars.post.send(
+                "earth",
+                Transport.Channel.CONTROL,
+                new Control("mars", 0, new Control.Hidden(Archipelago.patterns("earth.", "mars.")))
+                    .encode()));
+    sea.run(5000);
+    assertThat(earth.feeds.status().hidden()).isEmpty();
+  }
+
+  @Test
+  void anIslandOfFormat3IsNotToldOfAHiddenZone() {
+    Island mars = sea.found("mars", 3);
+    earth.order(new FeedCommand.Hide(MEDICAL));
+    earth.add("medical.earth", 3);
+    sea.replan(sea.giving("medical.earth", "mars"));
+    sea.run(5000);
+    assertThat(mars.alarms()).isEmpty();
+    assertThat(sea.network.sent)
+        .noneMatch(
+            sent ->
+                sent.channel() == Transport.Channel.CONTROL
+                    && Control.decode(sent.bytes()).body() instanceof Control.Hidden);
+  }
+
+  @Test
+  void aRestoredOriginThatHasHeardNobodySaysWhyItSendsNothing() {
+    sea.awaitEqual("earth", earth, sea.found("mars", "earth."));
+    sea.network.lost = _ -> true;
+    earth.restore();
+    sea.run(5000);
+    assertThat(earth.alarms()).anyMatch(alarm -> alarm.startsWith("hiding-unknown"));
+  }
+
+  @Test
+  void aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn() {
+    Archipelago moving = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+    Island old = moving.found("earth");
+    Island luna = moving.found("luna");
+    Island mars = moving.found("mars", "*.earth.");
+    old.order(new FeedCommand.Hide(Archipelago.patterns("medical.earth.")));
+    old.add("medical.earth", 3);
+    moving.run(70_000);
+    assertThat(mars.zone("medical.earth")).isNull();
+
+    moving.replan(moving.giving("medical.earth", "luna"));
+    moving.run(70_000);
+    luna.add("medical.earth", 3);
+    old.replica.entry(() -> old.remove(Name.of("medical.earth")));
+    moving.run(130_000);
+    Name host = Name.of("host1.medical.earth");
+    assertThat(Lookup.answer(mars.zones(), host, Type.A, moving.now()).status())
+        .isNotEqualTo(Status.OK);
   }
 
   private long notesSent() {

@@ -7,23 +7,16 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.dtn.stream.MemoryTransport.StreamMessage;
-import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
-import interisland.replication.partial.Partials;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
 
 /** Open bugs in feeds. Each test asserts what is right. */
@@ -74,58 +67,6 @@ class KnownBugsTest {
     assertThat(kept >> 20).as("K113").isLessThanOrEqualTo(130);
   }
 
-  /** The rollback comes before any list has named the update. */
-  @Test
-  @KnownBug("short-rollback")
-  void aShortRollbackShowsAsAForkThoughTheSessionLasts(@TempDir Path folder) {
-    Archipelago sea = new Archipelago("earth-luna");
-    Island earth = sea.found("earth");
-    Island luna = sea.found("luna", "earth.");
-    sea.awaitEqual("earth", earth, luna);
-    sea.run(70_000);
-    Runnable rollBack = earth.replica.snapshot(folder);
-    int before = sea.network.sent.size();
-    earth.edit("earth");
-    sea.awaitEqual("earth", earth, luna);
-    sea.run(2000);
-
-    // The stream takes as many messages for repeats as the origin has forgotten.
-    Predicate<StreamMessage> ofFeed =
-        sent -> sent.from().equals("earth") && sent.channel() == Transport.Channel.DELTA;
-    AtomicLong repeats =
-        new AtomicLong(sea.network.sent.stream().skip(before).filter(ofFeed).count());
-    sea.network.lost = sent -> ofFeed.test(sent) && repeats.getAndDecrement() > 0;
-    rollBack.run();
-    sea.run(900_000);
-
-    assertThat(luna.zone("earth").head()).isNotEqualTo(earth.zone("earth").head());
-    assertThat(luna.alarms())
-        .as("short-rollback")
-        .anyMatch(alarm -> alarm.startsWith("forked-history"));
-    assertThat(luna.ageMs("earth")).isGreaterThan(300_000);
-  }
-
-  @Test
-  @KnownBug("rollback-drops-partial")
-  void theFetchedNamesOfAZoneThatItsOriginHasForgottenStayUntilTheAdoption() {
-    Archipelago sea = new Archipelago("earth-luna");
-    Island earth = sea.found("earth");
-    Island luna = sea.found("luna");
-    var _ = earth.addPartials();
-    Partials partials = luna.addPartials();
-    Name host = Name.of("host1.late.earth");
-    earth.add("late.earth", 3);
-    luna.replica.entry(() -> partials.want(host, Type.A, false));
-    sea.run(70_000);
-    assertThat(Lookup.answer(luna.zones(), host, Type.A, sea.now()).status()).isEqualTo(Status.OK);
-
-    var _ = sea.rollBack("earth").addPartials();
-    sea.run(260_000);
-    assertThat(Lookup.answer(luna.zones(), host, Type.A, sea.now()).status())
-        .as("rollback-drops-partial")
-        .isEqualTo(Status.OK);
-  }
-
   @Test
   @KnownBug("K14")
   void aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns() {
@@ -153,8 +94,8 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("hidden-moved-without-export")
-  void aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn() {
+  @KnownBug("hidden-moved-unheard")
+  void aHiddenZoneStaysHiddenThoughItsNewIslandAddsItBeforeItHearsTheOld() {
     Archipelago sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
     Island earth = sea.found("earth");
     Island luna = sea.found("luna");
@@ -162,16 +103,14 @@ class KnownBugsTest {
     earth.order(new FeedCommand.Hide(Archipelago.patterns("medical.earth.")));
     earth.add("medical.earth", 3);
     sea.run(70_000);
-    assertThat(mars.zone("medical.earth")).isNull();
 
+    sea.network.lost = sent -> sent.from().equals("earth");
     sea.replan(sea.giving("medical.earth", "luna"));
-    sea.run(70_000);
     luna.add("medical.earth", 3);
-    earth.replica.entry(() -> earth.remove(Name.of("medical.earth")));
     sea.run(130_000);
     Name host = Name.of("host1.medical.earth");
     assertThat(Lookup.answer(mars.zones(), host, Type.A, sea.now()).status())
-        .as("hidden-moved-without-export")
+        .as("hidden-moved-unheard")
         .isNotEqualTo(Status.OK);
   }
 

@@ -2,16 +2,25 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
 
 /** An island has forgotten some of its past, and has not been restored. */
 class RollbackTest {
@@ -142,5 +151,140 @@ class RollbackTest {
         200_000);
 
     assertThat(shown).containsExactly(20L);
+  }
+
+  /** The rollback comes before any list has named the update. */
+  @Test
+  void aShortRollbackShowsAsAForkThoughTheSessionLasts(@TempDir Path folder) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna", "earth.");
+    sea.awaitEqual("earth", earth, luna);
+    sea.run(70_000);
+    Runnable rollBack = earth.replica.snapshot(folder);
+    int before = sea.network.sent.size();
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, luna);
+    sea.run(2000);
+
+    // The stream takes as many messages for repeats as the origin has forgotten.
+    Predicate<StreamMessage> ofFeed =
+        sent -> sent.from().equals("earth") && sent.channel() == Transport.Channel.DELTA;
+    AtomicLong repeats =
+        new AtomicLong(sea.network.sent.stream().skip(before).filter(ofFeed).count());
+    sea.network.lost = sent -> ofFeed.test(sent) && repeats.getAndDecrement() > 0;
+    rollBack.run();
+    sea.run(900_000);
+
+    assertThat(luna.zone("earth").head()).isNotEqualTo(earth.zone("earth").head());
+    assertThat(luna.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+    assertThat(luna.ageMs("earth")).isGreaterThan(300_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFetchedNamesOfAZoneThatItsOriginHasForgottenStayUntilTheAdoption(
+      boolean numberUsedAgain) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna");
+    var _ = earth.addPartials();
+    Partials partials = luna.addPartials();
+    Name host = Name.of("host1.late.earth");
+    earth.add("late.earth", 3);
+    luna.replica.entry(() -> partials.want(host, Type.A, false));
+    sea.run(70_000);
+    assertThat(Lookup.answer(luna.zones(), host, Type.A, sea.now()).status()).isEqualTo(Status.OK);
+
+    Island back = sea.rollBack("earth");
+    var _ = back.addPartials();
+    if (numberUsedAgain) {
+      back.add("other.earth", 3);
+    }
+    sea.run(260_000);
+    assertThat(Lookup.answer(luna.zones(), host, Type.A, sea.now()).status()).isEqualTo(Status.OK);
+    assertThat(luna.ageMs("late.earth")).isGreaterThan(200_000);
+    luna.replica.entry(() -> partials.want(Name.of("host2.late.earth"), Type.A, false));
+    int asked = sea.network.sent.size();
+    sea.run(5000);
+    assertThat(sea.network.sent.stream().skip(asked))
+        .noneMatch(sent -> sent.channel() == Transport.Channel.REQUEST);
+    assertThat(luna.alarms()).singleElement().asString().contains("forked-history", "late.earth");
+    assertThat(luna.feeds.adoptionLoss("earth").removed()).isOne();
+
+    luna.order(new FeedCommand.Adopt("earth"));
+    sea.run(70_000);
+    assertThat(luna.zone("late.earth")).isNull();
+    assertThat(luna.alarms()).isEmpty();
+  }
+
+  @Test
+  void aForkedZoneThatItsOriginHidesIsKeptButNotShown() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    Head held = hub.zone("earth").head();
+    Island back = sea.rollBack("earth");
+    sea.run(130_000);
+    assertThat(ceres.shows("earth", held)).isTrue();
+
+    back.order(new FeedCommand.Hide(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    ceres.restore();
+    ceres.order(new FeedCommand.ServeStale("earth"));
+    for (Island island : List.of(hub, ceres)) {
+      assertThat(island.zone("earth").head()).isEqualTo(held);
+      assertThat(island.zone("earth").info().withheld()).isTrue();
+      assertThat(island.feeds.isWithdrawn(island.zone("earth"))).isTrue();
+      island.order(new FeedCommand.Adopt("earth"));
+      assertThat(island.zone("earth")).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200_000})
+  void forkedZonesCanBeServedStaleAfterARestore(int heardForMs) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna", "earth.", "*.earth.");
+    earth.add("late.earth", 3);
+    earth.edit("earth");
+    sea.awaitEqual("late.earth", earth, luna);
+    sea.awaitEqual("earth", earth, luna);
+    sea.rollBack("earth");
+    sea.run(130_000);
+
+    luna.restore();
+    sea.run(heardForMs);
+    assertThat(luna.zone("late.earth").info().withheld()).isTrue();
+    luna.order(new FeedCommand.ServeStale("earth"));
+    sea.run(130_000);
+    for (String apex : List.of("earth", "late.earth")) {
+      assertThat(luna.shows(apex, earth.zone(apex).head())).as(apex).isTrue();
+      assertThat(luna.ageMs(apex)).isGreaterThan(Archipelago.BOUND_MS);
+    }
+  }
+
+  @Test
+  void anOriginThatWentBackKeepsItsAlarmUntilItIsRestored() {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna", "earth.");
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, luna);
+    Island back = sea.rollBack("earth");
+    sea.run(130_000);
+    for (boolean restored : List.of(false, true)) {
+      back.replica.state.alarms().clear("rolled-back", "luna");
+      if (restored) {
+        back.restore();
+      }
+      back.restart();
+      sea.run(2000);
+      assertThat(back.alarms().toString().contains("rolled-back luna")).isEqualTo(!restored);
+    }
   }
 }

@@ -75,7 +75,7 @@ final class SocketIsland implements AutoCloseable {
       voters.add(new Member(name, "127.0.0.1:" + port.address().getPort()));
       fence = new Fence(name, loop, port, new SecureRandom());
       port.start(fence);
-      Transfers transfers = new Transfers(fence, ledger, stateLoop, stateLoop);
+      Transfers transfers = new Transfers(fence, ledger, (_, _) -> false, stateLoop, stateLoop);
       SignedRequests exchange =
           new KeyedExchange(
               access,

@@ -1,0 +1,139 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.zone.Claim;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a zone hidden when its suffix changes hands. The old origin names its hidden zones to the
+ * new one, which takes that only of zones that have come to it from that island. Either may hear of
+ * the move first. It acts from format 4, while a command is applied.
+ */
+record HiddenMoves(Context context, Registry registry) {
+  /** A suffix that came to us from this island. */
+  record Gain(Name suffix, String island, long at) {}
+
+  /** All that is stored. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    /** By their new origin, the hidden zones that wait until we know its format. */
+    SortedMap<String, NavigableSet<Name>> untold = new TreeMap<>();
+
+    /** By their old origin, the hidden zones that wait until we hear of their move. */
+    SortedMap<String, NavigableSet<Name>> foretold = new TreeMap<>();
+
+    List<Gain> gains = new ArrayList<>();
+  }
+
+  private State state() {
+    if (registry.settings.hiddenMoves == null) {
+      registry.settings.hiddenMoves = new State();
+    }
+    return registry.settings.hiddenMoves;
+  }
+
+  /** After the ceded zones have been found. */
+  void suffixesMoved(List<Claim> before) {
+    if (context.replica().format() < 4) {
+      return;
+    }
+    String self = context.island();
+    Map<Name, String> owners = new HashMap<>();
+    before.forEach(claim -> owners.put(claim.suffix(), claim.island()));
+    NavigableSet<Name> suffixes = new TreeSet<>(owners.keySet());
+    suffixes.addAll(registry.topology().suffixes().keySet());
+    for (Name suffix : suffixes) {
+      String old = FeedTopology.owner(owners, suffix);
+      if (old != null && !old.equals(self) && isOurs(suffix)) {
+        state().gains.removeIf(gain -> gain.suffix.equals(suffix));
+        state().gains.add(new Gain(suffix, old, context.replica().time()));
+      }
+    }
+    for (Name apex : registry.moves.ceded) {
+      String heir = registry.topology().owner(apex);
+      if (heir != null
+          && registry.isHidden(apex)
+          && !heir.equals(FeedTopology.owner(owners, apex))) {
+        if (!state().untold.containsKey(heir) && context.post().format(heir) == 1) {
+          // Every version passes over this, and its acknowledgement shows the format.
+          context.send(heir, new Control(self, 0, new Control.Unknown()));
+        }
+        state().untold.computeIfAbsent(heir, _ -> new TreeSet<>()).add(apex);
+      }
+    }
+  }
+
+  void hear(String island, List<ZonePattern> apexes) {
+    NavigableSet<Name> foretold = state().foretold.computeIfAbsent(island, _ -> new TreeSet<>());
+    apexes.stream()
+        .map(ZonePattern::name)
+        .filter(apex -> !apex.isWildcard())
+        .limit(Choice.MAX_PATTERNS - foretold.size())
+        .forEach(foretold::add);
+  }
+
+  /** Tells the new origins whose format is known, and gives the zones that we must now hide. */
+  List<ZonePattern> finishEntry() {
+    State state = registry.settings.hiddenMoves;
+    if (state == null) {
+      return List.of();
+    }
+    state.untold.entrySet().removeIf(each -> tell(each.getKey(), each.getValue()));
+    List<ZonePattern> due = new ArrayList<>();
+    state.foretold.forEach(
+        (island, apexes) -> {
+          // One that is still that island's here may be about to move.
+          for (Name apex : List.copyOf(apexes)) {
+            if (!island.equals(registry.topology().owner(apex))) {
+              apexes.remove(apex);
+              if (isOurs(apex) && gains(island, apex).anyMatch(gain -> !isPublished(apex, gain))) {
+                due.add(new ZonePattern(apex));
+              }
+            }
+          }
+        });
+    state.foretold.values().removeIf(NavigableSet::isEmpty);
+    return due;
+  }
+
+  /** Returns whether nothing is left to wait for. An island before format 4 cannot be told. */
+  private boolean tell(String heir, NavigableSet<Name> apexes) {
+    int format = context.post().format(heir);
+    if (format > 3) {
+      apexes.stream()
+          .filter(registry::isHidden)
+          .map(ZonePattern::new)
+          .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
+          .forEach(
+              some ->
+                  context.send(heir, new Control(context.island(), 0, new Control.Hidden(some))));
+    }
+    return format > 1 || !registry.topology().isIsland(heir);
+  }
+
+  private Stream<Gain> gains(String island, Name apex) {
+    return state().gains.stream()
+        .filter(gain -> gain.island.equals(island) && apex.isWithin(gain.suffix));
+  }
+
+  /** Whether our operator has published the zone since it came. */
+  private boolean isPublished(Name apex, Gain gain) {
+    return registry.settings.published.getOrDefault(new ZonePattern(apex).toString(), -1L)
+        >= gain.at;
+  }
+
+  private boolean isOurs(Name name) {
+    return context.island().equals(registry.topology().owner(name));
+  }
+}

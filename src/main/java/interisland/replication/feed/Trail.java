@@ -1,0 +1,39 @@
+package interisland.replication.feed;
+
+import java.util.zip.CRC32C;
+
+/**
+ * A running checksum of a session's quick messages, which both ends keep from format 4. An upstream
+ * that has gone back in time numbers new messages like those that it forgot, and the transport
+ * drops them as repeats. The trails then differ. The upstream gives its trail with each heartbeat,
+ * so none vouches for a history that was forgotten.
+ */
+final class Trail {
+  /** Until a message has given the trail. Both ends begin it with that message. */
+  static final int NOT_BEGUN = 0;
+
+  private Trail() {}
+
+  static int checksum(byte[] body) {
+    CRC32C crc = new CRC32C();
+    crc.update(body);
+    return (int) crc.getValue();
+  }
+
+  static int extend(int trail, int checksum) {
+    int next = 31 * trail + checksum;
+    return next == NOT_BEGUN ? 1 : next;
+  }
+
+  /** Takes in a quick message, and says whether it follows those that came here before. */
+  static boolean follow(Feed.State state, FeedEnvelope envelope) {
+    Integer told = envelope.trail();
+    if (told != null && told != state.trail) {
+      return false;
+    }
+    if (told != null || state.trail != NOT_BEGUN) {
+      state.trail = extend(state.trail, checksum(envelope.body()));
+    }
+    return true;
+  }
+}

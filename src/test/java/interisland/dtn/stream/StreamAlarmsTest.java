@@ -1,0 +1,34 @@
+package interisland.dtn.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.LocalReplica;
+import interisland.zone.ZoneTables;
+import org.junit.jupiter.api.Test;
+
+class StreamAlarmsTest {
+  /** A restart keeps the streams' stored state, and no alarm. */
+  @Test
+  void aRollbackThatOnlyTheStreamsShowOutlivesARestart() {
+    var state = new LocalReplica("earth", new ZoneTables(), new Scheduler(), () -> 1000).state;
+    StreamAlarms alarms =
+        new StreamAlarms(
+            state,
+            () -> {
+              throw new AssertionError("nothing waits");
+            });
+    PeerStreams mars = new StreamTable(state).change("mars");
+    mars.startedOverAt = state.epoch() + 1;
+    alarms.check(mars, true);
+    assertThat(state.alarms().active())
+        .extracting(Alarms.Alarm::kind)
+        .containsExactly("rolled-back");
+
+    state.alarms().clear("rolled-back", "mars");
+    state.found(state.epoch() + 2, 2000);
+    alarms.check(mars, true);
+    assertThat(state.alarms().active()).as("after a restore").isEmpty();
+  }
+}
