@@ -1,12 +1,12 @@
 # A backup taken under a fast clock could not be restored
 
-Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that was judged against every promise. **Open.** Both fixes below were undone, with their test.
+Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that was judged against every promise.
 
 **How it showed.** A gateway's clock was a year ahead while it took an update and was backed up. With the clock right again, `restore` and `salvage` both refused, and no option helped.
 
 **Cause.** They refuse an epoch before the state's own time, and did so before looking at `--after-epoch`.
 
-**Fix.** That option now counts, and the refusal gives the number for it. A plain command still refuses, because it cannot tell which of the two clocks was wrong.
+**The first fix, which was undone.** That option now counts, and the refusal gives the number for it. A plain command still refuses, because it cannot tell which of the two clocks was wrong.
 
 **Test.** `FoundingIT.aBackupThatWasTakenUnderAFastClockIsRestored`, which fails without the fix.
 
@@ -16,6 +16,12 @@ Script: `backup_under_fast_clock_cannot_be_restored`. Found by the record that w
 
 **Why they were undone.** With the second, a restore before the backup's time leapt further than one after it, so a second restore showed an older serial, with as little as 40 s of skew (`restore_after_fast_time_lowers_serial`).
 A refusal is better than that. A sound fix needs a leap and an epoch that rise with the time of the restore, and that meet the usual ones at the backup's time from below.
+
+**The third fix, which stays.** No computed leap can be right. It must be at least 100 million, rise by 100 a second for as long as the backup's time lies ahead, and be no more than 100 million when that time comes, since a later restore cannot tell that the clock was wrong. The epoch has no such trouble: the present time is right, and rises. So the restore goes ahead once the operator gives `--leap`, which already stood for "the backup's age says too little". The refusal says what the number must cover. Should it be too small, [a neighbour's serials](k23-zone-outruns-the-leap.md) make up for that.
+
+**Its test.** `FoundingIT.aBackupThatWasTakenUnderAFastClockIsRestoredWithTheOperatorsLeap`, which restores twice and gets two epochs of the present.
+
+**Its cost.** With `--leap`, a clock that is slow at the restore is refused only if it lies before the backup's epoch.
 
 ## What the independent checks tried
 

@@ -12,9 +12,7 @@ Script: `capped_leaps_lower_serial_of_added_zone`. Found by the check of other c
 
 **Cost.** After some 21 restores, or two rebuildings and two restores, every new zone needs `--keep-serial`.
 
-**What is left.** `resolver add` has no such option, so it is not refused. Past half the range it takes the whole sum, which passes the latest serials. If the apex's last serial is known, it keeps the cap, and so may still repeat serials of a lost time.
-
-**Test of what is open.** `simulation.KnownBugsTest.aResolverThatIsAddedAgainAfterARestoreRepeatsNoSerial` shows `resolver-past-the-leaps`: the zone starts at 2,000,000,002 both before and after a restore.
+**What was left.** `resolver add` was not refused, until [that was mended](resolver-past-the-leaps.md).
 
 ## What the independent checks tried
 

@@ -6,4 +6,8 @@
 
 **Cause.** Only a neighbour tells it of its earlier life. If nothing of that life is left on its machines, this founding looks like a first one, so a fix needs other evidence or a word from the operator.
 
-**Test.** `simulation.KnownBugsTest.anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour` and `anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour`.
+**What is mended.** `form` already noted each epoch in `NODE.epoch` beside the config, which outlives the data folder. It now refuses an empty folder without `--rebuilt` if that file names an earlier founding. `FoundingIT.anIslandThatLostItsFolderIsNotFormedAsANewOne` shows it. The cost is that an operator who begins again before the island has served must delete the file. One older test formed a member twice in its set-up, and now gives `--rebuilt`.
+
+**What no evidence reaches.** If that file is lost too, the machines hold the same bytes as at a first founding in a blackout. Holding the zones back would then stop every new island until it has a link, and a lone island for ever.
+
+**Test of what is open.** `simulation.KnownBugsTest.anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour` and `anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour`.

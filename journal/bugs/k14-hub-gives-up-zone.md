@@ -8,6 +8,8 @@ Found by reading the promises, which had it as a limit.
 
 **What stays.** The hub itself still starts again from a copy. It does not subscribe to the zone, and in between it has a partial replica like any other island. To spare it that, either the hub would have to take the feed for ever, or the origin keep history for ever, for a plan that may never come. A hub that needs every serial subscribes.
 
+**Why it has no fix.** Until the second plan comes, a history in which the islands return looks the same as one in which they never do. To skip nothing in the first, somebody must keep every transaction for the hub, with no bound in time. In the second that is a zone held for nobody, or history kept for no subscriber, for ever. The manual promises that both end. Any time limit only moves the second plan past it.
+
 **Test of what is open.** `replication.feed.KnownBugsTest.aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns` shows K14.
 
 ## What the independent checks tried

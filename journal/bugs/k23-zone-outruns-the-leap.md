@@ -1,9 +1,19 @@
 # A zone can outrun a restore's leap
 
-**Open.** K23.
+K23.
 
 **How it shows.** After a backup at serial 1, a zone's serial is raised to 500,000,000. The restored island shows 100,001,001, and still does 40 s later, with an open link to a neighbour that holds the later serial.
 
 **Cause.** The leap is 100 million, and 100 more for each second since the backup. It takes no account of what the zone really reached.
 
-**Test.** `simulation.KnownBugsTest.aRestoreShowsNoOlderSerialOfAZoneThatOutranTheLeap`. It raises the serial by hand, since 100 million updates are too many for a test.
+**Fix.** `ShortLeaps`. In format 4 an island that is offered a new epoch tells the origin the serials that it holds, whole or partial. A zone that has not passed one takes an empty transaction to 100 million beyond it. This covers a second rebuilding too. Each island is believed once in an epoch, and never against `--serial`.
+
+**Tests.** In `EarlierLifeTest`, `aZoneThatOutranTheLeapLeapsAgainOnceANeighbourIsHeard` and `aSecondRebuildingLeapsPastTheFirstOnceANeighbourIsHeard`. Without the fix the serial stays at 1278 and 1001. `OlderSerialTest` and `EpochTest` each used a short leap to give a replica an older serial, and now use the operator's serial for that.
+
+An island that was formed again by mistake does not leap this way, since its operator may have chosen `rewind`.
+
+The simulation's serials outrun the leap too, and its first seed failed on a transaction that no client had sent. Its model now takes an empty one, if that leaps by just this rule past a serial of an earlier epoch.
+
+**Cost.** A new message. A neighbour can move a restored origin's serials forward once, though no record.
+
+**What no evidence reaches.** Until a neighbour is heard, a backup after which the serial was raised looks the same as one after which nothing happened. The zone's earlier rate says nothing of a serial that is set by hand. Withholding own zones until then would make local names depend on a link. The same holds for good of a serial that had reached no other island. `simulation.KnownBugsTest.aRestoreShowsNoOlderSerialBeforeItHearsANeighbour` shows this part.

@@ -12,11 +12,9 @@ Script: `moved_hidden_zone_is_published` (K42). Found by trying the list of know
 
 **Cost.** None was seen. Other servers take the line for a comment.
 
-**Still open.** A zone that moves without an export, by `primary add` or from the operator's own file, must be hidden at the new island first, as the alarm `zone-moved` says.
+**What was left.** A zone that moved without an export was [taken up later](hidden-moved-without-export.md).
 
 **Rejected.** A message from the old origin to the new can come after the zone is added, and would let any island hide another's zones. The first version read the file a second time to find the mark, which would have emptied a pipe.
-
-**Test of what is open.** `replication.feed.KnownBugsTest.aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn` shows `hidden-moved-without-export`.
 
 ## What the independent checks tried
 

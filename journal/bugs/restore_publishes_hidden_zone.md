@@ -24,6 +24,10 @@ An island behind a hub could end the wait itself, by telling the origin what it 
 - A mark beside the config cannot be written under the packaged service, and is lost with the machine.
 - Reading the replaced folder in `restore` would give each machine a different first checkpoint.
 
+**Why that stays.** Take two histories in which Earth is restored, hears Luna, and never hears Mars again. In one it had hidden a zone and only Mars was told. In the other it had hidden nothing. Earth and Luna hold the same bytes in both. So Earth either sends the zone in both, or sends none of its zones in both until an operator dismisses Mars. The second breaks the rules that a silent island delays nobody, and that a restored origin's zones flow again with no order. It would not even end the leak, since an order may have reached no island at all.
+
+**The missing alarm.** `hiding-unknown` was raised only while the origin had a subscriber, though requests for names wait too. It is now raised for as long as the wait lasts. `HidingTest.aRestoredOriginThatHasHeardNobodySaysWhyItSendsNothing` sees no alarm without that.
+
 **Test of what is open.** `simulation.KnownBugsTest.aRestoredOriginSendsNoZoneThatItHidAfterItsBackup` shows `hide-unheard-after-restore`.
 
 ## What the independent checks tried

@@ -8,7 +8,7 @@ Script: `restored_signed_zone_shows_older_serial` (K24). It was a documented lim
 
 **Fix.** The restore holds the zone back, and notes it in `SignerWaits`. It takes its signer's changes, and `SerialGuard` releases it in the log entry that brings a newer signed SOA. Meanwhile the alarm `awaits-signer` says what to do. A restore always enters format 4, so earlier formats never meet the note.
 
-**Test.** `RestorationTest.aSignedZoneIsHeldBackUntilItsSignerGivesANewerVersion` and `aSignedZoneThatLosesItsSignatureStaysHeldBackUntilItIsRewound`. Without the fix the zone is not withheld.
+**Test.** `RestorationTest.aSignedZoneIsHeldBackUntilItsSignerGivesANewerVersion` and `aSignedZoneTakesNoUpdateThatLeavesItHeldBackUntilItIsRewound`. Without the fix the zone is not withheld.
 
 **Cost.** After a restore or a salvage, the zone's names miss until it is loaded or rewound.
 

@@ -10,11 +10,9 @@ Script: `rolled_back_origin_deletes_replica`. Found by the independent check of 
 
 **Test.** `RollbackTest.aZoneThatItsOriginHasForgottenStaysUntilTheAdoption`, also with the number given to another zone, and with the news held up. Without the fix the zone was gone.
 
-**Cost.** A fork takes one more round trip before the other zones go on.  A zone that has forked stays until the adoption even if its origin hides it.
+**Cost.** A fork takes one more round trip before the other zones go on. A zone that had forked stayed served even if its origin hid it, until [that was mended](hidden_forked_zone_stays_served.md).
 
-**Not covered.** A partial replica of the forgotten zone is dropped, as it gives no position. So is a whole one whose number the origin has given out again and then removed, all before the subscriber is heard.
-
-**Test of what is open.** `replication.feed.KnownBugsTest.theFetchedNamesOfAZoneThatItsOriginHasForgottenStayUntilTheAdoption` shows `rollback-drops-partial`.
+**Not covered.** A partial replica was [mended later](rollback-drops-partial.md). A whole one is dropped whose number the origin has given out again and then removed, all before the subscriber is heard.
 
 ## What the independent checks tried
 

@@ -1,0 +1,15 @@
+# A hidden zone that moved without an export was published
+
+`hidden-moved-without-export`. It was left over from [the fix that marks exports](moved_hidden_zone_is_published.md).
+
+**How it showed.** Earth hid a zone, its suffix went to Luna, and Luna added it from a file of its own. Mars could read it.
+
+**Cause.** Only the export carried the order.
+
+**Fix.** `HiddenMoves`. When it loses a suffix, an island of format 4 names its hidden zones there to the new origin. That hides them, if they came to it from the sender and its own operator has not published them since. So no island can hide another's zones, which was why a message had been rejected before. Either island may hear of the move first.
+
+**Tests.** In `HidingTest`, `aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn` and `aZoneStaysHiddenWhicheverIslandHearsOfItsMoveFirst` fail without the fix. Two more cover a stranger's message, and a new origin of format 3.
+
+**Cost.** A new message. The new origin learns the names of the hidden zones under its suffix, and each takes one of its 1,000 patterns.
+
+**Still open.** A zone that is added before the old origin has been heard is published until it is: `hidden-moved-unheard`, in `replication.feed.KnownBugsTest`. Until then the new origin sees the same as for a zone that is new. Holding back every zone under a gained suffix would have other islands deny a new zone's names for as long as the old owner is silent. That was not tried.
