@@ -1,9 +1,15 @@
-# A large update waits for one whose gateway ran out of disk
+# A large update waited for one whose gateway ran out of disk
 
-**Open.** K71.
+K71. Found by the simulation, in seed 417154.
 
-**How it shows.** A member's disk fills while it hands in a large transaction. Two seconds later, another large transaction is given to the leader, and takes 13 s. Seed 417154 still fails.
+**How it showed.** A member's disk filled while it handed in a large transaction. Two seconds later another was given to the leader, and took 13 s.
 
-**Cause.** An island stages one large transaction at a time, and drops a silent one only after about 15 s. That this is also the seed's cause is likely, but was not traced.
+**Cause.** An island stages one large transaction at a time, and dropped a silent one only after about 15 s. That this was also the seed's cause is likely, but was not traced. The seed had begun to pass before the fix.
 
-**Test.** `simulation.KnownBugsTest.aLargeUpdateDoesNotWaitForOneWhoseGatewayRanOutOfDisk`.
+**Fix.** From format 4 the leader drops a silent one after 2 s if another waits. So that this harms no gateway that was only slow, a dropped upload begins again, up to three times.
+
+**Tests.** `AbandonedTransactionTest.aLargeUpdateDoesNotWaitForOneWhoseGatewayRanOutOfDisk` was the expected failure, with the same limit. `oneWhoseGatewayWasOnlySlowBeginsAgainAndAppliesOnce` covers the other side.
+
+**Cost.** A gateway that stalls for 2 s while another's upload waits sends its pieces again.
+
+**A failed attempt.** The uploader proposed the drop itself when it found its disk full. The test still failed, presumably because a node with no room at all has left the log by then. It would not have helped with a killed node either.

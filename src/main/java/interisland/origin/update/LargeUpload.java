@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.xbill.DNS.Type;
 /** Takes one large transaction through {@link Staging}, a command at a time, on the state loop. */
 final class LargeUpload {
   private static final long POLL_MS = 50;
+
+  /** How often it begins again after the island has taken its node for dead. */
+  private static final int MAX_RETRIES = 3;
 
   private final Replica replica;
 
@@ -30,6 +34,8 @@ final class LargeUpload {
 
   /** Transactions that share no name. The last has only the SOAs. */
   private final List<Transaction> parts = new ArrayList<>();
+
+  private int retries;
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
   LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent, Runnable check) {
@@ -77,6 +83,14 @@ final class LargeUpload {
         });
   }
 
+  /** Nothing of it has then been applied. Any other refusal of a part comes as its outcome. */
+  private static boolean wasDropped(UpdateCommand command, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return command instanceof UpdateCommand.Part
+        && cause instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.CONFLICT;
+  }
+
   private void propose(UpdateCommand command, Consumer<List<Object>> next) {
     if (replica.log().diskNearlyFull()) {
       result.completeExceptionally(RequestQueue.diskFull());
@@ -95,6 +109,8 @@ final class LargeUpload {
                 (value, failure) -> {
                   if (failure == null) {
                     next.accept(value);
+                  } else if (wasDropped(command, failure) && retries++ < MAX_RETRIES) {
+                    begin();
                   } else {
                     result.completeExceptionally(failure);
                   }

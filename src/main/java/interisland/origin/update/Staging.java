@@ -24,6 +24,9 @@ final class Staging {
   /** The leader drops an upload that has been silent for this many of its turns, about 15 s. */
   private static final int SILENT_TURNS = 150;
 
+  /** And after about 2 s if another waits. From format 4, its node then begins again if alive. */
+  private static final int SILENT_TURNS_IF_WANTED = 20;
+
   /**
    * How long other updates of the zone wait for its next part, as its node may be dead. It doubles
    * each time that one of them makes the upload start over, so that a slow one still ends.
@@ -67,6 +70,7 @@ final class Staging {
   private final LeaderTask expiry;
   private @Nullable Slot slot;
   private int silentTurns;
+  private boolean wanted;
   private volatile @Nullable Hold hold;
 
   Staging(
@@ -83,7 +87,7 @@ final class Staging {
         new LeaderTask(
             replica,
             () ->
-                slot != null && silentTurns > SILENT_TURNS
+                slot != null && silentTurns > (wanted ? SILENT_TURNS_IF_WANTED : SILENT_TURNS)
                     ? new UpdateCommand.Abandon(slot.id(), slot.steps())
                     : null);
   }
@@ -97,6 +101,7 @@ final class Staging {
   List<Object> begin(Name zone) {
     checkUpdatable.accept(zone);
     if (slot != null) {
+      wanted = replica.format() > 3;
       return List.of();
     }
     save(new Slot(replica.position(), zone, new byte[0], 0, 0, 0, 0));
@@ -182,6 +187,7 @@ final class Staging {
   private void take(@Nullable Slot next) {
     slot = next;
     silentTurns = 0;
+    wanted = false;
     long now = replica.loop().nanos();
     hold =
         next == null

@@ -120,6 +120,7 @@ final class FeedSender {
   private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {
     if (subscriber.due.isEmpty()) {
       subscriber.pipeline.nextZone = 0; // so that all who were current get the same next segment
+      subscriber.pipeline.pieceTurns.reset();
     }
     return !subscriber.state.suspended
         && !subscriber.state.opening
@@ -243,8 +244,12 @@ final class FeedSender {
         pipeline.nextZone = id;
         break;
       }
-      if (spot.piece() < stretch.steps().getFirst().pieces()) {
-        return piece(feed, zone, id, spot);
+      int piecesLeft = stretch.steps().getFirst().pieces() - spot.piece();
+      if (piecesLeft > 0) {
+        if (pipeline.pieceTurns.take(id, piecesLeft)) {
+          return piece(feed, zone, id, spot);
+        }
+        continue;
       }
       if (alone) {
         return write(feed, List.of(stretch));

@@ -37,6 +37,8 @@ final class Pipeline {
 
   final Deque<PlannedMessage> drafts = new ArrayDeque<>();
 
+  final PieceTurns pieceTurns = new PieceTurns();
+
   /** The zone at which the next segment starts, so that all get their turns. */
   long nextZone;
 

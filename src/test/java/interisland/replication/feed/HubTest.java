@@ -41,6 +41,27 @@ class HubTest {
   }
 
   @Test
+  void aHubBeginsToPassOnTwoLargeTransactionsLongBeforeBothAreWhole() {
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "*.earth.");
+    List<String> zones = List.of("a.earth", "b.earth");
+    zones.forEach(apex -> earth.add(apex, 1));
+    zones.forEach(apex -> sea.awaitEqual(apex, earth, hub, ceres));
+    sea.network.bytesPerSecond = 100_000;
+    sea.network.sent.clear();
+
+    long began = sea.now();
+    zones.forEach(apex -> earth.edit(apex, 1, 6000, 250));
+    assertThat(sea.scheduler.runUntil(() -> sea.bytes("hub", "ceres") > 50_000, 120_000)).isTrue();
+    long firstPassedOn = sea.now() - began;
+    zones.forEach(apex -> sea.awaitEqual(apex, earth, hub));
+    long bothWhole = sea.now() - began;
+    // One after the other, the first would be whole in half of the time.
+    assertThat(firstPassedOn).isLessThan(bothWhole * 2 / 3);
+  }
+
+  @Test
   void aStreamOfChangesIsAcknowledgedSeldomAndItsEndSoon() {
     Island earth = sea.found("earth");
     Island hub = sea.found("hub", "earth.");

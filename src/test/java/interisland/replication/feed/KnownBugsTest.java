@@ -21,29 +21,6 @@ import org.xbill.DNS.Type;
 
 /** Open bugs in feeds. Each test asserts what is right. */
 class KnownBugsTest {
-  @Test
-  @KnownBug("K69")
-  void aHubBeginsToPassOnTwoLargeTransactionsLongBeforeBothAreWhole() {
-    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
-    Island earth = sea.found("earth");
-    Island hub = sea.found("hub");
-    Island ceres = sea.found("ceres", "*.earth.");
-    List<String> zones = List.of("a.earth", "b.earth");
-    zones.forEach(apex -> earth.add(apex, 1));
-    zones.forEach(apex -> sea.awaitEqual(apex, earth, hub, ceres));
-    sea.network.bytesPerSecond = 100_000;
-    sea.network.sent.clear();
-
-    long began = sea.now();
-    zones.forEach(apex -> earth.edit(apex, 1, 6000, 250));
-    assertThat(sea.scheduler.runUntil(() -> sea.bytes("hub", "ceres") > 50_000, 120_000)).isTrue();
-    long firstPassedOn = sea.now() - began;
-    zones.forEach(apex -> sea.awaitEqual(apex, earth, hub));
-    long bothWhole = sea.now() - began;
-    // One after the other, the first would be whole in half of the time.
-    assertThat(firstPassedOn).as("K69").isLessThan(bothWhole * 2 / 3);
-  }
-
   /** Zones may keep their own size beside the budget, and these are of one record. */
   @Test
   @KnownBug("K113")
