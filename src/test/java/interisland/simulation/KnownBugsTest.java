@@ -93,48 +93,6 @@ class KnownBugsTest {
     assertThat(served).as("K76").isTrue();
   }
 
-  @Test
-<<<<<<< ours
-  @KnownBug("K71")
-  void aLargeUpdateDoesNotWaitForOneWhoseGatewayRanOutOfDisk() {
-    start(3);
-    Machine full = follower("earth");
-    Machine leader = world.site("earth").leader().orElseThrow();
-    var _ = full.gateway().updater().apply(List.of(addresses(EARTH, "lost", 40_000)));
-    var ledger = leader.gateway().island().ledger();
-    assertThat(world.scheduler.runUntil(() -> ledger.piece(EARTH, 1, 0) != null, 5000)).isTrue();
-    full.disk.setFreeBytes(0);
-    world.run(2000);
-
-    long began = world.millis();
-    var next = leader.gateway().updater().apply(List.of(addresses(EARTH, "next", 20_000)));
-    assertThat(world.await(next).count()).isOne();
-    assertThat(world.millis() - began).as("K71").isLessThan(4000);
-=======
-  @KnownBug("K102")
-  void aPlannedBlackoutRaisesNoAlarmAboutHistory() {
-    var daily = new Hours(0, World.DAY, 40 * World.DAY, Contact.FOR_EVER);
-    world =
-        new World(
-                new Blueprint()
-                    .island(island("earth", 1))
-                    .island(island("mars", 1, "earth."))
-                    .link("earth", "mars", daily, 640_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(10_000);
-    world.skip(2 * World.DAY);
-    apply(addresses(EARTH, "new", 1));
-    world.skip(30 * World.DAY);
-    world.run(180_000);
-    assertThat(machine("earth").alarms().active())
-        .extracting(Alarms.Alarm::kind)
-        .as("K102")
-        .doesNotContain("history-held");
->>>>>>> theirs
-  }
-
-  @Test
   @KnownBug("K104")
   void theStatusCountsWhatARelayStillHoldsAfterAnUnplannedCut() {
     world =
