@@ -1,12 +1,9 @@
 package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
-import interisland.base.health.Refusal;
-import interisland.base.store.DamagedException;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
@@ -93,6 +90,7 @@ class KnownBugsTest {
     assertThat(served).as("K76").isTrue();
   }
 
+  @Test
   @KnownBug("K104")
   void theStatusCountsWhatARelayStillHoldsAfterAnUnplannedCut() {
     world =
