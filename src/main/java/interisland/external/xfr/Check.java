@@ -2,7 +2,6 @@ package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.groupingBy;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
@@ -17,8 +16,6 @@ import interisland.external.xfr.TransferReader.Result;
 import interisland.external.xfr.TransferReader.Whole;
 import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
-import interisland.zone.Admission;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Pieces;
@@ -28,7 +25,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -297,26 +293,8 @@ final class Check {
 
   private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
     Zone ours = upstream.zones.get(apex);
-    return inBackground(() -> commands(from, admitted(deltas, ours), ours))
+    return inBackground(() -> commands(from, new IxfrAdmission(apex, ours).admit(deltas), ours))
         .thenCompose(this::proposeInTurn);
-  }
-
-  /** Leaves deletions out of account. If in doubt it refuses, and the whole zone is judged. */
-  private List<Delta> admitted(List<Delta> deltas, @Nullable Zone ours) {
-    Map<Name, List<Rr>> added =
-        deltas.stream().flatMap(delta -> delta.adds().stream()).collect(groupingBy(Rr::owner));
-    added.forEach(
-        (owner, records) -> {
-          Verdict held = ours == null ? null : ours.verdict(owner);
-          if (Admission.has(records, Type.DNAME)
-              || (held != null && held.kind() == Verdict.Kind.REDIRECTED)) {
-            throw DnsClient.unsound("it adds a DNAME, or a name below one, at " + owner);
-          }
-          List<Rr> all = new ArrayList<>(records);
-          all.addAll(ours == null ? List.of() : ours.at(owner));
-          Admission.check(apex, owner, records, all);
-        });
-    return deltas;
   }
 
   /** A few deltas, or a part of one, to a command, so that other commands pass between them. */

@@ -1,0 +1,15 @@
+# A primary's new NSEC3 salt merged its serials
+
+Script: `new_nsec3_salt_skips_serials`. Found by the independent check of the links and other DNS servers.
+
+**How it showed.** Knot changed its salt, as it does each month. The gateway refused the IXFR and took an AXFR, so seven serials became one on every island.
+
+**Cause.** The IXFR's additions were judged without its deletions, so the apex seemed to get a second NSEC3PARAM. Any new DNAME was refused in the same way.
+
+**Fix.** `IxfrAdmission` replays the deltas for the names that they touch. A DNAME is taken at a new name, or in place of another, if the IXFR adds nothing below it.
+
+**Test.** `IxfrAdmissionTest.aNewSaltAndADnameAtANewNameKeepEachSerial` got one step and a second AXFR without the fix.
+
+**Cost.** The touched names' records are on the heap while they are judged.
+
+**What is left.** A DNAME at a name that existed without one, or a name below a DNAME that the same IXFR removes, still leads to an AXFR. The records end right.

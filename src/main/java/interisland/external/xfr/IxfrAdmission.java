@@ -1,0 +1,76 @@
+package interisland.external.xfr;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Admission;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * Judges the new records of one IXFR, a delta at a time. If in doubt it refuses, and the whole zone
+ * is judged instead, which merges the serials.
+ */
+final class IxfrAdmission {
+  private final Name apex;
+  private final @Nullable Zone ours;
+
+  /** The records of each name that the deltas so far have changed. */
+  private final Map<Name, Set<Rr>> changed = new HashMap<>();
+
+  private final Set<Name> owners = new HashSet<>();
+  private final Set<Name> dnames = new HashSet<>();
+
+  IxfrAdmission(Name apex, @Nullable Zone ours) {
+    this.apex = apex;
+    this.ours = ours;
+  }
+
+  List<Delta> admit(List<Delta> deltas) {
+    for (Delta delta : deltas) {
+      delta.deletes().forEach(record -> at(record.owner()).remove(record));
+      delta.adds().stream().collect(groupingBy(Rr::owner)).forEach(this::add);
+    }
+    for (Name owner : dnames.isEmpty() ? Set.<Name>of() : owners) {
+      for (Name above = owner; !above.equals(apex); ) {
+        above = above.parent();
+        if (dnames.contains(above)) {
+          throw Admission.namesBelowDname(above);
+        }
+      }
+    }
+    return deltas;
+  }
+
+  private void add(Name owner, List<Rr> records) {
+    boolean dname = Admission.has(records, Type.DNAME);
+    if (ours != null) {
+      Verdict held = ours.verdict(owner);
+      if ((held != null && held.kind() == Verdict.Kind.REDIRECTED)
+          || (dname && ours.exists(owner) && !Admission.has(ours.at(owner), Type.DNAME))) {
+        throw DnsClient.unsound("it may leave names below a DNAME, at " + owner);
+      }
+    }
+    owners.add(owner);
+    if (dname) {
+      dnames.add(owner);
+    }
+    at(owner).addAll(records);
+    Admission.check(apex, owner, records, new ArrayList<>(at(owner)));
+  }
+
+  private Set<Rr> at(Name owner) {
+    return changed.computeIfAbsent(
+        owner, _ -> new HashSet<>(ours == null ? List.of() : ours.at(owner)));
+  }
+}
