@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.cluster.state.Timekeeper;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.Noise;
+import interisland.origin.update.Transaction;
+import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.lookup.Answer;
 import java.util.List;
@@ -18,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Wrong clocks, on one gateway and on all, while they run and when they start. */
@@ -158,6 +165,119 @@ class ClockTest {
 
     assertThat(alarms(world)).isEmpty();
     assertThat(time(any)).isEqualTo(world.now());
+  }
+
+  @Test
+  void aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    Machine wrong = leaderFirst(world, 3).getLast();
+
+    set(world, List.of(wrong), 3 * World.DAY, true);
+
+    assertThat(lookUp(wrong).stale()).isFalse();
+  }
+
+  @Test
+  void anAbsentGatewayDoesNotHelpOneSlowClockToSetTheIslandBack() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    world.site("tharsis").machines().forEach(Machine::kill);
+    world.skip(3 * World.DAY);
+    List<Machine> back = world.site("tharsis").machines().subList(0, 2);
+    back.forEach(Machine::start);
+    world.run(ALARM_MS);
+
+    back.getLast().clockErrorMs = -2 * World.DAY;
+    world.run(ALARM_MS);
+
+    for (Machine machine : back) {
+      assertThat(lookUp(machine).zones().getFirst().ageMs()).isGreaterThan(3 * World.DAY);
+      assertThat(
+              machine.alarms().active().stream()
+                  .anyMatch(each -> each.kind().equals("wrong-clock")))
+          .isEqualTo(machine.clockErrorMs != 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFastOriginsAnswerIsAsOldAsTheLightTime(boolean whole) {
+    World world = new World(byRelay(1, whole), 1);
+    first(world, "earth").clockErrorMs = World.HOUR;
+    world.start().run(ALARM_MS);
+    answeredTicket(world);
+
+    assertThat(lookUp(first(world, "tharsis")).zones().getFirst().ageMs())
+        .isGreaterThanOrEqualTo(World.MINUTE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,1", "false,1", "true,0", "false,0"})
+  void anAnswerIsAsOldAsItsPlannedWaitAtARelay(boolean whole, int daysAhead) {
+    Hours first = new Hours(0, World.HOUR, World.DAY, Contact.FOR_EVER);
+    Hours later = new Hours(20 * World.HOUR, 21 * World.HOUR, World.DAY, Contact.FOR_EVER);
+    Blueprint blueprint =
+        WorldTest.islands(1, whole)
+            .relay("orbiter")
+            .link("earth", "orbiter", first, 64_000, 1000, Noise.NONE)
+            .link(
+                "orbiter",
+                "tharsis",
+                new Hours(0, 20 * World.MINUTE, 0, Contact.FOR_EVER),
+                64_000,
+                10,
+                Noise.NONE)
+            .link("orbiter", "tharsis", later, 64_000, 10, Noise.NONE);
+    World world = new World(blueprint, 1).start();
+    answeredTicket(world);
+    world.run(25_000);
+    first(world, "earth").clockErrorMs = daysAhead * World.DAY;
+    world.run(2000);
+    addWww(world);
+    world.run(10_000);
+    world.skip(19 * World.HOUR + 25 * World.MINUTE);
+
+    Machine tharsis = first(world, "tharsis");
+    assertThat(world.runUntil(() -> lookUp(tharsis).status() == Answer.Status.OK, 30_000)).isTrue();
+    world.run(2000);
+    assertThat(lookUp(tharsis).zones().getFirst().ageMs())
+        .isBetween(19 * World.HOUR, 20 * World.HOUR);
+  }
+
+  /** The plan shows nothing of this wait. */
+  @Test
+  @KnownBug("fast-clock-in-unplanned-cut")
+  void anAnswerIsAsOldAsItsUnplannedWaitAtARelay() {
+    World world = new World(byRelay(1, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    first(world, "earth").clockErrorMs = World.DAY;
+    world.run(2000);
+    addWww(world);
+    world.run(10_000);
+    world.space.cutOff("earth", true);
+    world.skip(20 * World.HOUR);
+    world.space.cutOff("tharsis", false);
+
+    Machine tharsis = first(world, "tharsis");
+    assertThat(world.runUntil(() -> lookUp(tharsis).status() == Answer.Status.OK, 60_000)).isTrue();
+    world.run(2000);
+    assertThat(lookUp(tharsis).zones().getFirst().ageMs())
+        .as("fast-clock-in-unplanned-cut")
+        .isGreaterThan(19 * World.HOUR);
+  }
+
+  private static void addWww(World world) {
+    var add = List.of(new Rr(WWW, Type.A, 60, new byte[4]));
+    var updater = first(world, "earth").gateway().updater();
+    world.await(updater.apply(List.of(new Transaction(WWW.parent(), List.of(), add))));
+  }
+
+  private static Answer lookUp(Machine machine) {
+    var zones = machine.gateway().fence().latest().zones();
+    return Hosts.lookUp(machine, zones, new Question(WWW, Type.A, false));
   }
 
   private static void set(World world, List<Machine> machines, long errorMs, boolean restart) {

@@ -92,21 +92,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("K36")
-  void aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale() {
-    world = new World(linked(island("earth", 1), island("mars", 3, "earth.")), 1).start();
-    world.run(10_000);
-    Machine wrong = follower("mars");
-    assertThat(lookUp(wrong).stale()).isFalse();
-
-    wrong.kill();
-    wrong.clockErrorMs = 3 * World.DAY;
-    wrong.start();
-    assertThat(world.runUntil(wrong::serves, 30_000)).isTrue();
-    assertThat(lookUp(wrong).stale()).as("K36").isFalse();
-  }
-
-  @Test
   @KnownBug("K76")
   void aGatewayThatStartsOnAFullDiskAnswersLookups() {
     start(1);

@@ -14,10 +14,10 @@ import java.util.TreeMap;
  * all that no running gateway saw pass: power cuts, and clocks that were set.
  *
  * @param elapsed see {@link MissionClock#elapsed}
- * @param offset the highest that a majority of the clocks have reached, and at least the floor
+ * @param offset it moves only as far as a majority of the clocks have, and is at least the floor
  * @param floor an offset that has stood for a day. Time does not go back past it without an order.
  * @param offsetSince the elapsed time at which the offset last moved
- * @param clocks each voter's own offset, as last reported
+ * @param clocks each voter's own offset, as last reported, unless the island has left that behind
  */
 public record AgreedTime(
     long elapsed, long offset, long floor, long offsetSince, NavigableMap<String, Long> clocks) {
@@ -37,7 +37,7 @@ public record AgreedTime(
     return new AgreedTime(elapsed, 0, 0, elapsed, new TreeMap<>());
   }
 
-  public AgreedTime after(Reading reading, List<String> voters) {
+  public AgreedTime after(Reading reading, List<String> voters, int format) {
     if (reading.elapsed < elapsed - reading.tolerance) {
       return this;
     }
@@ -47,11 +47,27 @@ public record AgreedTime(
     known.put(reading.node, reading.offset);
     known.keySet().retainAll(voters);
     long held = leaps ? Math.min(offset, reading.offset) : offset;
-    long next = Math.max(floor, reachedByMajority(known, voters).orElse(held));
+    long reached = reachedByMajority(known, voters).orElse(held);
+    long next =
+        Math.max(floor, format > 3 ? Math.max(reached, stays(held, known, voters)) : reached);
+    if (format > 3 && next > offset) {
+      // An absent gateway's offset is from before this time passed. One that runs reports again.
+      known.values().removeIf(clock -> clock < next - reading.tolerance);
+    }
     long now = Math.max(elapsed, reading.elapsed);
     long since = Math.abs(next - offset) > reading.tolerance ? now : offsetSince;
     boolean settles = now - since >= SETTLES_AFTER_MS && next > floor + reading.tolerance;
     return new AgreedTime(now, next, settles ? next : floor, since, known);
+  }
+
+  /** What is left of an offset that goes back only as far as a majority of the clocks have. */
+  private static long stays(long offset, Map<String, Long> clocks, List<String> voters) {
+    return clocks.values().stream()
+        .sorted()
+        .skip(voters.size() / 2)
+        .findFirst()
+        .map(clock -> Math.min(clock, offset))
+        .orElse(offset);
   }
 
   /** Takes the majority's clocks as right, even if they have gone back. */

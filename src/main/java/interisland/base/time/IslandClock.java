@@ -50,6 +50,14 @@ public final class IslandClock implements MissionClock {
     starting = false;
   }
 
+  /** Whether the machine's clock is ahead, and may be wrong or may show an outage. */
+  public boolean isInDoubt() {
+    Anchor known = anchor;
+    return starting
+        && known != null
+        && machine.now() - elapsed(known) - known.agreed.offset() > tolerance();
+  }
+
   @Override
   public long now() {
     long own = machine.now();

@@ -39,6 +39,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
   private static final int FIRST_REPORTS = 3;
   private static final long LOOK_MS = 500;
+  private static final long DOUBT_LOOK_MS = 10;
 
   /** Time for a majority that starts together to report. */
   private static final long STARTING_MS = 5000;
@@ -59,6 +60,18 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /** Keeps this node's clock to the island's. Call it before the log starts. */
   public void drive(String node, IslandClock clock) {
     own = new Own(node, clock);
+  }
+
+  /**
+   * Runs a task once this node knows what time it is: at once, unless its clock is ahead of the
+   * island's. Then a majority must first have moved the island's time up, or had time to.
+   */
+  public void whenSure(Runnable task) {
+    if (own != null && own.clock.isInDoubt()) {
+      state.loop().schedule(DOUBT_LOOK_MS, () -> whenSure(task));
+    } else {
+      task.run();
+    }
   }
 
   void start() {
@@ -181,7 +194,8 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     AgreedTime next =
         switch (command) {
           case Report(AgreedTime.Reading reading) ->
-              (known == null ? AgreedTime.from(reading.elapsed()) : known).after(reading, voters());
+              (known == null ? AgreedTime.from(reading.elapsed()) : known)
+                  .after(reading, voters(), state.format());
           case FirstReport report -> known == null ? begin(report) : known;
           case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
         };

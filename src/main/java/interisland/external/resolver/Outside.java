@@ -320,6 +320,9 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               (zone, entry) -> {
                 zone.note(name, entry.with(0, false));
                 zone.hold(name, verdict);
+                if (replica.format() > 3) {
+                  wantTargets(name, entry.ranked().weight());
+                }
               });
       case OutsideCommand.Failed(Name apex, Name name) ->
           change(
@@ -348,6 +351,18 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
       }
     }
     return true;
+  }
+
+  /** An alias is of no use without the names that it leads to, so they weigh no more than it. */
+  private void wantTargets(Name alias, int weight) {
+    List<Name> chain = partials.lookUp(alias, Type.A).chain();
+    Turn order = weight == Turn.ORDERED.weight() ? Turn.ORDERED : Turn.MIDDLE;
+    for (Name target : chain.subList(1, chain.size())) {
+      Zone home = replica.zones().snapshot().enclosing(target);
+      if (home != null && weight < Turn.HEAVIEST) {
+        var _ = wanted(home.apex(), target, new Turn(order.level(), weight));
+      }
+    }
   }
 
   /** Does nothing if the name or its way out has gone since the command was proposed. */

@@ -1,6 +1,5 @@
 package interisland.node.admin;
 
-import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -76,9 +75,7 @@ public final class FeedRoutes implements RouteGroup {
   }
 
   private FeedCommand inFormat(int format, FeedCommand command) {
-    if (island.state().knownFormat() < format) {
-      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
-    }
+    orders.requireFormat(format);
     return command;
   }
 

@@ -70,7 +70,7 @@ public final class NameRoutes implements RouteGroup {
 
   private void drop(Call call) throws IOException {
     HeldNames choice = choice(call);
-    requireFormat2();
+    orders.requireFormat(2);
     if (island.state().knownFormat() > 2) {
       var _ = orders.give(new TicketCommand.Unpin());
     }
@@ -96,7 +96,7 @@ public final class NameRoutes implements RouteGroup {
             .toList();
     Overrides.check(name, records);
     Overrides.requireRoom(orders.read(() -> island.state().zones().snapshot()));
-    requireFormat2();
+    orders.requireFormat(2);
     if (!orders.give(new PartialCommand.SetOverride(name, records)) && records.isEmpty()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, name + " has no override");
     }
@@ -107,11 +107,5 @@ public final class NameRoutes implements RouteGroup {
     call.grant().require(Right.ADMIN);
     List<Rr> records = Overrides.all(orders.read(() -> island.state().zones().snapshot()));
     call.json(200, Map.of("overrides", records.stream().map(Rr::toString).toList()));
-  }
-
-  private void requireFormat2() {
-    if (island.state().knownFormat() < 2) {
-      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
-    }
   }
 }

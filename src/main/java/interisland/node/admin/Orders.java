@@ -25,6 +25,13 @@ record Orders(Replica replica, Views views) {
     return shown(replica.propose(command), PATIENCE);
   }
 
+  /** Refuses an order on which the island's older members would stop. */
+  void requireFormat(int format) {
+    if (replica.knownFormat() < format) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
+    }
+  }
+
   /**
    * Reads on the state loop, after all that any node has acknowledged. Returns once every later
    * lookup shows what was read.

@@ -156,7 +156,7 @@ public final class Gateway {
                     .state()
                     .execute(
                         () -> {
-                          joinFence();
+                          state.timekeeper().whenSure(this::joinFence);
                           state.start();
                           island.partials().start();
                         }));

@@ -5,6 +5,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
+import interisland.federation.plan.Departures;
 import interisland.federation.plan.Routes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -148,6 +149,15 @@ final class FeedTopology {
   boolean hasSameWays(FeedTopology other) {
     return islands.equals(other.islands)
         && federation.contacts().equals(other.federation.contacts());
+  }
+
+  /**
+   * The time from which an origin's word ages: the one that it states, unless the word cannot have
+   * come so fast. Then the origin's clock is ahead.
+   */
+  long believed(String origin, long stated, long arrivedAt, int format) {
+    long time = Math.max(0, Math.min(stated, arrivedAt - lightMs(origin)));
+    return format > 3 ? Departures.latest(routes, origin, self, time, arrivedAt) : time;
   }
 
   /** The least time in which anything from the origin can get here. */

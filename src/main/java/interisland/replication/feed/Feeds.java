@@ -221,6 +221,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed == null || !feed.listed() || (feed.epoch() == epoch && !feed.isChangingEpoch());
   }
 
+  /** The time from which an origin's word ages, if it states this one and arrives now. */
+  public long believed(String origin, long stated, long now) {
+    return registry().topology().believed(origin, stated, now, context.replica().format());
+  }
+
   /** Starts following the lists that will tell of an awaited name's zone. Only in a command. */
   public void followFor(Name name) {
     registry().successions.followFor(name);

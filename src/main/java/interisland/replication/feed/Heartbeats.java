@@ -124,8 +124,8 @@ final class Heartbeats {
 
   /** Makes the zones that have caught up as fresh as the heartbeat, and returns that time. */
   long vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
-    long arrivalLessLight = arrivedAt - topology.get().lightMs(feed.origin);
-    long time = Math.max(0, Math.min(beat.time(), arrivalLessLight));
+    long time =
+        topology.get().believed(feed.origin, beat.time(), arrivedAt, context.replica().format());
     context.editor().setConfirmedAt(feed.origin, time);
     return time;
   }

@@ -194,8 +194,7 @@ final class ReplyReader {
   }
 
   private void take(Origin origin, Reply reply) {
-    // An origin whose clock is ahead must not make its zones look younger than their arrival.
-    long confirmedAt = Math.min(reply.time(), replica.time());
+    long confirmedAt = believed(origin, reply.time());
     if (reply.extras() != null) {
       reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
     }
@@ -301,7 +300,10 @@ final class ReplyReader {
       }
     }
     drafts.remove(apex);
-    long own = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN ? confirmedAt : clamp(seal.confirmedAt());
+    long own =
+        seal.confirmedAt() == ZoneInfo.WITH_ORIGIN
+            ? confirmedAt
+            : believed(origin, seal.confirmedAt());
     // Later heartbeats do not vouch for a zone that the origin has stopped telling of.
     boolean follows = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN && !seal.last();
     if (!follows && own == ZoneInfo.WITH_REPLIES) {
@@ -457,8 +459,11 @@ final class ReplyReader {
     }
   }
 
-  private long clamp(long time) {
-    return Math.max(0, Math.min(time, replica.time()));
+  /** An origin whose clock is ahead must not make its zones look younger than they can be. */
+  private long believed(Origin origin, long stated) {
+    return replica.format() > 3
+        ? lists.believed(origin.island, stated, replica.time())
+        : Math.max(0, Math.min(stated, replica.time()));
   }
 
   private static void forEachPart(Origin origin, ReplySection last, Consumer<ReplySection> action) {

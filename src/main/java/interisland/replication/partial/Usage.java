@@ -1,6 +1,8 @@
 package interisland.replication.partial;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which held names this node's lookups have read lately: one bit for each name's hash. Any thread
@@ -23,6 +25,7 @@ public final class Usage implements LongConsumer {
   }
 
   private volatile Marks marks = blank(1);
+  private final AtomicBoolean news = new AtomicBoolean();
 
   /** Notes the use of the name with this {@link Name#hash}. */
   @Override
@@ -32,7 +35,13 @@ public final class Usage implements LongConsumer {
     if (!current.has(hash)) {
       int index = current.index(hash);
       current.bits[index >>> 6] |= 1L << index;
+      news.set(true);
     }
+  }
+
+  /** This period's marks, if they have gained one since they were last taken. */
+  @Nullable Marks takeNews() {
+    return news.getAndSet(false) ? marks : null;
   }
 
   /** Starts a new period, and returns the marks of the last. */

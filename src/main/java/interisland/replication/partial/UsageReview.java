@@ -11,8 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Once a mission day, goes slowly through the held names. Every node reports those that it saw
- * used, and the leader names those that nobody has. The state loop owns it.
+ * Goes slowly through the held names. Every node reports those that it saw used, as soon as there
+ * are new ones, since a restart forgets them. Once a mission day the leader also names those that
+ * nobody has used. The state loop owns it.
  */
 final class UsageReview {
   static final long PAUSE_MS = 100;
@@ -22,6 +23,7 @@ final class UsageReview {
   private final Usage usage;
   private long startedAt;
   private Usage.@Nullable Marks marks;
+  private boolean daily;
   private byte[] from = Holdings.PREFIX;
 
   UsageReview(Replica replica, Usage usage) {
@@ -38,12 +40,13 @@ final class UsageReview {
       return;
     }
     if (marks == null) {
-      if (now - startedAt < Holdings.DAY_MS) {
-        return;
-      }
-      startedAt = now;
-      marks = usage.rotate();
+      daily = now - startedAt >= Holdings.DAY_MS;
+      startedAt = daily ? now : startedAt;
+      marks = daily ? usage.rotate() : usage.takeNews();
       from = Holdings.PREFIX;
+    }
+    if (marks == null) {
+      return;
     }
     Page page = Page.read(replica.store(), from, Store.after(Holdings.PREFIX), NAMES_AT_ONCE);
     List<HeldName> used = new ArrayList<>();
@@ -55,7 +58,8 @@ final class UsageReview {
         if (unusedMs > Holdings.GRAIN_MS) {
           used.add(holding.held());
         }
-      } else if (unusedMs > Holdings.IDLE_MS
+      } else if (daily
+          && unusedMs > Holdings.IDLE_MS
           && replica.mayExpire(Holdings.IDLE_MS)
           && role == ReplicatedLog.Role.LEADER) {
         idle.add(holding.held());

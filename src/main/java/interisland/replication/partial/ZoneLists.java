@@ -36,6 +36,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** The time from which an origin's word ages, if it states this one and arrives now. */
+  default long believed(String origin, long stated, long now) {
+    return Math.min(stated, now);
+  }
+
   /** Whether that island has confirmed that it holds an own zone whole. */
   default boolean isHeldWhole(Name apex, String island) {
     return false;
@@ -99,6 +104,11 @@ public interface ZoneLists {
       @Override
       public boolean isUnlistedAfter(String origin, Name apex, long time) {
         return feeds.isUnlistedAfter(origin, apex, time);
+      }
+
+      @Override
+      public long believed(String origin, long stated, long now) {
+        return feeds.believed(origin, stated, now);
       }
 
       @Override

@@ -2,8 +2,12 @@ package interisland.base.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IslandClockTest {
   private static final long START = 1_800_000_000_000L;
@@ -22,5 +26,21 @@ class IslandClockTest {
 
     assertThat(clock.elapsed()).isEqualTo(START + SKIP);
     assertThat(clock.now()).isEqualTo(START + SKIP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "4,3"})
+  void oneOfTwoClocksSetsTheIslandBackOnlyInFormat3(int format, int skips) {
+    List<String> voters = List.of("a", "b", "c");
+    AgreedTime time = AgreedTime.from(START);
+    for (var report :
+        List.of(Map.entry("c", 0), Map.entry("a", 3), Map.entry("b", 3), Map.entry("b", 1))) {
+      var reading = new AgreedTime.Reading(report.getKey(), START, report.getValue() * SKIP, 1000);
+      time = time.after(reading, voters, format);
+    }
+    assertThat(time.offset()).isEqualTo(skips * SKIP);
+
+    time = time.after(new AgreedTime.Reading("a", START, SKIP, 1000), voters, format);
+    assertThat(time.offset()).isEqualTo(SKIP);
   }
 }

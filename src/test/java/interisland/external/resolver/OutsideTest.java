@@ -730,4 +730,20 @@ class OutsideTest {
         .containsExactlyInAnyOrder(Name.of("www.earth."), Name.of("slow.earth."));
     assertThat(outside.standings().getFirst().names()).isEqualTo(2);
   }
+
+  @Test
+  void theTargetsOfAPreloadedAliasOutlastOneHostsJunk() {
+    publish(
+        "www.earth. 5 IN CNAME edge.earth.",
+        "edge.earth. 5 IN CNAME cdn.earth.",
+        "cdn.earth. 5 IN A 10.0.0.1");
+    mars.replica.entry(
+        () -> mars.partials.want(Name.of("www.earth."), Type.A, false, Turn.ORDERED));
+    world.scheduler.runFor(15_000);
+    assertThat(mars.records("www.earth.")).hasSize(3);
+    IntStream.range(0, 120).forEach(i -> want("junk" + i + ".earth.", i));
+    world.scheduler.runFor(15_000);
+
+    assertThat(mars.records("www.earth.")).hasSize(3);
+  }
 }

@@ -303,4 +303,20 @@ class PartialsTest {
     }
     assertThat(malformed).isBetween(1000, 19_000);
   }
+
+  @Test
+  void aUseIsSavedAtOnceSoThatARestartCannotForgetIt() {
+    mars.ask("mail.earth");
+    world.settle();
+    world.skippedMs += 42 * Holdings.DAY_MS;
+    world.settle();
+    mars.partials.usage().accept(Name.of("mail.earth").hash());
+    world.scheduler.runFor(1000);
+    var _ = mars.partials.usage().rotate(); // all that a restart does to the marks
+    for (int day = 42; day < 50; day++) {
+      world.skippedMs += Holdings.DAY_MS;
+      world.settle();
+    }
+    assertThat(mars.lookUp("mail.earth").status()).isEqualTo(Status.OK);
+  }
 }
