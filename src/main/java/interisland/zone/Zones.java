@@ -57,11 +57,22 @@ public interface Zones {
     long time = zone.info().confirmedAt();
     if (time == ZoneInfo.WITH_ORIGIN) {
       time = confirmedAt(zone.info().origin());
+      time = time == ALWAYS ? ownUntil(zone) : time;
     } else if (time == ZoneInfo.WITH_REPLIES) {
       time = confirmedAt(ZoneInfo.replySource(zone.info().origin()));
     }
     // A confirmation in the future was timed by a wrong clock, and vouches for nothing.
     return time == ALWAYS ? 0 : Math.abs(now - time);
+  }
+
+  /** An own zone whose suffix has gone to another island may have been changed there since. */
+  private long ownUntil(Zone zone) {
+    long cededAt = confirmedAt(ZoneInfo.CEDED_SOURCE);
+    if (cededAt == 0) {
+      return ALWAYS;
+    }
+    Claim claim = claim(zone.apex());
+    return claim != null && claim.island().equals(zone.info().origin()) ? ALWAYS : cededAt;
   }
 
   default boolean isStale(Zone zone, long now) {

@@ -191,6 +191,20 @@ class MovingZoneTest {
     assertAnsweredEverywhere();
   }
 
+  @Test
+  void theOldOriginsCopyAgesUntilTheSuffixReturns() {
+    setSuffixes("luna", NET);
+    world.run(5000);
+    world.skip(2 * World.DAY);
+    world.run(2000);
+    assertThat(lookUp("luna", WWW).stale()).isTrue();
+    assertThat(lookUp("earth", EARTH).stale()).isFalse();
+
+    setSuffixes("luna", NET, DEPOT);
+    world.run(5000);
+    assertThat(lookUp("luna", WWW).zones().getFirst().ageMs()).isZero();
+  }
+
   private Answer resolve(String origin, Name name) {
     ask("tharsis", name);
     world.run(10_000);

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.dns.Name;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.List;
 import java.util.NavigableSet;
@@ -24,6 +25,9 @@ final class Moves {
   /** The ceded zones that were replaced or removed in this log entry. */
   private final SortedSet<Name> vacated = new TreeSet<>();
 
+  /** Whether the zones have the time from which the ceded ones age. */
+  private boolean aging;
+
   private final Context context;
   private final Registry registry;
   private final Feeds.Listener listener;
@@ -33,6 +37,7 @@ final class Moves {
     this.context = context;
     this.registry = registry;
     findCeded();
+    aging = context.editor().snapshot().confirmedAt(ZoneInfo.CEDED_SOURCE) != 0;
   }
 
   private void findCeded() {
@@ -78,7 +83,16 @@ final class Moves {
                     listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
       }
     }
+    ageCeded();
     listener.suffixesMoved();
+  }
+
+  /** All age from the earliest loss that is not settled yet, so none looks younger than it is. */
+  private void ageCeded() {
+    if (aging == ceded.isEmpty() && context.replica().format() > 3) {
+      aging = !aging;
+      context.editor().setConfirmedAt(ZoneInfo.CEDED_SOURCE, aging ? context.replica().time() : 0);
+    }
   }
 
   /** A reply can bring a partial replica before any list has named it. */
@@ -126,5 +140,6 @@ final class Moves {
         }
       }
     }
+    ageCeded();
   }
 }

@@ -87,6 +87,10 @@ final class ChainStep {
     selected = NOTHING;
   }
 
+  void selectNothing() {
+    selected = NOTHING;
+  }
+
   boolean selectAll() {
     from = node.recordsFrom();
     selected = Type.ANY;

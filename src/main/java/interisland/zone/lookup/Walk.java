@@ -387,7 +387,10 @@ final class Walk {
     if ((type == Type.ANY && everySet) ? link.selectAll() : link.select(type)) {
       return Status.OK;
     }
-    return link.select(Type.CNAME) ? follow(link, 0) : Status.NODATA;
+    if (!link.select(Type.CNAME)) {
+      return Status.NODATA;
+    }
+    return count > MAX_ALIASES ? cut(link) : follow(link, 0);
   }
 
   private static Status readCut(ChainStep link, int type) {
@@ -399,6 +402,9 @@ final class Walk {
   }
 
   private @Nullable Status redirect(ChainStep link, int type) {
+    if (count > MAX_ALIASES) {
+      return cut(link);
+    }
     link.select(Type.DNAME);
     for (int i = 0; i < count - 1; i++) {
       link.repeats |= links[i].redirects && link.hasOwnerOf(links[i]);
@@ -406,6 +412,12 @@ final class Walk {
     Status ended = follow(link, link.node.ownerOffset());
     link.redirects = ended != Status.TOO_LONG;
     return link.redirects && (type == Type.CNAME || type == Type.ANY) ? Status.OK : ended;
+  }
+
+  /** Ends a chain before the alias that is one too many. */
+  private static Status cut(ChainStep link) {
+    link.selectNothing();
+    return Status.OK;
   }
 
   private @Nullable Status follow(ChainStep link, int keptBytes) {
@@ -422,6 +434,6 @@ final class Walk {
       loops |= next.hasNameOf(links[i]);
     }
     count++;
-    return loops || count > MAX_ALIASES ? Status.OK : null;
+    return loops || (format < 4 && count > MAX_ALIASES) ? Status.OK : null;
   }
 }

@@ -289,6 +289,23 @@ class ResponderTest {
     assertThat(section(rig.ask("a.b.", "TXT"), ANSWER)).hasSize(1);
   }
 
+  @Test
+  void aChainIsCutOnlyAfterItsLastAllowedAlias() {
+    StringBuilder chain = new StringBuilder("n33 A 10.0.0.1\n");
+    for (int i = 0; i <= Walk.MAX_ALIASES; i++) {
+      chain.append("n%d CNAME n%d\n".formatted(i, i + 1));
+    }
+    rig.zone("chain.", 1, chain.toString());
+    var zones = rig.tables.snapshot();
+    assertThat(Lookup.answer(zones, Name.of("n1.chain."), Type.A, rig.now).records())
+        .hasSize(33)
+        .last()
+        .hasToString("n33.chain. 600 IN A 10.0.0.1");
+    assertThat(Lookup.answer(zones, Name.of("n0.chain."), Type.A, rig.now).records()).hasSize(32);
+    assertThat(Lookup.inFormat(3, zones, Name.of("n1.chain."), Type.A, rig.now).records())
+        .hasSize(32);
+  }
+
   private Message edns(String name, int version, EDNSOption... options) {
     Message question = Rig.question(name, "A", true);
     question.addRecord(new OPTRecord(4096, 0, version, 0, options), ADDITIONAL);
