@@ -3,6 +3,7 @@ package interisland.origin.transfer;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.time.Loop;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Delta;
@@ -21,7 +22,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
@@ -38,31 +39,42 @@ public final class Transfers {
   private final Ledger ledger;
   private final Executor stateLoop;
   private final Executor background;
-  private final Semaphore places = new Semaphore(MAX_AT_ONCE);
+  private final TransferPlaces places;
 
-  public Transfers(Views views, Ledger ledger, Executor stateLoop, Executor background) {
+  public Transfers(Views views, Ledger ledger, Loop stateLoop, Executor background) {
     this.views = views;
     this.ledger = ledger;
     this.stateLoop = stateLoop;
     this.background = background;
+    places = new TransferPlaces(stateLoop, MAX_AT_ONCE);
+  }
+
+  /** On the state loop. The listener hears of each zone that was turned away and now has room. */
+  public void onRoom(Consumer<Name> listener) {
+    places.onRoom = listener;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
   CompletableFuture<?> serve(KeyedRequest request) {
     OptionalInt serial = clientSerial(request);
-    if (!places.tryAcquire()) {
-      throw new Refusal(
-          Refusal.Reason.TOO_MANY, MAX_AT_ONCE + " transfers are under way; ask again");
-    }
     return views
         .read()
+        .thenApply(view -> wholeZone(view, request.apex()))
         .thenComposeAsync(
-            view -> serve(request, wholeZone(view, request.apex()), serial), background)
-        .handle(
+            zone ->
+                places
+                    .take(zone.apex())
+                    .thenCompose(
+                        _ ->
+                            CompletableFuture.completedFuture(zone)
+                                .thenComposeAsync(_ -> serve(request, zone, serial), background)
+                                .whenCompleteAsync((_, _) -> places.leave(), stateLoop)),
+            stateLoop)
+        .handleAsync(
             (_, failure) ->
-                failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure))
-        .thenCompose(sent -> sent)
-        .whenComplete((_, _) -> places.release());
+                failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure),
+            background)
+        .thenCompose(sent -> sent);
   }
 
   private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {
