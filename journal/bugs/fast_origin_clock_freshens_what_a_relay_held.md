@@ -1,7 +1,18 @@
-# A fast clock at the origin hides the time that a change spent at a relay
+# A fast clock at the origin hid the time that a change spent at a relay
 
-Script: `fast_origin_clock_freshens_what_a_relay_held`, in `checks/known/`. Found by the record that was judged against every promise. **Open.** No fix has been tried yet.
+Script: `fast_origin_clock_freshens_what_a_relay_held`. Found by the record that was judged against every promise. **Open for waits that the plan does not show.**
 
-**How it shows.** Earth's clock is a day ahead. Its zone has a staleness bound of an hour, and Tharsis holds it whole. Earth hands an update to the orbiter, its link goes down, and it changes the name again. Twenty hours later the orbiter has its planned contact with Tharsis, and passes on what it holds. Tharsis gives the address that was replaced 20 hours ago with an age of seconds, and no stale mark. It raises no alarm about clocks.
+**How it showed.** Earth's clock is a day ahead. Its zone has a staleness bound of an hour, and Tharsis holds it whole. Earth hands an update to the orbiter, its link goes down, and it changes the name again. Twenty hours later the orbiter has its planned contact with Tharsis, and passes on what it holds. Tharsis gives the address that was replaced 20 hours ago with an age of seconds, and no stale mark. It raises no alarm about clocks.
 
-**Cause, from reading.** Heartbeats.vouch caps a heartbeat's time at its arrival less the shortest light time (FeedTopology.lightMs), which leaves out all time in custody. The plan shows that nothing could have come sooner, but is not consulted. ReplyReader.take has the same gap.
+**Cause.** A stated time was capped at the arrival less the shortest light time, which leaves out all time in custody.
+
+**Fix.** From format 4 it is also capped at the last moment at which the plan let a message leave and still arrive by then (`Departures`). Leaving later never arrives sooner, so that is a binary search over the routes.
+A right clock passes the first probe, and its time stands. So does any time if the plan has no way at all, as when its past contacts were replaced.
+
+**Test.** `ClockTest.anAnswerIsAsOldAsItsPlannedWaitAtARelay`, whole and partial, with a fast clock and a right one. Without the fix the age was two minutes, not 19 hours.
+
+**Cost.** One route lookup for each heartbeat and reply, and about 30 searches where that fails. This was not measured. A message that beats the receiver's plan by over 30 s is taken for older than it is.
+
+**What is open.** If the link is down against the plan, the age is understated by as much as the origin's clock is ahead. To the receiver, a message from a right clock that left just now looks the same.
+Only the time that each hop held it could tell them apart, which messages do not carry; that was not tried. Remembering an origin's earlier error would not help where the clock steps during the cut.
+`ClockTest.anAnswerIsAsOldAsItsUnplannedWaitAtARelay` shows `fast-clock-in-unplanned-cut`.

@@ -1,9 +1,16 @@
-# A gateway that starts with its clock ahead marks fresh answers stale
+# A gateway that started with its clock ahead marked fresh answers stale
 
-**Open.** K36.
+K36, from the project's own records.
 
-**How it shows.** One gateway of three restarts with its clock three days ahead. Its first answer from a current replica is marked stale.
+**How it showed.** One gateway of three restarted with its clock three days ahead. Its first answer from a current replica was marked stale.
 
-**Cause.** It believes its own clock for its first 5 s.
+**Cause.** It believed its own clock for its first 5 s, as the whole island may have been down for that long.
 
-**Test.** `simulation.KnownBugsTest.aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale`. It does not try clocks that step forward on most gateways at once.
+**Fix.** While its clock is ahead of the island's time it does not know which is right, so it does not join the read fence (`Timekeeper.whenSure`). The doubt ends when a majority's reports move the island's time up, or after those 5 s.
+Going by the island's time at once would have shown old answers as fresh after a power cut.
+
+**Test.** `ClockTest.aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale`. Without the fix the answer is stale.
+
+**Cost.** Such a gateway answers 5 s later. After an outage of over 30 s, an island answers only once a majority's reports are in its log.
+
+**What has no fix.** If most of an island's clocks step forward, it follows them. The same readings come from an island that was suspended for that long.

@@ -1,7 +1,13 @@
-# With one gateway away after an outage, one clock that is set back moves the island's time, and stale marks vanish
+# With one gateway away after an outage, one clock that was set back moved the island's time
 
-Script: `one_slow_clock_sets_island_back`, in `checks/known/`. Found by the record that was judged against every promise. **Open.** No fix has been tried yet.
+Script: `one_slow_clock_sets_island_back`. Found by the record that was judged against every promise.
 
-**How it shows.** Tharsis has three gateways and a replica of Earth's zone, and no link. It is without power for three days. Two gateways come back with right clocks, and rightly mark the replica stale. Then the clock of one of them is set back by two days. The whole island's time goes back by two days. The gateway whose clock is right drops the stale mark, understates the age, and raises `wrong-clock` about itself, while the one that is wrong raises nothing.
+**How it showed.** Tharsis has three gateways and a replica of Earth's zone, and no link. It is without power for three days. Two gateways come back with right clocks, and rightly mark the replica stale. Then the clock of one of them is set back by two days. The whole island's time goes back by two days. The gateway whose clock is right drops the stale mark, understates the age, and raises `wrong-clock` about itself, while the one that is wrong raises nothing.
 
-**Cause, from reading.** AgreedTime.after keeps the offset that the absent gateway reported before the power cut, and counts it as a vote for an earlier time. The floor has not yet risen, as the new offset has stood for under a day.
+**Cause.** The absent gateway's offset, from before the power cut, counted as a vote for an earlier time. Forgetting it is not enough: of two known clocks, the rule took the lower.
+
+**Fix.** From format 4, offsets that the island's time has left behind are forgotten, and a running gateway reports its own again. The time goes back only as far as a majority of the clocks have.
+
+**Tests.** `ClockTest.anAbsentGatewayDoesNotHelpOneSlowClockToSetTheIslandBack`, in which the age fell from three days to one without the fix, and `IslandClockTest.oneOfTwoClocksSetsTheIslandBackOnlyInFormat3`.
+
+**Cost.** If both running gateways of three stepped forward wrongly, both must be set right before the time comes back.
