@@ -2,12 +2,12 @@ package interisland.cluster.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.codec.CertifiedKeys;
 import interisland.base.codec.Pem;
 import interisland.base.health.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
@@ -15,8 +15,6 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -45,11 +43,7 @@ public record PeerCredentials(String certificate, String privateKey, String trus
   public SSLContext context() {
     try {
       Certificate[] chain = certificates(certificate);
-      byte[] encoded =
-          Base64.getMimeDecoder().decode(privateKey.replaceAll("-----[A-Z ]+-----", ""));
-      PrivateKey key =
-          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
-              .generatePrivate(new PKCS8EncodedKeySpec(encoded));
+      PrivateKey key = CertifiedKeys.read(privateKey.replaceAll("-----[A-Z ]+-----", ""), chain[0]);
       // The store stays in memory, so PKCS #12's slow password hashing would protect nothing.
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);

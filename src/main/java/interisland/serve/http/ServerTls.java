@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import interisland.base.codec.CertifiedKeys;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,13 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
@@ -41,10 +39,7 @@ public final class ServerTls {
       if (chain.length == 0) {
         throw Refusal.invalid(certificateFile + ": there is no certificate in it");
       }
-      PrivateKey key =
-          KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
-              .generatePrivate(
-                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+      PrivateKey key = CertifiedKeys.read(pem.group(1), chain[0]);
       char[] password = new char[0];
       KeyStore store = KeyStore.getInstance("PKCS12");
       store.load(null, null);

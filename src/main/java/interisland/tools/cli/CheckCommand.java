@@ -12,14 +12,17 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
 import interisland.node.config.FederationFile;
+import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.PlanFile;
 import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
 import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
+import interisland.serve.http.ServerTls;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -132,6 +135,14 @@ final class CheckCommand implements Callable<Integer> {
         .formatted(plan.format(), count(plan.contacts().size(), "contact"));
   }
 
+  private static void checkTls(GatewayConfig.Tls tls) {
+    try {
+      var _ = ServerTls.load(tls.certificate(), tls.key());
+    } catch (IOException e) {
+      throw Refusal.invalid("http_tls: cannot read " + e.getMessage());
+    }
+  }
+
   private static String node(NodeConfig config, List<String> warnings) {
     config
         .unaddressedNeighbours()
@@ -146,6 +157,7 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               gateway.peerTls().context();
+              gateway.httpTls().ifPresent(CheckCommand::checkTls);
               return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),
