@@ -45,6 +45,9 @@ public final class Founder {
       // The settings are written last, so a founding without them was interrupted.
       if (!Founding.holdsState(disk) || SettingsFile.read(config.data()) == null) {
         epoch.ifPresent(given -> FoundingNote.requireFirstTime(config, disk, given));
+        if (leap == 0 && !Founding.holdsState(disk)) {
+          FoundingNote.requireNoEarlierLife(config, genesis.epoch());
+        }
         Founding.retract(disk);
       } else if (!noted.isEmpty()) {
         throw new Refusal(
@@ -52,9 +55,11 @@ public final class Founder {
             "%s already holds a node's state, begun with --epoch %s; start the node, or move it away first"
                 .formatted(config.data(), noted.getLast()));
       }
+      if (!Founding.holdsState(disk)) {
+        FoundingNote.write(config, disk, genesis.epoch());
+      }
       genesis.found(disk, Curves.REAL, List.of());
       Founding.assign(disk, config.node());
-      FoundingNote.write(config, genesis.epoch());
       SettingsFile.formed(config);
     }
     return genesis.epoch();

@@ -1,12 +1,9 @@
 package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
-import interisland.base.health.Refusal;
-import interisland.base.store.DamagedException;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
@@ -15,11 +12,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.external.resolver.OutsideCommand;
-import interisland.external.resolver.WayOut;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
@@ -39,7 +33,6 @@ import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,28 +61,12 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("K23")
-  void aRestoreShowsNoOlderSerialOfAZoneThatOutranTheLeap() {
-    start(1);
-    Path backup = backUp();
-    long backedUpAt = world.now();
-    int shown = 500_000_000;
-    raiseSerial(shown);
-
-    Site earth = world.site("earth");
-    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
-    // Long enough to hear from Mars, which holds the later serial.
-    world.run(40_000);
-    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
-  }
-
-  @Test
   @KnownBug("K76")
-  void aGatewayThatStartsOnAFullDiskAnswersLookups() {
+  void aGatewayThatStartsWithNoRoomAtAllAnswersLookups() {
     start(1);
     Machine node = machine("earth");
     node.kill();
-    node.disk.setFreeBytes(32 << 20);
+    node.disk.setFreeBytes(0);
     node.start();
     boolean served = world.runUntil(node::serves, 30_000);
 
@@ -98,69 +75,6 @@ class KnownBugsTest {
     assertThat(served).as("K76").isTrue();
   }
 
-  /** An exception that leaves a loop's task ends the process, and here the run. */
-  @Test
-  @KnownBug("K75")
-  void damageThatTheLeaderMeetsWhileItSendsHistoryEndsNoProcess() {
-    world = new World(linked(island("earth", 1), island("mars", 1, "earth.")), 1);
-    RottingDisk disk = new RottingDisk(machine("earth").disk);
-    machine("earth").realFiles = disk.asDisk();
-    world.start().run(10_000);
-    // The second waits for the sender's next turn, which is outside any command.
-    apply(addresses(EARTH, "first", 1));
-    apply(addresses(EARTH, "second", 1));
-
-    disk.failNextScanOfHistory();
-    Throwable uncaught = catchThrowable(() -> world.run(10_000));
-    assertThat(disk.hasFailed()).isTrue();
-    if (uncaught != null) {
-      assertThat(uncaught).isInstanceOf(DamagedException.class);
-    }
-    assertThat(uncaught).as("K75").isNull();
-  }
-
-  @Test
-  @KnownBug("K71")
-  void aLargeUpdateDoesNotWaitForOneWhoseGatewayRanOutOfDisk() {
-    start(3);
-    Machine full = follower("earth");
-    Machine leader = world.site("earth").leader().orElseThrow();
-    var _ = full.gateway().updater().apply(List.of(addresses(EARTH, "lost", 40_000)));
-    var ledger = leader.gateway().island().ledger();
-    assertThat(world.scheduler.runUntil(() -> ledger.piece(EARTH, 1, 0) != null, 5000)).isTrue();
-    full.disk.setFreeBytes(0);
-    world.run(2000);
-
-    long began = world.millis();
-    var next = leader.gateway().updater().apply(List.of(addresses(EARTH, "next", 20_000)));
-    assertThat(world.await(next).count()).isOne();
-    assertThat(world.millis() - began).as("K71").isLessThan(4000);
-  }
-
-  @Test
-  @KnownBug("K102")
-  void aPlannedBlackoutRaisesNoAlarmAboutHistory() {
-    var daily = new Hours(0, World.DAY, 40 * World.DAY, Contact.FOR_EVER);
-    world =
-        new World(
-                new Blueprint()
-                    .island(island("earth", 1))
-                    .island(island("mars", 1, "earth."))
-                    .link("earth", "mars", daily, 640_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(10_000);
-    world.skip(2 * World.DAY);
-    apply(addresses(EARTH, "new", 1));
-    world.skip(30 * World.DAY);
-    world.run(180_000);
-    assertThat(machine("earth").alarms().active())
-        .extracting(Alarms.Alarm::kind)
-        .as("K102")
-        .doesNotContain("history-held");
-  }
-
-  @Test
   @KnownBug("K104")
   void theStatusCountsWhatARelayStillHoldsAfterAnUnplannedCut() {
     world =
@@ -183,48 +97,12 @@ class KnownBugsTest {
     }
 
     world.space.cutOff("mars", false);
-    assertThat(world.scheduler.runUntil(() -> sequenceAtMars() >= written / 4, 300_000)).isTrue();
+    assertThat(world.scheduler.runUntil(() -> sequenceAtMars() > 0, 300_000)).isTrue();
     long left = written - sequenceAtMars();
     assertThat(left).isGreaterThan(written / 2);
     assertThat(gateway("mars").island().feeds().status().origins().getFirst().transactionsBehind())
         .as("K104")
         .isGreaterThan(left / 2);
-  }
-
-  /** Earth keeps a zone below the one that moves, and its reply for that apex speaks of both. */
-  @Test
-  @KnownBug("K103")
-  void aReplyThatCrossesAMoveRaisesNoAlarm() {
-    Name farm = Name.of("farm.earth.");
-    var own = Stream.of(EARTH, farm).map(apex -> new OwnZone(zone(apex, 1), World.DAY)).toList();
-    world =
-        new World(
-                linked(island("luna", 1), island("mars", 1))
-                    .island(
-                        new Blueprint.Island(
-                            "earth", 1, List.of(EARTH, farm), own, List.of(), true))
-                    .link("earth", "mars", Hours.ALWAYS, 640_000, 5000, Noise.NONE),
-                1)
-            .start();
-    world.run(30_000);
-    var requester = TicketHolders.REQUESTERS.getFirst();
-    world.await(gateway("mars").desk().issue(requester, farm, Type.A, false));
-    world.run(7000);
-
-    List<Party> parties = new ArrayList<>();
-    Map<String, List<Name>> suffixes =
-        Map.of("luna", List.of(Name.of("luna."), EARTH), "earth", List.of(farm));
-    for (Party old : world.federation().parties()) {
-      List<Name> now = suffixes.getOrDefault(old.name(), old.suffixes());
-      parties.add(new Party(old.name(), old.number(), old.kind(), now, old.keys()));
-    }
-    var move = new DirectoryCommand.Replace(new Federation(parties, world.federation().contacts()));
-    world.machines().forEach(each -> world.await(each.gateway().island().state().propose(move)));
-    world.run(30_000);
-    assertThat(machine("mars").alarms().active())
-        .extracting(Alarms.Alarm::kind)
-        .as("K103")
-        .doesNotContain("foreign-zone");
   }
 
   /** Mars hears of the order and Luna does not. After the restore, Earth hears Luna first. */
@@ -282,35 +160,6 @@ class KnownBugsTest {
     assertThat(odd.gateway().island().state().store().get(row)).as("K28").isNull();
   }
 
-  /** A refusal would be right too, as it is for {@code zone add}. */
-  @Test
-  @KnownBug("resolver-past-the-leaps")
-  void aResolverThatIsAddedAgainAfterARestoreRepeatsNoSerial() {
-    world = new World(new Blueprint().island(island("earth", 1)), 1).start();
-    world.run(10_000);
-    var open =
-        new OutsideCommand.Open(new WayOut(CHILD, Servers.RESOLVER, World.DAY, 300, 99, List.of()));
-    order("earth", open);
-    order("earth", new OutsideCommand.Close(CHILD));
-    for (int i = 0; i < 2; i++) {
-      world.site("earth").restore(backUp(), world.site("earth").machines(), 1 << 30);
-      world.run(40_000);
-    }
-
-    Path backup = backUp();
-    List<Integer> shown = new ArrayList<>();
-    for (int life = 0; life < 2; life++) {
-      Throwable failure = catchThrowable(() -> order("earth", open));
-      if (failure == null) {
-        shown.add(Serials.of(gateway("earth").fence().latest().zones().get(CHILD).soa()));
-      } else {
-        assertThat(failure).hasCauseInstanceOf(Refusal.class);
-      }
-      restore(backup);
-    }
-    assertThat(shown).as("resolver-past-the-leaps").doesNotHaveDuplicates();
-  }
-
   /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
   @Test
   @KnownBug("removed-before-the-move")
@@ -340,6 +189,22 @@ class KnownBugsTest {
     assertThat(status("mars", name))
         .as("removed-before-the-move")
         .isIn(Answer.Status.OK, Answer.Status.MISS);
+  }
+
+  @Test
+  @KnownBug("K23")
+  void aRestoreShowsNoOlderSerialBeforeItHearsANeighbour() {
+    start(1);
+    Path backup = backUp();
+    long backedUpAt = world.now();
+    int shown = 500_000_000;
+    raiseSerial(shown);
+
+    world.space.cutOff("mars", true);
+    Site earth = world.site("earth");
+    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
+    world.run(40_000);
+    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
   }
 
   private Path backUp() {

@@ -35,17 +35,31 @@ public final class FoundingNote {
     List<String> epochs = read(config);
     boolean noted = epochs.contains(Long.toString(epoch));
     boolean unused =
-        noted && epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk);
+        noted
+            && (Founding.isUnfinished(disk, epoch)
+                || (epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk)));
     boolean old = config.clock().now() - epoch > config.clock().during(LONGEST_FOUNDING.toMillis());
     if (old || (noted && !unused)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "%s, and may have saved updates since. Start it with an empty data folder, and the others will refill it. If no gateway of this epoch has been started yet, empty all their folders and begin again without --epoch"
+          "%s, and may have saved updates since. Start it with an empty data folder, and the others will refill it. If no gateway of this epoch has been started yet, empty all their folders, delete their .epoch files, and begin again without --epoch"
               .formatted(
                   noted
                       ? config.node() + " has been given the epoch " + epoch + " before"
                       : "the epoch is over %d hours old by this clock, so %s may have been given it before"
                           .formatted(LONGEST_FOUNDING.toHours(), config.node())));
+    }
+  }
+
+  /** Refuses to form as a new island one whose clients may have seen later serials. */
+  public static void requireNoEarlierLife(NodeConfig config, long epoch) {
+    List<String> epochs = read(config);
+    if (!epochs.isEmpty() && !epochs.contains(Long.toString(epoch))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("%s was founded before, in the epoch %s, and clients may have seen later serials than its zone files have."
+                  + " If other gateways of the island run, start it with an empty data folder. Otherwise restore a backup, or form it with --rebuilt. If the island never served, delete %s")
+              .formatted(config.node(), epochs.getLast(), file(config)));
     }
   }
 
@@ -60,8 +74,14 @@ public final class FoundingNote {
     }
   }
 
-  /** A config may lie where nothing can be written, and the founding stands all the same. */
-  public static void write(NodeConfig config, long epoch) {
+  /**
+   * Call it before the founding, which a node could run on from the moment that it takes effect. A
+   * config may lie where nothing can be written, and the founding goes ahead all the same.
+   */
+  public static void write(NodeConfig config, Disk disk, long epoch) {
+    if (!read(config).contains(Long.toString(epoch))) {
+      Founding.announce(disk, epoch);
+    }
     try {
       Folders.sync(
           Files.writeString(

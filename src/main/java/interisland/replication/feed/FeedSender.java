@@ -120,6 +120,7 @@ final class FeedSender {
   private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {
     if (subscriber.due.isEmpty()) {
       subscriber.pipeline.nextZone = 0; // so that all who were current get the same next segment
+      subscriber.pipeline.pieceTurns.reset();
     }
     return !subscriber.state.suspended
         && !subscriber.state.opening
@@ -170,6 +171,7 @@ final class FeedSender {
     }
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
+    long nextZoneId = feed.state.nextZoneId;
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -183,7 +185,8 @@ final class FeedSender {
               new SignedHeartbeat(beat.epoch(), beat.number(), beat.time(), beat.root(), signature),
               complete,
               entries,
-              delisted);
+              delisted,
+              nextZoneId);
         });
   }
 
@@ -241,8 +244,12 @@ final class FeedSender {
         pipeline.nextZone = id;
         break;
       }
-      if (spot.piece() < stretch.steps().getFirst().pieces()) {
-        return piece(feed, zone, id, spot);
+      int piecesLeft = stretch.steps().getFirst().pieces() - spot.piece();
+      if (piecesLeft > 0) {
+        if (pipeline.pieceTurns.take(id, piecesLeft)) {
+          return piece(feed, zone, id, spot);
+        }
+        continue;
       }
       if (alone) {
         return write(feed, List.of(stretch));
