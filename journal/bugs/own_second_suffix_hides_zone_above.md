@@ -11,4 +11,4 @@ Changing the search itself would have changed what commands find in format 3, in
 
 **Test.** `ZoneAboveTest.anIslandsSecondSuffixDoesNotHideItsZoneAbove`, with a whole and a partial replica. Without the fix it gets REFUSED.
 
-**Cost.** If the zone above is a resolver's, a name under the second suffix that is in no zone now goes to that resolver, as the documented rule says. It used to be refused.
+**Cost.** If the zone above is a resolver's, a name under the second suffix that is in no zone now goes to that resolver, as the documented rule says. It used to be refused. Under the root that [was a bug](second_suffix_is_denied_by_resolver.md).

@@ -205,6 +205,17 @@ class MovingZoneTest {
     assertThat(lookUp("luna", WWW).zones().getFirst().ageMs()).isZero();
   }
 
+  @Test
+  void aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff() {
+    ask("earth", WWW);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    world.run(20_000);
+    world.space.cutOff("luna", true);
+    setSuffixes("luna", NET);
+    world.run(90_000);
+    assertThat(lookUp("earth", WWW).status()).isEqualTo(Status.NXDOMAIN);
+  }
+
   private Answer resolve(String origin, Name name) {
     ask("tharsis", name);
     world.run(10_000);

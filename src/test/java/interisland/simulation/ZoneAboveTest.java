@@ -110,6 +110,14 @@ class ZoneAboveTest {
     assertThat(denied).isFalse();
   }
 
+  @Test
+  void aSuffixStillBarsTheRootZone() {
+    start(
+        island("earth", List.of(Name.ROOT, EARTH), List.of(zone(Name.ROOT, ""), zone(CHILD, ""))),
+        island("mars", List.of(Name.of("mars.")), List.of()));
+    assertThat(lookUp("earth", EARTH, Type.A).status()).isEqualTo(Status.REFUSED);
+  }
+
   private void start(Blueprint.Island earth, Blueprint.Island mars) {
     Blueprint blueprint =
         new Blueprint()

@@ -5,6 +5,7 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -243,12 +244,17 @@ final class Successions {
               time == STILL_THERE
                   || heardAt(owner, now) < time + GRACE_MS
                   || awaitsZoneAbove(owner, apex)
-                  || unheard.stream().anyMatch(loss -> apex.isWithin(loss.suffix));
+                  || unheard.stream().anyMatch(loss -> mayHold(loss, apex, time));
           if (mayCome && !has(owner, apex)) {
             gaps.add(new Gap(apex, time));
           }
         });
     return gaps;
+  }
+
+  /** The gap that stands for a suffix itself shows no zone, so it does not wait for that island. */
+  private static boolean mayHold(Loss loss, Name apex, long removedAt) {
+    return apex.isWithin(loss.suffix) && !(apex.equals(loss.suffix) && removedAt == loss.at);
   }
 
   /** The zone may have been merged into the one above, whose list travels ahead of its changes. */
@@ -360,7 +366,14 @@ final class Successions {
     return context.replica().format() > 3
         && claim.listed()
         && !claim.suffix().isRoot()
-        && owner(claim.suffix().parent()).equals(claim.island());
+        && owner(claim.suffix().parent()).equals(claim.island())
+        // A catch-all's zone is usually a resolver's, which would deny the names above our zones.
+        && registry.settings.claims.stream()
+            .map(Claim::suffix)
+            .anyMatch(
+                outer ->
+                    claim.suffix().parent().isWithin(outer)
+                        && !LocalZones.CATCH_ALLS.contains(outer));
   }
 
   private SortedSet<Name> awaited() {

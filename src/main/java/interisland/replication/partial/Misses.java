@@ -39,13 +39,21 @@ final class Misses {
   /** The name whose zone is missed: for the DS set of an apex, the zone above. */
   static Name anchor(Zones zones, Name name, int type, int format) {
     if (format > 3) {
-      return type == Type.DS && Delegations.missesParent(zones, name) ? name.parent() : name;
+      return type == Type.DS && Delegations.missesParent(zones, name) && isSettled(zones, name)
+          ? name.parent()
+          : name;
     }
     Zone zone = type == Type.DS ? zones.get(name) : null;
     Zone above = zone == null ? null : zones.enclosing(name.parent());
     return zone != null && shows(zone, name) && above != null && !shows(above, name)
         ? name.parent()
         : name;
+  }
+
+  /** A refusal ends all of a name's tickets, so no name is awaited from two zones at once. */
+  private static boolean isSettled(Zones zones, Name apex) {
+    Zone zone = zones.get(apex);
+    return zone == null ? !zones.isUnlisted(apex.wire(), 0, apex.length()) : shows(zone, apex);
   }
 
   private static boolean shows(Zone zone, Name name) {
