@@ -1,9 +1,11 @@
 package interisland.dtn.stream;
 
+import interisland.federation.plan.Hop;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -28,6 +30,14 @@ record AckForecast(Routes routes, Set<String> silent, Set<Leg> failed) {
         .flatMap(returned -> detour(self, island, returned.arrivalMs()))
         .map(OptionalLong::of)
         .orElse(usual);
+  }
+
+  /** The parties that a fragment which is ready at this time should pass. */
+  List<String> way(String self, String island, long time) {
+    return routes.route(self, island, time, 0, silent).stream()
+        .flatMap(route -> route.hops().stream())
+        .map(Hop::to)
+        .toList();
   }
 
   /** How long the slowest link after our own takes to carry these bytes, from this time on. */

@@ -8,7 +8,9 @@ import interisland.dtn.link.Ranges;
 import interisland.dtn.link.TimerDeferral;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,10 @@ final class RetransmitTimer {
   private static final class Batch {
     final long from;
     long to;
-    long custodyBelow;
+
+    /** By lane, the index below which its packets are. */
+    Map<CustodyQueue, Long> custodyBelow = Map.of();
+
     long leftAt;
     long acksAtResend = NONE;
     long backoff;
@@ -54,6 +59,21 @@ final class RetransmitTimer {
     Batch(long from, long to) {
       this.from = from;
       this.to = to;
+    }
+
+    boolean isIn(Custody custody) {
+      return custodyBelow.entrySet().stream()
+          .anyMatch(lane -> custody.holdsBelow(lane.getKey(), lane.getValue()));
+    }
+
+    /** Whether it has this fragment, and may still be held in a lane that islands share. */
+    boolean isShared(Custody custody, long number) {
+      return from <= number
+          && number < to
+          && custodyBelow.entrySet().stream()
+              .anyMatch(
+                  lane ->
+                      lane.getKey().shared() && custody.holdsBelow(lane.getKey(), lane.getValue()));
     }
 
     /** Ends here, and returns the rest. */
@@ -104,7 +124,7 @@ final class RetransmitTimer {
       PeerStreams them, Custody custody, AckForecast outlook, MissionClock clock) {
     PeerStreams.Streams streams = them.on(channel);
     if (toResend.isEmpty()) {
-      watch(streams, custody, clock.now());
+      watch(streams, custody, outlook, clock.now());
       checkInherited(them, custody, outlook, clock);
       while (toResend.isEmpty()
           && !away.isEmpty()
@@ -167,7 +187,9 @@ final class RetransmitTimer {
       inherited = new Trip(outlook, since, twice);
     }
     begun = true;
-    boolean stillHere = custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1);
+    boolean stillHere =
+        custody.holdsBelow(lane, custody.next(lane) - (streams.next - first) + 1)
+            || (!inCustody.isEmpty() && inCustody.getFirst().isShared(custody, first));
     if (inherited != null
         && !stillHere
         && inherited.end.orElse(Long.MAX_VALUE) < clock.now() - mostLateMs) {
@@ -181,20 +203,25 @@ final class RetransmitTimer {
     return MARGIN_MS + clock.during(MARGIN_REAL_MS);
   }
 
-  private void watch(PeerStreams.Streams streams, Custody custody, long now) {
+  private void watch(PeerStreams.Streams streams, Custody custody, AckForecast outlook, long now) {
     if (resending != null) {
-      resending.custodyBelow = custody.next(lane);
+      resending.custodyBelow = Map.of(lane, custody.next(lane));
       inCustody.add(resending);
       resending = null;
     }
     if (streams.next > watchedBelow && inCustody.size() + away.size() < MAX_BATCHES) {
       Batch batch = new Batch(watchedBelow, streams.next);
-      batch.custodyBelow = custody.next(lane);
+      batch.custodyBelow = new HashMap<>(Map.of(lane, custody.next(lane)));
+      // Fragments that islands share wait in the lane of their next custodian.
+      for (String party : outlook.way(lane.previous(), island, now)) {
+        var shared = new CustodyQueue(lane.priority(), party, lane.previous(), true);
+        batch.custodyBelow.put(shared, custody.next(shared));
+      }
       inCustody.add(batch);
       watchedBelow = streams.next;
     }
     inCustody.forEach(batch -> batch.lateMs = Math.max(batch.lateMs, lateMs));
-    while (!inCustody.isEmpty() && !custody.holdsBelow(lane, inCustody.getFirst().custodyBelow)) {
+    while (!inCustody.isEmpty() && !inCustody.getFirst().isIn(custody)) {
       inCustody.getFirst().leftAt = now;
       away.add(inCustody.removeFirst());
     }

@@ -267,4 +267,25 @@ class CircularTest {
     var _ =
         island.gateways.getFirst().state.propose(new TransportCommand.Receive(0, List.of(arrival)));
   }
+
+  @Test
+  void whatStillWaitsInTheSharedQueueIsNotSentAgainToEachIsland() {
+    Space space = new Space(1, 1).islands("hub").relays("r");
+    List<String> names = List.of("o0", "o1", "o2", "o3");
+    space.link("hub", "r", ALWAYS, 64_000, 10, Noise.NONE);
+    names.forEach(name -> space.islands(name).link("r", name, ALWAYS, RATE, 10, Noise.NONE));
+    Island hub = new Island(space.publish(), "hub");
+    var _ = new Orbiter(space, "r");
+    List<Island> outposts = names.stream().map(name -> new Island(space, name)).toList();
+    space.run(SECOND);
+
+    // The second waits for two minutes behind the first.
+    hub.writeAlike(names.subList(0, 2), 0, 9 * SIZE);
+    hub.writeAlike(names.subList(2, 4), 0, SIZE);
+    space.run(10 * MINUTE);
+
+    assertThat(outposts).allMatch(each -> each.read("hub", Channel.DELTA) == 1);
+    assertThat(space.direction("hub", "r").packets)
+        .isLessThan(10 * SIZE / Multicast.PIECE_BYTES + 5);
+  }
 }
