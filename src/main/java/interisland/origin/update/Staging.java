@@ -24,6 +24,9 @@ final class Staging {
   /** The leader drops an upload that has been silent for this many of its turns, about 15 s. */
   private static final int SILENT_TURNS = 150;
 
+  /** And after about 2 s if another waits. From format 4, its node then begins again if alive. */
+  private static final int SILENT_TURNS_IF_WANTED = 20;
+
   /**
    * How long other updates of the zone wait for its next part, as its node may be dead. It doubles
    * each time that one of them makes the upload start over, so that a slow one still ends.
@@ -62,13 +65,20 @@ final class Staging {
   private final Replica replica;
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
+  private final Consumer<Change> checkShowable;
   private final Doubts doubts;
   private final LeaderTask expiry;
   private @Nullable Slot slot;
   private int silentTurns;
+  private boolean wanted;
   private volatile @Nullable Hold hold;
 
-  Staging(Replica replica, Ledger ledger, Consumer<Name> checkUpdatable) {
+  Staging(
+      Replica replica,
+      Ledger ledger,
+      Consumer<Name> checkUpdatable,
+      Consumer<Change> checkShowable) {
+    this.checkShowable = checkShowable;
     this.replica = replica;
     this.ledger = ledger;
     this.checkUpdatable = checkUpdatable;
@@ -77,7 +87,7 @@ final class Staging {
         new LeaderTask(
             replica,
             () ->
-                slot != null && silentTurns > SILENT_TURNS
+                slot != null && silentTurns > (wanted ? SILENT_TURNS_IF_WANTED : SILENT_TURNS)
                     ? new UpdateCommand.Abandon(slot.id(), slot.steps())
                     : null);
   }
@@ -91,6 +101,7 @@ final class Staging {
   List<Object> begin(Name zone) {
     checkUpdatable.accept(zone);
     if (slot != null) {
+      wanted = replica.format() > 3;
       return List.of();
     }
     save(new Slot(replica.position(), zone, new byte[0], 0, 0, 0, 0));
@@ -111,6 +122,7 @@ final class Staging {
       }
       Change change = Transaction.read(new ByteReader(part.bytes())).over(draft, replica.format());
       if (part.last()) {
+        checkShowable.accept(change);
         doubts.settle(draft, change);
         ledger.commit(draft);
         save(null);
@@ -175,6 +187,7 @@ final class Staging {
   private void take(@Nullable Slot next) {
     slot = next;
     silentTurns = 0;
+    wanted = false;
     long now = replica.loop().nanos();
     hold =
         next == null
