@@ -480,6 +480,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
     hiding.followMoves();
+    if (context.replica().format() > 3) {
+      // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
+      publisher.finishEntry(registry().own());
+    }
     if (hiding.endDoubt()) {
       registry().own().catalog.all().forEach(listing -> released(listing.apex()));
     }

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,26 @@ class MoveTest {
     assertThat(move.answer(move.earth).zones().getFirst().zone().info().origin())
         .isEqualTo("earth");
     move.take(List.of(Step.EARTH_REMOVES)).finish();
+  }
+
+  /** A node that restarted between the two entries would otherwise differ from the others. */
+  @Test
+  void aSuffixThatComesBackLeavesNoWorkForTheNextLogEntry() {
+    Move move = new Move(THROUGH_HUB, 4, 4);
+    move.take(List.of(Step.values())).finish();
+    Island earth = move.earth;
+    Supplier<byte[]> ownFeed =
+        () -> {
+          earth.feeds.flush();
+          return earth.replica.state.store().get(FeedTable.FEEDS.key("earth").toBytes());
+        };
+
+    earth.replica.entry(
+        () -> earth.directory.apply(new DirectoryCommand.Replace(move.sea.federation)));
+    byte[] before = ownFeed.get();
+    earth.replica.entry(() -> {});
+
+    assertThat(ownFeed.get()).isEqualTo(before);
   }
 
   @Test
