@@ -6,7 +6,6 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryStore;
 import interisland.base.store.Store;
-import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
 import interisland.cluster.raft.Member;
@@ -35,6 +34,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
   public boolean noMajority;
 
   private final Scheduler scheduler;
+  private final Scheduler.Host loop;
 
   /** While set, as without a majority, commands get no answer. */
   public boolean stalled;
@@ -54,7 +54,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
   public LocalReplica(
       String island, Store store, ZoneEditor zones, Scheduler scheduler, MissionClock clock) {
     this.scheduler = scheduler;
-    Loop loop = scheduler.newHost();
+    loop = scheduler.newHost();
     state =
         new IslandState(
             island,
@@ -74,6 +74,11 @@ public final class LocalReplica implements ReplicatedLog, Views {
       throw refusal;
     }
     return future.join();
+  }
+
+  /** Ends its tasks and timers. */
+  public void kill() {
+    loop.kill();
   }
 
   /** Makes a change as one log entry, at once. */

@@ -126,7 +126,7 @@ final class Archipelago {
   /** Takes an island that subscribes to nothing back to its founding, in the same epoch. */
   Island rollBack(String name) {
     LocalReplica old = islands.remove(name).replica;
-    ((Scheduler.Host) old.state.loop()).kill();
+    old.kill();
     return found(name, old.state.format());
   }
 
@@ -210,7 +210,7 @@ final class Archipelago {
       this.name = name;
       Island old = islands.put(name, this);
       if (old != null) {
-        ((Scheduler.Host) old.replica.state.loop()).kill();
+        old.replica.kill();
       }
       random = new Random(name.hashCode() + scheduler.millis());
       replica = new LocalReplica(name, new ZoneTables(), scheduler, () -> now() + clockErrorMs);

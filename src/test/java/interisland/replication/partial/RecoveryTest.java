@@ -2,7 +2,6 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.base.time.Scheduler;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.ticket.Island;
@@ -45,7 +44,7 @@ class RecoveryTest {
 
   /** The streams notice, and start again. */
   private void rollBackTo(int... values) {
-    ((Scheduler.Host) earth.replica.state.loop()).kill();
+    earth.replica.kill();
     earth = new Island(world, "earth");
     writeHistory(values);
     world.scheduler.runFor(200_000);
