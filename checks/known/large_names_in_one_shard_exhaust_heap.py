@@ -7,7 +7,6 @@ Cause: ShardImage.split leaves fewer than 16 entries together, however large, so
 TableWriter.repacked copies that whole shard to the heap (Shard.image), and then again (ShardImage.pack), at each new name.
 --control first gives the zone 100,000 small names, so that it has many shards. Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
-sys.dont_write_bytecode = True
 from lab import *
 
 os.environ["INTERISLAND_JAVA_OPTIONS"] = "-Xmx512m"
@@ -18,10 +17,16 @@ with scratch() as f:
     with lab_up(f, {"earth": island("earth.", [zone], nodes=1)}) as lab:
         node = lab.nodes("earth")[0]
         for number in range(14):
-            records = [f"b{number}.earth. 60 IN TYPE999 \\# 60000 {i:04x}" + "00" * 59_998 for i in range(250)]
+            records = [
+                f"b{number}.earth. 60 IN TYPE999 \\# 60000 {i:04x}" + "00" * 59_998
+                for i in range(250)
+            ]
             try:
-                code, reply = http(node["http"] + "/v1/updates", json.dumps({"zone": "earth.", "add": records}).encode(),
-                                   Authorization="Bearer " + lab.endpoints["token"])
+                code, reply = http(
+                    node["http"] + "/v1/updates",
+                    json.dumps({"zone": "earth.", "add": records}).encode(),
+                    Authorization="Bearer " + lab.endpoints["token"],
+                )
                 need(code in (200, 413), f"no verdict: {code} {reply}")
             except OSError:
                 break
@@ -31,5 +36,9 @@ with scratch() as f:
             sys.exit(0)
         time.sleep(2)
         home = Path(node["data"]).parent
-        why = "ran out of heap" if "OutOfMemoryError" in (home / "node.log").read_text() else "gave no reply"
+        why = (
+            "ran out of heap"
+            if "OutOfMemoryError" in (home / "node.log").read_text()
+            else "gave no reply"
+        )
         fail(f"the gateway {why} at transaction {number + 1}")
