@@ -19,6 +19,7 @@ import interisland.federation.trust.Keyring;
 import interisland.federation.trust.PartyKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,11 @@ public final class Directory implements StateModule<DirectoryCommand> {
     @Override
     public boolean canReach(String party) {
       return false;
+    }
+
+    @Override
+    public Set<String> silent() {
+      return Set.of();
     }
   }
 
@@ -120,6 +126,10 @@ public final class Directory implements StateModule<DirectoryCommand> {
         parties.forEach(party -> gossip().send(party, replica.time()));
         return true;
       }
+      case DirectoryCommand.Remind(List<String> parties) -> {
+        parties.forEach(gossip()::remind);
+        return true;
+      }
     }
     return !before.equals(federation());
   }
@@ -135,7 +145,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
             () -> replica.format() > 2,
             () -> {});
     // An island forgets its lives only in a restore, which gives it another epoch.
-    Gossip gossip = new Gossip(book, notices, () -> replica.format() > 2 ? replica.epoch() : 0);
+    Gossip gossip =
+        new Gossip(
+            book,
+            notices,
+            () -> replica.format() > 2 ? replica.epoch() : 0,
+            () -> replica.format() > 3);
     loaded = new Rotation(book, gossip);
   }
 
@@ -161,10 +176,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   private @Nullable DirectoryCommand due() {
     List<String> parties = gossip().due(replica.clock());
-    return parties.isEmpty()
-            && !rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)
-        ? null
-        : new DirectoryCommand.Tend(parties);
+    if (!parties.isEmpty()
+        || rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)) {
+      return new DirectoryCommand.Tend(parties);
+    }
+    List<String> silent = replica.format() > 3 ? gossip().toRemind() : List.of();
+    return silent.isEmpty() ? null : new DirectoryCommand.Remind(silent);
   }
 
   /** Refuses an order that other parties would take only in part. It changes nothing. */

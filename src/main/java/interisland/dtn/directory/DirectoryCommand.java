@@ -41,4 +41,7 @@ public sealed interface DirectoryCommand extends Command<Boolean> {
 
   /** The leader's: takes a rotation's next step, and sends these parties what they lack. */
   record Tend(List<String> parties) implements DirectoryCommand {}
+
+  /** The leader's: sends all statements to these silent neighbours, which may have lost them. */
+  record Remind(List<String> parties) implements DirectoryCommand {}
 }

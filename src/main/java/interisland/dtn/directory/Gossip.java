@@ -13,6 +13,7 @@ import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Topology;
 import interisland.federation.Party;
+import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -22,14 +23,18 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a book's statements from neighbour to neighbour, so that each crosses a link at most once
- * each way, and learns who knows our keys. It repeats only what is unanswered a round trip later.
- * The store's owner owns it. Only {@link #due} reads the clock; the rest is deterministic.
+ * each way, and learns who knows our keys. It repeats only what is unanswered a round trip later. A
+ * party that has lost its state may be unable to say so, for want of the plan or of a key, so a
+ * silent neighbour is sent the whole log unasked. The store's owner owns it. Only {@link #due} and
+ * {@link #toRemind} depend on the node; the rest is deterministic.
  */
 final class Gossip {
   private static final byte[] LIFE = Keyspace.DIRECTORY.key(2).toBytes();
@@ -54,12 +59,23 @@ final class Gossip {
   private final Notices notices;
   private final Batches batches;
   private final Map<String, GossipState> peers = new TreeMap<>();
+  private final BooleanSupplier usesEveryKey;
+
+  /** For each silent neighbour, how long our log was when it was reminded. Not stored. */
+  private final Map<String, Long> reminded = new TreeMap<>();
+
   private long life;
   private @Nullable Topology indexed;
   private SortedSet<String> neighbours = new TreeSet<>();
 
-  /** The supplier gives numbers that this party did not have before it last lost its store. */
-  Gossip(FederationState book, Notices notices, LongSupplier chance) {
+  /**
+   * Loads what the store has.
+   *
+   * @param chance gives numbers that this party did not have before it last lost its store
+   * @param usesEveryKey whether what opens an exchange is sealed with each of our listed keys
+   */
+  Gossip(FederationState book, Notices notices, LongSupplier chance, BooleanSupplier usesEveryKey) {
+    this.usesEveryKey = usesEveryKey;
     this.book = book;
     this.chance = chance;
     this.notices = notices;
@@ -81,7 +97,15 @@ final class Gossip {
 
   /** Has every neighbour send its whole log again, and offers ours again. */
   void renew(long now) {
-    begin(now > life ? now : after(life));
+    begin(now > life ? now : after(life), GossipState::restart);
+  }
+
+  /**
+   * The same, but what we have read still counts. A neighbour that we cannot yet tell of the new
+   * life goes on from there.
+   */
+  void resume(long now) {
+    begin(now > life ? now : after(life), GossipState::offerAgain);
   }
 
   /**
@@ -92,11 +116,11 @@ final class Gossip {
     return known + 1 + Math.floorMod(chance.getAsLong(), MAX_STRIDE);
   }
 
-  private void begin(long next) {
+  private void begin(long next, Consumer<GossipState> forget) {
     life = next;
     book.store.put(LIFE, new ByteWriter().varint(life).toBytes());
     for (GossipState peer : peers.values()) {
-      peer.restart();
+      forget.accept(peer);
       save(peer);
     }
   }
@@ -126,6 +150,23 @@ final class Gossip {
                 book.topology().knows(name) && isDue(peer(name), clock) && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
+  }
+
+  /** The neighbours that {@link #remind} should be called for now: once in each silence. */
+  List<String> toRemind() {
+    Set<String> silent = notices.silent();
+    reminded.keySet().retainAll(silent);
+    return silent.stream()
+        .sorted()
+        .filter(name -> reminded.getOrDefault(name, 0L) < book.log.end() && notices.canReach(name))
+        .limit(MAX_DUE)
+        .toList();
+  }
+
+  /** Custody holds it until the neighbour has it, so it is not repeated. */
+  void remind(String neighbour) {
+    Batches.cut(book.log, 0).forEach(fragment -> post(neighbour, fragment));
+    reminded.put(neighbour, book.log.end());
   }
 
   void send(String party, long now) {
@@ -192,7 +233,7 @@ final class Gossip {
         if (ack.theirLife() == life) {
           peer.confirmed = Math.max(peer.confirmed, Math.min(ack.position(), book.log.end()));
         } else if (ack.theirLife() > life) {
-          begin(after(ack.theirLife()));
+          begin(after(ack.theirLife()), GossipState::restart);
         }
       }
       case Notice.KeysQuestion _ -> answerKeys(peer.name);
@@ -281,10 +322,16 @@ final class Gossip {
   private void post(String party, Notice.Body body) {
     Topology topology = book.topology();
     if (topology.knows(party)) {
-      byte[] sealed =
-          topology.keyring().seal(party, Notice.context(), new Notice(life, body).toBytes());
-      Packet packet = Packet.notice(topology.number(book.self), topology.number(party), sealed);
-      notices.send(new CustodyQueue(packet.priority(), party, book.self), packet);
+      // After a loss of state at either end, there is no telling which of our keys it accepts.
+      boolean opening =
+          body instanceof Notice.Ack || (body instanceof Notice.Piece piece && piece.from() == 0);
+      Keyring usual = topology.keyring();
+      for (Keyring voice :
+          opening && usesEveryKey.getAsBoolean() ? usual.voices() : List.of(usual)) {
+        byte[] sealed = voice.seal(party, Notice.context(), new Notice(life, body).toBytes());
+        Packet packet = Packet.notice(topology.number(book.self), topology.number(party), sealed);
+        notices.send(new CustodyQueue(packet.priority(), party, book.self), packet);
+      }
     }
   }
 

@@ -32,6 +32,10 @@ final class GossipState {
   /** One of us has begun a new life, and each reads the other's log from its start. */
   void restart() {
     read = 0;
+    offerAgain();
+  }
+
+  void offerAgain() {
     sent = NOTHING;
     confirmed = NOTHING;
     repeats = 0;

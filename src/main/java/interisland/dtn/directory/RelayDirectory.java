@@ -67,13 +67,13 @@ public final class RelayDirectory {
 
   /** Each start is a new life, as the disk may be older than what we have confirmed. */
   public void start(Notices notices, Consumer<Topology> changes) {
-    Gossip gossip = new Gossip(book, notices, random::nextLong);
+    Gossip gossip = new Gossip(book, notices, random::nextLong, () -> true);
     rotation = new Rotation(book, gossip);
     if (book.store.get(ELAPSED) == null) {
       rotation.restartOverlap(elapsed());
     }
     listener = changes;
-    gossip.renew(clock.now());
+    gossip.resume(clock.now());
     notices.listen(gossip::receive);
   }
 
@@ -94,11 +94,13 @@ public final class RelayDirectory {
     }
     rotation().advance(elapsed);
     rotation().gossip().due(clock).forEach(party -> rotation().gossip().send(party, clock.now()));
+    rotation().gossip().toRemind().forEach(rotation().gossip()::remind);
   }
 
   /**
-   * Takes what has changed in the files since they were last taken, so that an outdated line that
-   * nobody touched undoes nothing. A new last private key begins a rotation.
+   * Takes what has changed in the files since they were last taken, or has a later version than we
+   * know, so that an outdated line that nobody touched undoes nothing. A new last private key
+   * begins a rotation.
    */
   public void take(Federation file, List<PartyKey> keys) {
     Taken last = Cbor.decode(requireNonNull(book.store.get(LAST_FILES)), Taken.class);
@@ -110,7 +112,10 @@ public final class RelayDirectory {
     }
     Set<Statement.Body> before = new HashSet<>(Amendments.bodies(last.federation()));
     Amendments.bodies(file.withAuthority()).stream()
-        .filter(body -> !before.contains(body) && !isOutdated(file, body.subject()))
+        .filter(
+            body ->
+                isNewer(file, body.subject())
+                    || (!before.contains(body) && !isOutdated(file, body.subject())))
         .forEach(edits::add);
     PartyKey newest = keys.getLast();
     String text = newest.publicKey().text();
@@ -131,6 +136,10 @@ public final class RelayDirectory {
       rotation().begin(newest.privateText());
     }
     remember(file, newest);
+  }
+
+  private boolean isNewer(Federation file, String subject) {
+    return file.version(subject) > book.federation().version(subject);
   }
 
   /** An export that is older than what we have learnt. */

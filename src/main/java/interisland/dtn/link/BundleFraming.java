@@ -11,11 +11,16 @@ import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Puts frames into bundles, authenticated between neighbours, and takes them out. */
 final class BundleFraming {
-  record Opened(String neighbour, Frame frame) {}
+  record Opened(String neighbour, Frame frame, byte[] tag) {}
+
+  /** A complaint that may be due only to a directory that is behind. */
+  record Doubt(String subject, String cause, Predicate<Topology> holds) {}
 
   /** The size of the largest datagram, with its IPv4 and UDP headers. */
   static final int MAX_PACKET_BYTES = 1500;
@@ -34,17 +39,19 @@ final class BundleFraming {
 
   private final FadingAlarms alarms;
   private final Reassembler fragments = new Reassembler();
+  private final Consumer<Doubt> doubts;
   private int sequence;
 
-  BundleFraming(Alarms alarms, RandomGenerator random) {
+  BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
+    this.doubts = doubts;
     this.alarms = new FadingAlarms(alarms, ALARM, ALARM_MS);
     // An island's gateways share a node number, so each counts from a place of its own.
     this.sequence = random.nextInt();
   }
 
-  byte[] wrap(Topology topology, String neighbour, Frame frame, long now) {
+  byte[] wrap(Topology topology, Keyring voice, String neighbour, Frame frame, long now) {
     byte[] body = frame.toBytes();
-    byte[] tag = topology.keyring().mac(neighbour, body, 0, body.length);
+    byte[] tag = voice.mac(neighbour, body, 0, body.length);
     return Bundle.of(
             Endpoint.ipn(topology.number(topology.self()), SERVICE),
             Endpoint.ipn(
@@ -71,24 +78,29 @@ final class BundleFraming {
     Bundle bundle = whole.get();
     String from = topology.name(bundle.source().node()).orElse(null);
     if (from == null) {
-      complain(
-          "unknown-party", bundle.source() + " sends bundles but is not in the federation", now);
+      doubts.accept(
+          new Doubt(
+              "unknown-party",
+              bundle.source() + " sends bundles but is not in the federation",
+              later -> later.name(bundle.source().node()).isEmpty()));
       return Optional.empty();
     }
     byte[] payload = bundle.payload();
     int length = Math.max(0, payload.length - Keyring.MAC_BYTES);
     byte[] tag = Arrays.copyOfRange(payload, length, payload.length);
-    if (!topology.keyring().checkMac(from, payload, 0, length, tag)) {
-      complain(
-          from,
-          "its bundles for "
-              + bundle.destination()
-              + " do not match our keys; compare the federation and its addresses for us",
-          now);
+    Predicate<Topology> fails = known -> !known.keyring().checkMac(from, payload, 0, length, tag);
+    if (fails.test(topology)) {
+      doubts.accept(
+          new Doubt(
+              from,
+              "its bundles for "
+                  + bundle.destination()
+                  + " do not match our keys; compare the federation and its addresses for us",
+              fails));
       return Optional.empty();
     }
     try {
-      return Optional.of(new Opened(from, Frame.read(Arrays.copyOf(payload, length))));
+      return Optional.of(new Opened(from, Frame.read(Arrays.copyOf(payload, length)), tag));
     } catch (MalformedException e) {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();

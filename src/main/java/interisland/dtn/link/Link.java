@@ -6,15 +6,18 @@ import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Window;
+import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -46,6 +49,9 @@ public final class Link {
 
     /** To be {@link Transit#record recorded}. Losing it only makes packets go twice. */
     void progressed(Progress progress);
+
+    /** Ends once the link has been given the topology as the party now knows it. It may fail. */
+    CompletableFuture<?> caughtUp();
   }
 
   /** Bounds what a new leader sends again. */
@@ -76,6 +82,7 @@ public final class Link {
   private final Map<String, Neighbour> neighbours = new TreeMap<>();
   private final Map<String, Neighbour> active = new TreeMap<>();
   private final Map<String, Pacer> pacers = new HashMap<>();
+  private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
   private Topology topology;
@@ -93,7 +100,7 @@ public final class Link {
     this.steps = new ClockSteps(node.loop(), node.clock());
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
-    this.envelopes = new BundleFraming(node.alarms(), node.random());
+    this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
 
@@ -220,7 +227,7 @@ public final class Link {
     }
     Neighbour neighbour = neighbour(opened.neighbour());
     try {
-      neighbour.receive(opened.frame(), datagram.length, now);
+      neighbour.receive(opened.frame(), opened.tag(), datagram.length, now);
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
@@ -244,6 +251,23 @@ public final class Link {
 
   public List<NeighbourStatus> status() {
     return neighbours.values().stream().map(Neighbour::status).toList();
+  }
+
+  /** A gateway that replays its log has old keys, so it complains only of what fails afterwards. */
+  private void examine(BundleFraming.Doubt doubt) {
+    if (doubted.add(doubt.subject())) {
+      var _ =
+          keeper
+              .caughtUp()
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null && doubt.holds().test(topology)) {
+                      envelopes.complain(doubt.subject(), doubt.cause(), node.clock().now());
+                    }
+                    node.loop().schedule(PROGRESS_MS, () -> doubted.remove(doubt.subject()));
+                  },
+                  node.loop());
+    }
   }
 
   private boolean isOneWay(Leg leg) {
@@ -367,13 +391,15 @@ public final class Link {
       double spareIn = neighbour.sender.spareWaitMs(window, neighbour.timing);
       return pollMs(Math.min(spareIn, neighbour.receiver.waitMs(now)));
     }
-    byte[] datagram = envelopes.wrap(topology, neighbour.name, frame, now);
-    pacer.sent(window, datagram.length);
-    neighbour.sent(frame, datagram.length);
-    if (isData(frame)) {
-      node.wire().send(window.to(), datagram);
-    } else {
-      node.wire().answer(window.to(), datagram);
+    for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
+      byte[] datagram = envelopes.wrap(topology, voice, neighbour.name, frame, now);
+      pacer.sent(window, datagram.length);
+      neighbour.sent(frame, datagram.length);
+      if (isData(frame)) {
+        node.wire().send(window.to(), datagram);
+      } else {
+        node.wire().answer(window.to(), datagram);
+      }
     }
     return 0;
   }

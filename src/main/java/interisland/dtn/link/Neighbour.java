@@ -1,6 +1,9 @@
 package interisland.dtn.link;
 
 import interisland.federation.plan.Window;
+import interisland.federation.trust.Keyring;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Both directions of the hop to one custodian. The link loop owns it. */
@@ -21,6 +24,7 @@ final class Neighbour {
   private long spareBytes;
   private long receivedBytes;
   private long heardAt;
+  private byte[] lastTag = {};
 
   Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
     this.outages = outages;
@@ -30,7 +34,8 @@ final class Neighbour {
     this.timing = timing;
   }
 
-  void receive(Frame frame, int bytes, long now) {
+  void receive(Frame frame, byte[] tag, int bytes, long now) {
+    lastTag = tag;
     receivedBytes += bytes;
     heardAt = now;
     readsSpare |= frame instanceof Frame.Spare;
@@ -61,6 +66,23 @@ final class Neighbour {
             ? first
             : sender.next(window, timing, now, readsSpare && spareShare >= RELIABLE_SHARE);
     return first != null ? first : sender.spare(window, timing, spareShare);
+  }
+
+  /**
+   * The keys of ours under which a frame goes. A neighbour addresses the newest that it knows, so
+   * it is answered with that. A silent one may have forgotten it since, so what could bring it back
+   * also goes under our oldest and our usual key.
+   */
+  List<Keyring> voices(Keyring keyring, Frame frame) {
+    Keyring known = keyring.answering(lastTag);
+    return sender.isSilent() && mayRevive(frame)
+        ? Stream.of(known, keyring, keyring.voices().getFirst()).distinct().toList()
+        : List.of(known);
+  }
+
+  private static boolean mayRevive(Frame frame) {
+    return frame instanceof Frame.Probe
+        || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
 
   void sent(Frame frame, int bytes) {

@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -15,4 +16,7 @@ public interface Notices {
 
   /** Whether a notice for that party could leave now or within seconds. */
   boolean canReach(String party);
+
+  /** The neighbours that leave what is sent to them unanswered. */
+  Set<String> silent();
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -75,13 +76,20 @@ final class PacketBuffer implements Link.Keeper {
   private final Replica replica;
   private final Loop loop;
   private final Supplier<Topology> topology;
+  private final Runnable renewTopology;
   private final long proposer;
   private final Line urgent = new Line(MAX_URGENT_GATHER_MS);
   private final Line bulk = new Line(MAX_BULK_GATHER_MS);
   private final Map<String, Long> takenByOthersAt = new HashMap<>();
   private long term;
 
-  PacketBuffer(Replica replica, Loop loop, long proposer, Supplier<Topology> topology) {
+  PacketBuffer(
+      Replica replica,
+      Loop loop,
+      long proposer,
+      Supplier<Topology> topology,
+      Runnable renewTopology) {
+    this.renewTopology = renewTopology;
     this.topology = topology;
     this.replica = replica;
     this.loop = loop;
@@ -109,6 +117,11 @@ final class PacketBuffer implements Link.Keeper {
   @Override
   public void progressed(Progress progress) {
     report(new TransportCommand.Sent(term, progress));
+  }
+
+  @Override
+  public CompletableFuture<?> caughtUp() {
+    return replica.log().barrier().thenRunAsync(renewTopology, replica.loop());
   }
 
   /** A sender does not look again at what it has let go, so while it leads the news must get in. */

@@ -237,6 +237,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         Link link = linkTo(party, Channel.CONTROL);
         return link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0;
       }
+
+      @Override
+      public Set<String> silent() {
+        return custody.silent();
+      }
     };
   }
 
@@ -356,7 +361,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         replica.background().execute(() -> WarmUp.run(known));
         term = surroundings.random().nextLong();
         PacketBuffer intake =
-            new PacketBuffer(replica, surroundings.loop(), term, this::lastTopology);
+            new PacketBuffer(
+                replica, surroundings.loop(), term, this::lastTopology, this::topology);
         running =
             new Running(
                 new Link(known, custody, intake, surroundings), intake, surroundings.loop());

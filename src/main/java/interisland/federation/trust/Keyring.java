@@ -19,7 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * speak with our <em>oldest</em> listed key, which everyone already knows, and to the other party's
  * <em>newest</em>, which it has announced and so holds. A rotation is therefore: list the new key;
  * wait, for weeks if need be, until all have heard; switch to the new one; and later unlist the
- * old. A private key that is no longer listed still opens what was sealed to it.
+ * old. A private key that is no longer listed still opens what was sealed to it. A party that has
+ * lost its state may know only one of our listed keys, and is spoken to in that {@link #voices
+ * voice}.
  */
 public final class Keyring {
   private static final int ID_BYTES = 2;
@@ -35,8 +37,9 @@ public final class Keyring {
   private final List<PartyKey> privateKeys;
   private final PartyKey speaking;
   private final Map<String, List<Integer>> retired;
-  private final Map<String, List<PublicPartyKey>> publicKeys = new HashMap<>();
-  private final Map<Pair, Optional<PairKey>> pairs = new ConcurrentHashMap<>();
+  private final Map<String, List<PublicPartyKey>> publicKeys;
+  private final Map<Pair, Optional<PairKey>> pairs;
+  private final List<Keyring> voices;
 
   /**
    * Makes a party's keyring.
@@ -62,16 +65,57 @@ public final class Keyring {
     this.retired = Map.copyOf(retired);
     this.self = self;
     this.privateKeys = List.copyOf(privateKeys);
+    this.publicKeys = new HashMap<>();
+    this.pairs = new ConcurrentHashMap<>();
     publicKeys.forEach(
         (party, keys) ->
             this.publicKeys.put(party, keys.stream().map(PublicPartyKey::parse).toList()));
+    List<PartyKey> usable =
+        keysOf(self).stream()
+            .flatMap(listed -> privateKeys.stream().filter(key -> key.publicKey().equals(listed)))
+            .distinct()
+            .toList();
     this.speaking =
-        (switched ? keysOf(self).reversed() : keysOf(self))
-            .stream()
-                .flatMap(
-                    listed -> privateKeys.stream().filter(key -> key.publicKey().equals(listed)))
-                .findFirst()
-                .orElseGet(privateKeys::getFirst);
+        (switched ? usable.reversed() : usable)
+            .stream().findFirst().orElseGet(privateKeys::getFirst);
+    this.voices =
+        usable.size() < 2
+            ? List.of(this)
+            : usable.stream()
+                .map(key -> key.equals(speaking) ? this : new Keyring(this, key))
+                .toList();
+  }
+
+  private Keyring(Keyring usual, PartyKey speaking) {
+    this.self = usual.self;
+    this.privateKeys = usual.privateKeys;
+    this.retired = usual.retired;
+    this.publicKeys = usual.publicKeys;
+    this.pairs = usual.pairs;
+    this.speaking = speaking;
+    this.voices = List.of(this);
+  }
+
+  /**
+   * A keyring for each of our keys that is listed and held, oldest first, which speaks with that
+   * key. This one is among them. A retired key has none.
+   */
+  public List<Keyring> voices() {
+    return voices;
+  }
+
+  /** The voice of the key that a seal or MAC for us names, or else this one. */
+  public Keyring answering(byte[] sealOrMac) {
+    if (voices.size() == 1 || sealOrMac.length < 2 * ID_BYTES) {
+      return this;
+    }
+    int ourId = new ByteReader(sealOrMac).u32() & 0xffff;
+    return speaking.publicKey().id() == ourId
+        ? this
+        : voices.stream()
+            .filter(voice -> voice.speaking.publicKey().id() == ourId)
+            .findFirst()
+            .orElse(this);
   }
 
   public String self() {

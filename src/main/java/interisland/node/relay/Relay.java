@@ -19,6 +19,8 @@ import interisland.dtn.link.Transit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -125,6 +127,11 @@ public final class Relay implements Link.Keeper, Notices {
   }
 
   @Override
+  public CompletableFuture<?> caughtUp() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public void listen(Consumer<Packet> reader) {
     noticeReader = reader;
   }
@@ -148,6 +155,11 @@ public final class Relay implements Link.Keeper, Notices {
   @Override
   public boolean canReach(String party) {
     return link.room(party, Packet.NOTICE_PRIORITY) > 0;
+  }
+
+  @Override
+  public Set<String> silent() {
+    return custody.silent();
   }
 
   private void sync() {

@@ -35,6 +35,7 @@ final class Parties {
 
   final Map<String, Rotation> all = new TreeMap<>();
   final Set<String> cutOff = new HashSet<>();
+  final Set<String> silent = new HashSet<>();
   final Federation founded;
   final SplittableRandom random;
   long now = START;
@@ -101,8 +102,14 @@ final class Parties {
               public boolean canReach(String party) {
                 return true;
               }
+
+              @Override
+              public Set<String> silent() {
+                return silent;
+              }
             },
-            random::nextLong);
+            random::nextLong,
+            () -> true);
     gossip.renew(++now);
     all.put(name, new Rotation(book, gossip));
   }
@@ -125,6 +132,7 @@ final class Parties {
       for (Rotation party : all.values()) {
         party.advance(now);
         party.gossip().due(() -> now).forEach(to -> party.gossip().send(to, now));
+        party.gossip().toRemind().forEach(party.gossip()::remind);
       }
       List<Flying> arriving = flying;
       flying = new ArrayList<>();
