@@ -291,7 +291,7 @@ final class Faults {
       Orbiter relay = workload.pick(world.relays());
       switch (kind) {
         case RELAY_CRASH -> relay.kill();
-        case RELAY_WIPE -> relay.wipe(trial.operator.federationFile());
+        case RELAY_WIPE -> relay.wipe(world.federation());
         default -> relay.diskNearlyFull = true;
       }
       undo(

@@ -7,7 +7,6 @@ import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.federation.Federation;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.federation.trust.PartyKey;
@@ -84,34 +83,6 @@ final class Operator {
     order(
         trial.layout.workload.pick(world.sites().getFirst().machines()),
         new DirectoryCommand.SetPlan(plan, false));
-  }
-
-  /** What a relay with a new disk is given: the founding file, with every key announced so far. */
-  Federation federationFile() {
-    return new Federation(
-        world.federation().parties().stream()
-            .map(
-                party ->
-                    party.withKeys(
-                        world
-                            .machines()
-                            .filter(
-                                machine -> machine.gateway().island().state().view().position() > 0)
-                            .map(
-                                machine ->
-                                    requireNonNull(
-                                            machine
-                                                .gateway()
-                                                .island()
-                                                .directory()
-                                                .federation()
-                                                .party(party.name()))
-                                        .keys())
-                            .reduce(
-                                party.keys(),
-                                (one, other) -> other.size() > one.size() ? other : one)))
-            .toList(),
-        world.federation().contacts());
   }
 
   void rotateKey(Machine through) {

@@ -4,14 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
+import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.CustodyQueue;
+import interisland.dtn.link.Link;
+import interisland.dtn.link.Notices;
+import interisland.dtn.link.Packet;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.CheapCurves;
+import interisland.federation.trust.PartyKey;
 import interisland.zone.ZoneTables;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +75,94 @@ class OrdersTest {
         .hasMessageContaining("authority = true");
     order(file, false);
     assertThat(directory.federation().party("p0").authority()).isFalse();
+  }
+
+  @Test
+  void format3SendsNoMoreThanItsOlderMembersDo() {
+    assertThat(noticesForAnAnnouncement(3)).isEqualTo(2);
+    assertThat(noticesForAnAnnouncement(4)).as("the batch goes under both keys").isEqualTo(3);
+  }
+
+  private int noticesForAnAnnouncement(int format) {
+    var island = new LocalReplica("p0", new ZoneTables(), new Scheduler(), () -> parties.now);
+    var its = island.state.add(new Directory(island.state, CheapCurves.INSTANCE));
+    List<Packet> sent = new ArrayList<>();
+    its.connect(new Unheard(sent));
+    island.useFormat(format);
+    its.found(parties.founded, List.of(CheapCurves.key("p0")));
+    island.await(island.state.propose(new DirectoryCommand.Rotate(parties.newKey().privateText())));
+    sent.clear();
+    island.await(island.state.propose(new DirectoryCommand.Tend(List.of("p1"))));
+    return sent.size();
+  }
+
+  @Test
+  void aRelayTakesBackAKeyThatItsLastFileHadTooButNoOlderOne() {
+    List<PartyKey> own = List.of(CheapCurves.key("p1"));
+    ConvergenceLayer wire =
+        new ConvergenceLayer() {
+          @Override
+          public void send(String to, byte[] datagram) {}
+
+          @Override
+          public void silent(String to) {}
+        };
+    var node =
+        new Link.Surroundings(
+            new Scheduler().newHost(), () -> parties.now, parties.random, new Alarms(), wire);
+    var relay =
+        new RelayDirectory(
+            "p1", parties.founded, own, new MemoryStore(), CheapCurves.INSTANCE, node);
+    Unheard link = new Unheard(new ArrayList<>());
+    relay.start(link, _ -> {});
+    parties.at(0).begin(parties.newKey().privateText());
+    parties.passDays(50);
+    for (Notice.Piece piece : Batches.cut(parties.book(0).log, 0)) {
+      byte[] plain = new Notice(1, piece).toBytes();
+      link.reader.accept(
+          Packet.notice(
+              3, 2, parties.book(2).topology().keyring().seal("p1", Notice.context(), plain)));
+    }
+    relay.take(parties.founded, own);
+    assertThat(relay.topology().party("p0").keys()).isEqualTo(parties.book(0).ownKeys());
+
+    List<String> restored = Parties.entry(0).keys();
+    relay.take(
+        Amendments.apply(
+            parties.book(0).federation(), new Statement.Keys("p0", restored), parties.now),
+        own);
+
+    assertThat(relay.topology().party("p0").keys()).isEqualTo(restored);
+  }
+
+  /** Keeps what is sent. */
+  private static final class Unheard implements Notices {
+    private final List<Packet> sent;
+    Consumer<Packet> reader = _ -> {};
+
+    Unheard(List<Packet> sent) {
+      this.sent = sent;
+    }
+
+    @Override
+    public void listen(Consumer<Packet> next) {
+      reader = next;
+    }
+
+    @Override
+    public void send(CustodyQueue lane, Packet packet) {
+      sent.add(packet);
+    }
+
+    @Override
+    public boolean canReach(String party) {
+      return false;
+    }
+
+    @Override
+    public Set<String> silent() {
+      return Set.of();
+    }
   }
 
   /** A suffix moves, a party goes, and the plan changes. */

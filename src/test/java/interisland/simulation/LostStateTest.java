@@ -1,0 +1,230 @@
+package interisland.simulation;
+
+import static interisland.simulation.WorldTest.first;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.dns.Name;
+import interisland.dtn.directory.Directory;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.config.Scenario.NoisyContact;
+import interisland.origin.update.Transaction;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.Zone;
+import interisland.zone.file.RecordText;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A party that has lost its state, or gone back, learns the plan and the keys from neighbours. */
+class LostStateTest {
+  private static final Name EARTH = Name.of("earth.");
+
+  /** The founding plan ends after an hour. */
+  private final World world =
+      new World(
+              WorldTest.islands(1, true)
+                  .relay("orbiter")
+                  .link("earth", "orbiter", firstHour(), 64_000, 50, Noise.NONE)
+                  .link("orbiter", "tharsis", firstHour(), 64_000, 50, Noise.NONE),
+              1)
+          .start();
+
+  private final Orbiter relay = world.relays().getFirst();
+  private int updates;
+
+  @Test
+  void aRelayThatRestartsBetweenTwoPlansLearnsTheSecondAtOnce() {
+    planUntil(2 * World.HOUR);
+    world.skip(3 * World.HOUR);
+    relay.kill();
+    relay.start();
+
+    planUntil(World.DAY);
+
+    assertThat(directory("tharsis").federation()).isEqualTo(directory("earth").federation());
+    assertUpdateArrives();
+  }
+
+  @Test
+  void anIslandWithALocalOrderLearnsTheNextPlan() {
+    planUntil(2 * World.HOUR);
+    world.skip(3 * World.HOUR);
+    order("tharsis", new DirectoryCommand.SetPlan(List.of(), true));
+
+    planUntil(World.DAY);
+
+    assertUpdateArrives();
+  }
+
+  @Test
+  void aWipedRelayWhosePlanHasRunOutLearnsTheNext() {
+    planUntil(World.DAY);
+    world.skip(2 * World.HOUR);
+
+    wipeRelay();
+
+    assertUpdateArrives();
+  }
+
+  @Test
+  void aRestoredIslandWhosePlanHasRunOutLearnsTheNext() {
+    Runnable restore = backUp("tharsis");
+    planUntil(World.DAY);
+    world.skip(2 * World.HOUR);
+
+    restore.run();
+
+    assertUpdateArrives();
+  }
+
+  @Test
+  void aWipedRelayLearnsTheKeysThatItsNeighboursHaveSwitchedTo() {
+    rotate("earth");
+    rotate("tharsis");
+
+    wipeRelay();
+
+    assertUpdateArrives();
+  }
+
+  @Test
+  void aWipedRelayLearnsAPlanAndKeysTogether() {
+    rotate("earth");
+    rotate("tharsis");
+    planUntil(World.DAY);
+    world.skip(2 * World.HOUR);
+
+    wipeRelay();
+
+    assertUpdateArrives();
+  }
+
+  @Test
+  void aRestoredIslandLearnsTheKeyThatItsNeighbourHasSwitchedTo() {
+    plan(
+        List.of(
+            contact("earth", "tharsis", World.DAY),
+            contact("tharsis", "earth", World.DAY),
+            contact("earth", "orbiter", World.DAY),
+            contact("orbiter", "earth", World.DAY)));
+    Runnable restore = backUp("tharsis");
+    rotate("earth");
+
+    restore.run();
+
+    assertUpdateArrives();
+  }
+
+  @ParameterizedTest
+@ValueSource(strings = {"tharsis", "earth"})
+  void anIslandRestoredFromEarlyInItsRotationIsHeardByItsNewKey(String island) {
+    planUntil(World.DAY);
+    world.space.cutOff(island, true);
+    order(island, new DirectoryCommand.Rotate(CheapCurves.key("new").privateText()));
+    Runnable restore = backUp(island);
+    world.space.cutOff(island, false);
+    awaitSwitch(island);
+    order(island, new DirectoryCommand.Retire(false));
+    world.run(10_000);
+
+    restore.run();
+
+    assertThat(world.runUntil(() -> directory(island).status().rotation().equals("none"), 20_000)).as("it has heard of the retirement").isTrue();
+  }
+
+  @Test
+  void aRetiredKeyIsNotUsedForARelayThatKnowsNoOther() {
+    planUntil(World.DAY);
+    rotate("earth");
+    order("earth", new DirectoryCommand.Retire(false));
+    world.run(10_000);
+
+    world.space.cutOff("tharsis", true); // it would pass the new key on
+    wipeRelay();
+    update();
+    world.run(120_000);
+
+    assertThat(relay.relay().link().status())
+        .noneMatch(each -> each.neighbour().equals("earth") && each.receivedBytes() > 0);
+    assertThat(relay.alarms().active()).extracting(Alarms.Alarm::kind).contains("bad-bundles");
+  }
+
+  private static Hours firstHour() {
+    return new Hours(0, World.HOUR, 0, Contact.FOR_EVER);
+  }
+
+  private void planUntil(long ms) {
+    plan(world.federation().contacts().stream().map(c -> contact(c.from(), c.to(), ms)).toList());
+  }
+
+  private static Contact contact(String from, String to, long untilMs) {
+    return new Contact(from, to, World.START, World.START + untilMs, 0, 64_000, 50, 50);
+  }
+
+  private void plan(List<Contact> plan) {
+    world.space.open(plan.stream().map(c -> new NoisyContact(c, Noise.NONE)).toList());
+    order("earth", new DirectoryCommand.SetPlan(plan, false));
+    world.run(3000);
+  }
+
+  private void rotate(String island) {
+    order(island, new DirectoryCommand.Rotate(CheapCurves.key("new " + island).privateText()));
+    awaitSwitch(island);
+  }
+
+  private void awaitSwitch(String island) {
+    assertThat(
+            world.runUntil(() -> directory(island).status().rotation().equals("switched"), 120_000))
+        .isTrue();
+    world.run(10_000);
+  }
+
+  private void wipeRelay() {
+    relay.wipe(world.federation());
+    relay.start();
+  }
+
+  /** Returns what restores the backup. */
+  private Runnable backUp(String island) {
+    Site site = world.site(island);
+    try (var pinned = world.await(first(world, island).gateway().cluster().pinCheckpoint())) {
+      var backup = Operator.copy(pinned.folder());
+      return () -> {
+        site.restore(backup, site.machines(), 1000);
+        assertThat(world.runUntil(first(world, island)::serves, 10_000)).isTrue();
+      };
+    }
+  }
+
+  private void order(String island, DirectoryCommand command) {
+    world.await(first(world, island).gateway().island().state().propose(command));
+  }
+
+  private Directory directory(String island) {
+    return first(world, island).gateway().island().directory();
+  }
+
+  private void update() {
+    var added = RecordText.parse("www.earth. 300 IN A 10.0.0." + ++updates);
+    world.await(
+        first(world, "earth")
+            .gateway()
+            .updater()
+            .apply(List.of(new Transaction(EARTH, List.of(), List.of(added)))));
+  }
+
+  private void assertUpdateArrives() {
+    update();
+    assertThat(world.runUntil(this::hasArrived, 120_000)).as("Tharsis has the update").isTrue();
+  }
+
+  private boolean hasArrived() {
+    Zone zone = first(world, "tharsis").gateway().fence().latest().zones().get(EARTH);
+    return zone != null && zone.at(Name.of("www.earth.")).size() == updates;
+  }
+}
