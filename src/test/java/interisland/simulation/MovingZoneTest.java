@@ -191,6 +191,31 @@ class MovingZoneTest {
     assertAnsweredEverywhere();
   }
 
+  @Test
+  void theOldOriginsCopyAgesUntilTheSuffixReturns() {
+    setSuffixes("luna", NET);
+    world.run(5000);
+    world.skip(2 * World.DAY);
+    world.run(2000);
+    assertThat(lookUp("luna", WWW).stale()).isTrue();
+    assertThat(lookUp("earth", EARTH).stale()).isFalse();
+
+    setSuffixes("luna", NET, DEPOT);
+    world.run(5000);
+    assertThat(lookUp("luna", WWW).zones().getFirst().ageMs()).isZero();
+  }
+
+  @Test
+  void aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff() {
+    ask("earth", WWW);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    world.run(20_000);
+    world.space.cutOff("luna", true);
+    setSuffixes("luna", NET);
+    world.run(90_000);
+    assertThat(lookUp("earth", WWW).status()).isEqualTo(Status.NXDOMAIN);
+  }
+
   private Answer resolve(String origin, Name name) {
     ask("tharsis", name);
     world.run(10_000);

@@ -227,6 +227,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed == null || !feed.listed() || (feed.epoch() == epoch && !feed.isChangingEpoch());
   }
 
+  /** The time from which an origin's word ages, if it states this one and arrives now. */
+  public long believed(String origin, long stated, long now) {
+    return registry().topology().believed(origin, stated, now, context.replica().format());
+  }
+
   /** Starts following the lists that will tell of an awaited name's zone. Only in a command. */
   public void followFor(Name name) {
     registry().successions.followFor(name);
@@ -475,6 +480,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
     hiding.followMoves();
+    if (context.replica().format() > 3) {
+      // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
+      publisher.finishEntry(registry().own());
+    }
     if (hiding.endDoubt()) {
       registry().own().catalog.all().forEach(listing -> released(listing.apex()));
     }
