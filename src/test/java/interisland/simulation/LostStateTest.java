@@ -121,7 +121,7 @@ class LostStateTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"tharsis", "earth"})
+  @ValueSource(strings = {"tharsis", "earth"})
   void anIslandRestoredFromEarlyInItsRotationIsHeardByItsNewKey(String island) {
     planUntil(World.DAY);
     world.space.cutOff(island, true);
@@ -134,7 +134,9 @@ class LostStateTest {
 
     restore.run();
 
-    assertThat(world.runUntil(() -> directory(island).status().rotation().equals("none"), 20_000)).as("it has heard of the retirement").isTrue();
+    assertThat(world.runUntil(() -> directory(island).status().rotation().equals("none"), 20_000))
+        .as("it has heard of the retirement")
+        .isTrue();
   }
 
   @Test
