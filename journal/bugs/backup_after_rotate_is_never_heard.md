@@ -1,7 +1,15 @@
-# An island that is restored from a backup taken early in its own key rotation is not heard
+# An island restored from a backup taken early in its own key rotation was not heard
 
-Script: `backup_after_rotate_is_never_heard`, in `checks/known/`. Found by the independent check of the operator's tools. **Open.** No fix has been tried yet.
+Script: `backup_after_rotate_is_never_heard`. Found by the independent check of the operator's tools.
 
-**How it shows.** Tharsis runs `keys rotate` between two contacts, and then backs up, as docs/guide/administration.md says. Earth confirms the new key, and the old one is retired (here by `keys retire`; unaided after 45 days). Tharsis is restored from that backup. The backup holds the new private key, but Tharsis speaks only with the old one, which nobody accepts any more. It is never heard, so every Earth name is withheld and its tickets stay pending, until an authority takes it back.
+**How it showed.** Tharsis ran `keys rotate` and backed up before the switch. The old key was later retired. Once restored, it spoke only with that key, though it held the new one.
 
-**Cause, from reading.** Keyring speaks with the oldest listed key until FederationState.switchKey, which waits for confirmations that only the old key can ask for. Nothing tries the new key, though every bundle that arrives is sealed to it.
+**Cause.** A party spoke with its oldest key until all had confirmed the new one, and only the old key could ask them.
+
+**Fix.** The same as for [a wiped relay](wiped_relay_deaf_after_rotation.md). Earth addresses the new key, so Tharsis answers with it, and then reads its own retirement in Earth's log.
+
+**Test.** `LostStateTest.anIslandRestoredFromEarlyInItsRotationIsHeardByItsNewKey`, for an origin and for a subscriber. Without the fix, neither heard of the retirement.
+
+**Cost.** The island is heard only once a neighbour has sent it a bundle. Until then that neighbour raises `bad-bundles`.
+
+**Wrong turns.** Trying the new key on every silent neighbour was dropped on paper: after an ordinary rotation during an outage, it would raise a false `bad-bundles`.
