@@ -59,6 +59,16 @@ final class Budget {
       }
     }
 
+    /** Refuses a long wait in the last part of a half, which is for calls that end soon. */
+    void requireRoomToWait() {
+      synchronized (Budget.this) {
+        if ((standing == Standing.KEYED ? withToken : withoutToken) > half - half / PARTS) {
+          throw new Refusal(
+              Refusal.Reason.TOO_MANY, "too many calls are under way; try without wait_s");
+        }
+      }
+    }
+
     private void addWithToken(long bytes) {
       if (overdrawn == this) {
         return;

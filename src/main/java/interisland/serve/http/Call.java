@@ -126,6 +126,11 @@ public final class Call implements AutoCloseable {
     share.add(bytes);
   }
 
+  /** Refuses a call that would wait for long in memory that other calls need. */
+  void requireRoomToWait() {
+    share.requireRoomToWait();
+  }
+
   /** Gives back some of what {@link #hold} has charged. */
   public void release(long bytes) {
     share.add(-bytes);
@@ -506,7 +511,10 @@ public final class Call implements AutoCloseable {
   }
 
   private boolean announcesBody() {
-    return request.getLength() > 0 || header("Transfer-Encoding") != null;
+    // HTTP/2 has no header for a body of unknown length.
+    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_2
+        ? request.getLength() != 0
+        : request.getLength() > 0 || header("Transfer-Encoding") != null;
   }
 
   @Override

@@ -101,6 +101,9 @@ public final class LookupRoutes implements RouteGroup {
   private void inbox(Call call) throws IOException {
     call.requireNetwork();
     Duration wait = wait(call.parameter("wait_s").orElse("0"));
+    if (wait.isPositive()) {
+      call.requireRoomToWait();
+    }
     Page page = page(call, wait);
     if (page.blocker() != null) {
       Call.await(counter.awaitName(requester(call), page.blocker(), NAME_WAIT.toMillis()));

@@ -15,6 +15,19 @@ class BudgetTest {
   private final Budget budget = new Budget(800);
 
   @Test
+  void waitingCallsLeaveRoomForLookups() {
+    Budget.Share waiting = budget.share(ONE, INSIDER);
+    waiting.add(300);
+    waiting.requireRoomToWait();
+    Budget.Share next = budget.share(OTHER, INSIDER);
+    next.add(1);
+    assertThatThrownBy(next::requireRoomToWait).hasMessageContaining("without wait_s");
+    next.close();
+    budget.share(OTHER, INSIDER).add(100);
+    budget.share(OTHER, KEYED).requireRoomToWait();
+  }
+
+  @Test
   void oneHostShutsOutNeitherAnotherNorTheOperator() {
     Budget.Share large = budget.share(ONE, INSIDER);
     large.add(150);

@@ -37,6 +37,7 @@ class FloodTest {
   private static final String OUTSIDER = "127.0.0.9";
   private static final int DATA = 0;
   private static final int HEADERS = 1;
+  private static final int RESET = 3;
   private static final int SETTINGS = 4;
   private static final int PING = 6;
   private static final int WINDOW_UPDATE = 8;
@@ -166,6 +167,29 @@ class FloodTest {
     int status = Integer.parseInt(in.readLine().substring(9, 12));
     while (!in.readLine().isEmpty()) {}
     return status;
+  }
+
+  @Test
+  void aRefusedUploadOfUnknownLengthIsReadAndNotReset() throws IOException {
+    ByteWriter fields = new ByteWriter();
+    fields.u8(0).text(":method").text("POST").u8(0).text(":scheme").text("http");
+    fields.u8(0).text(":authority").text("gateway").u8(0).text(":path").text("/open");
+    ByteWriter frames = preface(65_535).raw(frame(HEADERS, END_HEADERS, 1, fields.finish()));
+    Socket socket = connect(INSIDER);
+    socket.getOutputStream().write(frames.toBytes());
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    // The stream's window is reopened only if its body is read.
+    for (boolean reopened = false; !reopened; ) {
+      int head = in.readInt();
+      int type = head & 0xff;
+      int flags = in.readUnsignedByte();
+      reopened = in.readInt() == 1 && type == WINDOW_UPDATE;
+      in.skipNBytes(head >>> 8);
+      assertThat(type).isNotEqualTo(RESET);
+      for (int i = 0; type == DATA && flags == END_STREAM && i < 10; i++) {
+        socket.getOutputStream().write(frame(DATA, 0, 1, new byte[10_000]));
+      }
+    }
   }
 
   @Test
