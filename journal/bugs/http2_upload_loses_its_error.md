@@ -8,6 +8,6 @@ Script: `http2_upload_loses_its_error` (K114). Found when the list of known bugs
 
 **Fix.** In HTTP/2, any body that is not known to be empty is read to its end. That also holds for a call that is refused for memory.
 
-**Test.** `FloodTest.aRefusedUploadOfUnknownLengthIsReadAndNotReset`.
+**Test.** `FloodTest.aRefusedUploadOfUnknownLengthIsReadAndNotReset`. It fails without the fix. A first version waited for one reopening of the window only, and passed without the fix too.
 
 **Cost.** A refused upload keeps its call until its client stops sending, within the limits that HTTP/1.1 has.

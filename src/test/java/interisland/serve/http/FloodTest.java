@@ -178,15 +178,16 @@ class FloodTest {
     Socket socket = connect(INSIDER);
     socket.getOutputStream().write(frames.toBytes());
     DataInputStream in = new DataInputStream(socket.getInputStream());
-    // The stream's window is reopened only if its body is read.
-    for (boolean reopened = false; !reopened; ) {
+    // The stream's window is reopened again and again only if its body is read.
+    for (int rounds = 0; rounds < 50; ) {
       int head = in.readInt();
       int type = head & 0xff;
       int flags = in.readUnsignedByte();
-      reopened = in.readInt() == 1 && type == WINDOW_UPDATE;
+      boolean reopened = in.readInt() == 1 && type == WINDOW_UPDATE;
+      rounds += reopened ? 1 : 0;
       in.skipNBytes(head >>> 8);
       assertThat(type).isNotEqualTo(RESET);
-      for (int i = 0; type == DATA && flags == END_STREAM && i < 10; i++) {
+      for (int i = 0; (reopened || (type == DATA && flags == END_STREAM)) && i < 7; i++) {
         socket.getOutputStream().write(frame(DATA, 0, 1, new byte[10_000]));
       }
     }
