@@ -12,6 +12,6 @@ A check that failed because of the island's own log no longer counts as a readin
 
 **Tests.** `CatalogTest.aMemberThatMovesWhileAnothersRemovalWaitsStaysServed` lost the zone without the fix. Two more cover catalogs that swap members, and a catalog that is dropped while it is awaited.
 
-**Cost.** The additions of a version that also has a removal wait with it: for up to two timed-out checks, if another catalog's primary is silent. The second transfer of each removal is gone.
+**Cost.** The additions of a version that also has a removal wait with it: for up to two timed-out checks, if another catalog's primary is silent.
 
 **Ways not taken.** Letting any number of checks wait deadlocks when two read at the same time, and nine would fill a primary's eight places. Reading the other catalogs from inside the check would race with their own checks.

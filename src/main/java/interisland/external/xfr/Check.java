@@ -23,13 +23,16 @@ import interisland.zone.journal.Weigher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -282,6 +285,9 @@ final class Check {
     boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
     heap.release();
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, false, heap);
+    if (same && audit && delta.isPresent() && isSpelling(delta.get(), soa, theirs)) {
+      return List.of();
+    }
     if (same && delta.isPresent()) {
       throw new Behind(RefreshFailure.DIFFERENT);
     }
@@ -289,6 +295,18 @@ final class Check {
       return commands(Serials.of(soa), List.of(delta.get()), ours);
     }
     return audit ? List.of() : List.of(advance(Serials.of(soa), List.of(), true));
+  }
+
+  /** Whether only TTLs and the case of names differ, which a sound IXFR may leave out. */
+  private static boolean isSpelling(Delta difference, Rr soa, Zone theirs) {
+    return soa.folded().sameData(requireNonNull(theirs.soa()).folded())
+        && essence(difference.deletes()).equals(essence(difference.adds()));
+  }
+
+  private static Set<Rr> essence(List<Rr> records) {
+    return records.stream()
+        .map(record -> new Rr(record.owner(), record.type(), 0, record.folded().data()))
+        .collect(Collectors.toSet());
   }
 
   private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
@@ -354,6 +372,7 @@ final class Check {
     if (!rounds.isTaken()) {
       return rounds
           .afterChecksOf(enrolment.possibleHeirs)
+          .thenCompose(_ -> requireStillGone(enrolment.leaving))
           .thenCompose(_ -> proposeInTurn(commands));
     }
     rounds.queue(apex);
@@ -364,6 +383,18 @@ final class Check {
               return CompletableFuture.failedFuture(FollowedZones.overtaken());
             },
             replica.loop());
+  }
+
+  /** A member may have moved away and back while the other catalogs were checked. */
+  private CompletableFuture<?> requireStillGone(List<Name> leaving) {
+    return copy()
+        .thenAcceptAsync(
+            latest -> {
+              if (!Collections.disjoint(CatalogZone.members(latest, source).keySet(), leaving)) {
+                throw FollowedZones.overtaken();
+              }
+            },
+            replica.background());
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

@@ -24,6 +24,9 @@ final class Enrolment {
   /** The catalogs to which a member that leaves in this version may have moved. */
   final List<Name> possibleHeirs = new ArrayList<>();
 
+  /** The members that this version no longer lists. */
+  final List<Name> leaving = new ArrayList<>();
+
   Enrolment(Replica replica, Upstream upstream, Source catalog) {
     this.replica = replica;
     this.upstream = upstream;
@@ -47,7 +50,6 @@ final class Enrolment {
       }
     }
     List<Name> present = new ArrayList<>();
-    List<Name> leaving = new ArrayList<>();
     List<Name> others = new ArrayList<>();
     for (Source old : upstream.sources()) {
       if (old.catalog() && !old.apex().equals(apex)) {

@@ -352,6 +352,20 @@ class CatalogTest {
     assertThat(zones()).containsExactly("earth.", "two.earth.");
   }
 
+  @Test
+  void aMemberThatIsListedAgainDuringTheWaitStays() {
+    publishOther(1);
+    Head before = one().head();
+    rig.dialer.hangs = request -> request.getQuestion().getName().toString().equals("other.");
+    publish(2, VERSION, TWO);
+    rig.serve("cat.", 3, VERSION, ONE, TWO);
+    rig.dialer.hangs = _ -> false;
+    rig.dialer.timeOut(Integer.MAX_VALUE);
+    rig.scheduler.runFor(10_000);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+    assertThat(one().head()).isEqualTo(before);
+  }
+
   private long requestsFor(String zone) {
     return rig.dialer.requests.stream()
         .filter(request -> request.getQuestion().getName().toString().equals(zone))

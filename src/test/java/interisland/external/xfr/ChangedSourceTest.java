@@ -184,4 +184,15 @@ class ChangedSourceTest {
     shy.scheduler.runFor(3000);
     assertThat(shy.serial()).isEqualTo(2);
   }
+
+  @Test
+  void aTtlOrACaseThatAnIxfrLeftOutRaisesNoAlarm() {
+    Rig sound = new Rig();
+    sound.serve("earth.", 4, "a.earth. 60 IN PTR Host.earth.", "b.earth. 60 IN A 10.0.0.1");
+    sound.follow("earth.", false);
+    sound.serve("earth.", 4, "a.earth. 60 IN PTR host.earth.", "b.earth. 300 IN A 10.0.0.1");
+    sound.scheduler.runFor(Rig.BOUND_MS + Rig.REFRESH_MS);
+    assertThat(sound.dialer.count(Type.AXFR)).isEqualTo(2);
+    assertThat(sound.alarms()).isEmpty();
+  }
 }
