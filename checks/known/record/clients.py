@@ -49,6 +49,8 @@ class Clients:
         self.held = {
             key: multiprocessing.Value("b", 0, lock=False) for key in world.ZONES
         }  # its writers rest
+        # The serial from which an order last began the zone's history anew, or -1.
+        self.start = {zone: multiprocessing.Value("q", -1, lock=False) for zone in world.ZONES}
         self.origin = {zone: multiprocessing.Array("c", 8, lock=False) for zone in world.ZONES}
         for zone, value in self.origin.items():
             value.value = world.ZONES[zone][0].encode()
@@ -410,7 +412,7 @@ class Clients:
 
     def follow_zones(self, island, serials):
         """A secondary of every zone that the island holds whole. It makes one more round once all is over."""
-        last = False
+        last, followed = False, dict.fromkeys(world.ZONES, -1)
         while not last:
             last = self.over.value
             for zone in world.ZONES:
@@ -422,6 +424,11 @@ class Clients:
                     serials[zone] = self.transfer(
                         random.choice(self.island(island)), zone, serials.get(zone)
                     )
+                # A serial of the old history gets the whole zone, which hides the new history's first steps.
+                start = self.start[zone].value
+                if start != followed[zone] and island == self.origin[zone].value.decode():
+                    if self.transfer(random.choice(self.island(island)), zone, start) != start:
+                        followed[zone] = start
             time.sleep(0.3)
 
     def status(self, node, wait=2):

@@ -324,7 +324,8 @@ class Operator:
 
     def snapshot(self, island, zone):
         for _ in range(100):
-            if self.c.transfer(self.rng.choice(self.members[island]), zone) is not None:
+            if (serial := self.c.transfer(self.rng.choice(self.members[island]), zone)) is not None:
+                self.c.start[zone].value = serial
                 return
             time.sleep(0.2)
 

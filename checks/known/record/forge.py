@@ -71,6 +71,17 @@ def lost_update(j):
     j.events["update"].append(pick(j, "update", saved) | {"mark": '"never applied"'})
 
 
+def repeated_update(j):
+    """A later step sets an earlier update's mark again."""
+    e = pick(j, "update", saved, 0.25)
+    later = pick(j, "update", lambda each: saved(each) and each["mark"][1] == e["mark"][1])
+    for transfer in j.events["ixfr"]:
+        for *_, new in transfer["steps"]:
+            for record in new[0]:
+                if record == later["add"][0]:
+                    record[2] = e["mark"]
+
+
 def refused_and_applied(j):
     pick(j, "update", saved)["outcome"] = "refused"
 
@@ -144,6 +155,7 @@ FORGERIES = {
     older_serial: "A3",
     half_a_transaction: "U2",
     lost_update: "B13",
+    repeated_update: "U1",
     refused_and_applied: "U2",
     skipped_serial: "F1",
     forked_copy: "X4",

@@ -17,6 +17,7 @@ from model import NEVER, rank
 
 REPLY, LOOKUP = struct.Struct("<qqII48sHBBBBBB16s"), struct.Struct("<qiiIBBBx")
 APEXES = {zlib.crc32(wire.name(zone)): zone for zone in [*world.ZONES, world.OVERRIDE]}
+LOADED = re.compile(r"l(\d+)\.")  # the stamp that a load adds, named by the time
 S = 1_000_000
 SPREAD = (
     40 * S
@@ -189,9 +190,12 @@ class Judge:
     def updates(self):
         self.committed = defaultdict(dict)  # zone: serial: a time by which it had been saved
         sent = {(e["zone"], e["mark"]): e for e in self.events["update"]}
-        applied = defaultdict(list)
+        applied, loads = defaultdict(list), []
         for zone, history in self.histories.items():
             for serial, (before, gone, new) in history.steps.items():
+                if stamps := [r for r in new[0] if LOADED.match(r[0])]:
+                    loads.append((zone, serial, stamps[0]))
+                    continue
                 marks = [r[2] for r in new[0] if r[0][0] == "m" and r[1] == "TXT"]
                 e = sent.get((zone, marks[0])) if len(marks) == 1 else None
                 if e is None:
@@ -270,11 +274,20 @@ class Judge:
                     island, zone, serials[0], e["sent"], e["got"], f"acknowledgement at {e['node']}"
                 )
                 self.committed[zone][serials[0]] = e["got"]
-            elif not serials and not self.lost_by_restore(island, e["got"]):
-                if self.during(("remove", "move", "restore"), e["sent"], e["got"], 5 * S, 2 * S):
+            elif not serials:
+                undone = [
+                    s for s in self.restores if s["island"] == island and e["sent"] < s["stopped"]
+                ]
+                if any(s["backup"] <= e["got"] for s in undone):
+                    continue
+                if any(s["began"] - 5 * S <= e["got"] for s in undone) or self.during(
+                    ("remove", "move"), e["sent"], e["got"], 5 * S, 2 * S
+                ):
                     self.counts["(updates whose step was removed unread)"] += 1
                 else:
                     self.fail("U1 B13 N1", "an acknowledged update is lost", where)
+        for load in loads:
+            self.load(*load)
         for key, parts in calls.items():
             if [serial for _, serial in sorted(parts)] != sorted(serial for _, serial in parts):
                 self.fail("U4 U5", "one call's updates are out of order", f"{key} {parts}")
@@ -322,6 +335,32 @@ class Judge:
             for serial in reversed(serials):
                 earliest.append(min(earliest[-1], times[serial]))
             self.replaced[zone] = serials, earliest[::-1]
+
+    def load(self, zone, serial, stamp):
+        """A load's step must give the zone as it was exported, and the stamp. That undoes any update since the export."""
+        history, made = self.histories[zone], int(LOADED.match(stamp[0])[1])
+        exports = [
+            e["sent"]
+            for span in self.during(("load",), made, made, zone=zone)
+            for e in self.events["order"]
+            if e["what"] == f"zones/export?zone={zone}" and span["began"] < e["got"] <= made
+        ]
+        if not exports:
+            return self.fail("U1 U2", "a step that nobody sent", f"{zone} {serial} {stamp}")
+        if serial not in history.states:
+            return
+        self.counts["U2 loads replayed"] += 1
+        floor = max((s for s, got in self.committed[zone].items() if got < max(exports)), default=0)
+        loaded = history.states[serial] - {stamp}, history.rests[serial]
+        if not any(
+            floor <= s < serial and (state, history.rests[s]) == loaded
+            for s, state in history.states.items()
+        ):
+            self.fail(
+                "U1 U2 A3",
+                "a load is no version since its export began",
+                f"{zone} {serial} {stamp}",
+            )
 
     def content(self, name, kind, stated, rcode, digest):
         """None if the model lacks a serial, False if the answer is wrong, or else its oddities and since when it was out of date."""
