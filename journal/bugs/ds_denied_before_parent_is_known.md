@@ -7,8 +7,8 @@ Script: `ds_denied_before_parent_is_known`. Found by the check of links, feeds a
 **Cause.** `Walk.zoneFor` took a parent whose zone list had not come for no parent at all.
 
 **Fix.** The lookup misses while the name above is under a suffix whose list is unknown. `Delegations.missesParent` tells the ticket's request to go to the parent's island.
-If that island has no zone above, its list says so, and the child answers. Commands follow the new rule from format 4.
+If that island has no zone above, its list says so, and the child answers. The rule holds from format 4.
 
 **Tests.** In `ZoneAboveTest`, `aChildsIslandAsksTheParentsForItsDsSet` and `theChildAnswersOnceItIsKnownThatThereIsNoParent`. Without the fix the first got NODATA, or REFUSED where the child had no zone.
 
-**Cost.** The first such lookup takes a round trip. In a half-upgraded island it misses and asks nobody, until the upgrade ends or another miss brings the list.
+**Cost.** The first such lookup takes a round trip. A half-upgraded island [keeps the old rule](ds_lookup_blocks_inbox_of_half_upgraded_island.md).

@@ -8,6 +8,6 @@ Script: `ds_lookup_refuses_pending_ticket`. Found by the independent check of th
 
 **Fix.** The parent is asked only once the child's side is known, as it was before.
 
-**Test.** `partial.MissesTest`.
+**Test.** `partial.MissesTest`. Without the fix it asks the root while Mars is still awaited.
 
 **Cost.** A third island needs both islands' replies for a DS set.

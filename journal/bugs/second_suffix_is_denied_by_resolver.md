@@ -8,6 +8,6 @@ Script: `second_suffix_is_denied_by_resolver`. Found by the independent check of
 
 **Fix.** A suffix that lies only within a catch-all keeps its claim.
 
-**Test.** `ZoneAboveTest.aSuffixStillBarsTheRootZone`.
+**Test.** `ZoneAboveTest.aSuffixStillBarsTheRootZone`. Without the fix it gets NXDOMAIN.
 
-**Cost.** A zone that is merged into a whole root or `arpa.` zone is refused until its suffix is given up.
+**Cost.** A zone that is merged into a whole root or `arpa.` zone is refused until its suffix is given up. That is [open](merged-into-a-catch-all.md).

@@ -8,4 +8,4 @@ Script: `unused_suffix_taken_back_blanks_own_names`. Found by the independent ch
 
 **Fix.** That gap waits only for the new owner.
 
-**Test.** `MovingZoneTest.aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff`.
+**Test.** `MovingZoneTest.aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff`. Without the fix the name misses.

@@ -12,8 +12,14 @@ final class TableZones implements Zones {
   private final NameTrie<TableZone> zones;
   private final NameTrie<Claim> claims;
   private final Map<String, Long> confirmations;
+  private final boolean seeksParents;
 
-  TableZones(NameTrie<TableZone> zones, NameTrie<Claim> claims, Map<String, Long> confirmations) {
+  TableZones(
+      NameTrie<TableZone> zones,
+      NameTrie<Claim> claims,
+      Map<String, Long> confirmations,
+      boolean seeksParents) {
+    this.seeksParents = seeksParents;
     this.zones = zones;
     this.claims = claims;
     this.confirmations = confirmations;
@@ -57,6 +63,11 @@ final class TableZones implements Zones {
       claim = claims.get(name, at, to);
     }
     return claim;
+  }
+
+  @Override
+  public boolean seeksParents() {
+    return seeksParents;
   }
 
   @Override

@@ -202,6 +202,31 @@ class ClockTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {World.MINUTE, World.DAY})
+  void aSlowClockThatRanAloneDoesNotSetTheIslandBack(long aloneMs) {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    world.site("tharsis").machines().forEach(Machine::kill);
+    world.skip(3 * World.DAY);
+    List<Machine> back = world.site("tharsis").machines().subList(0, 2);
+    back.forEach(Machine::start);
+    world.run(ALARM_MS);
+    back.getLast().clockErrorMs = -2 * World.DAY;
+    world.run(ALARM_MS);
+
+    back.getFirst().kill();
+    world.skip(aloneMs);
+    world.run(40_000);
+    back.getFirst().start();
+    world.run(2 * ALARM_MS);
+
+    assertThat(time(back.getFirst())).isEqualTo(world.now());
+    assertThat(lookUp(back.getFirst()).zones().getFirst().ageMs())
+        .isGreaterThan(3 * World.DAY + aloneMs);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFastOriginsAnswerIsAsOldAsTheLightTime(boolean whole) {
     World world = new World(byRelay(1, whole), 1);

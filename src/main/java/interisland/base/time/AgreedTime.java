@@ -46,7 +46,7 @@ public record AgreedTime(
     NavigableMap<String, Long> known = leaps ? new TreeMap<>() : new TreeMap<>(clocks);
     known.put(reading.node, reading.offset);
     known.keySet().retainAll(voters);
-    long held = leaps ? Math.min(offset, reading.offset) : offset;
+    long held = leaps ? afterLeap(reading, format) : offset;
     long reached = reachedByMajority(known, voters).orElse(held);
     long next =
         Math.max(floor, format > 3 ? Math.max(reached, stays(held, known, voters)) : reached);
@@ -58,6 +58,19 @@ public record AgreedTime(
     long since = Math.abs(next - offset) > reading.tolerance ? now : offsetSince;
     boolean settles = now - since >= SETTLES_AFTER_MS && next > floor + reading.tolerance;
     return new AgreedTime(now, next, settles ? next : floor, since, known);
+  }
+
+  /**
+   * The offset gives back what stood in for a leap, which is at most the leap. It is nothing if the
+   * gateway has reported since the offset rose, as it had then seen no time that the others missed.
+   */
+  private long afterLeap(Reading reading, int format) {
+    if (format < 4) {
+      return Math.min(offset, reading.offset);
+    }
+    return clocks.containsKey(reading.node)
+        ? offset
+        : Math.clamp(reading.offset, offset - (reading.elapsed - elapsed), offset);
   }
 
   /** What is left of an offset that goes back only as far as a majority of the clocks have. */

@@ -190,14 +190,19 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   void raiseFormat(int target) {
     for (int next = format + 1; next <= target; next++) {
-      format = next;
+      setFormat(next);
       subjects.forEach(subject -> subject.upgrade(format));
     }
   }
 
   /** For tests of the upgrade. */
   void lowerFormat(int earlier) {
-    format = earlier;
+    setFormat(earlier);
+  }
+
+  private void setFormat(int next) {
+    format = next;
+    zones.setSeeksParents(next > 3);
   }
 
   private static MalformedException unreadable(int format) {
@@ -341,7 +346,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   @Override
   public void redone(long entry, List<Member> voters) {
     Marks marks = readMarks();
-    format = marks.format();
+    setFormat(marks.format());
     opened = true;
     epoch = marks.epoch();
     position = entry;

@@ -95,7 +95,7 @@ final class PeerStreams {
   /** The mission time of our first message after that, or 0. */
   public long unansweredSince;
 
-  /** The format that it has said it reads, or 0 for format 1. */
+  /** The format that it has said it reads, or 0 if unknown. Before format 4, a 1 is left as 0. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public int theirFormat;
 

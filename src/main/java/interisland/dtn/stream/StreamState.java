@@ -284,7 +284,7 @@ final class StreamState {
       correspondents.restart(them, true);
     }
     them.theirEpoch = streamFrame.epoch();
-    if (replica.format() > 1 && streamFrame.format() > 1) {
+    if (replica.format() > 3 || (replica.format() > 1 && streamFrame.format() > 1)) {
       them.theirFormat = Math.max(them.theirFormat, streamFrame.format());
     }
     them.heardAt = replica.time();

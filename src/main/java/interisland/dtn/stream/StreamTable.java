@@ -80,6 +80,11 @@ final class StreamTable {
     return them == null ? 1 : Math.clamp(them.theirFormat, 1, replica.format());
   }
 
+  boolean knowsFormat(String island) {
+    PeerStreams them = all.get(island);
+    return them != null && them.theirFormat != 0;
+  }
+
   long unacknowledged(String island, Transport.Channel channel) {
     PeerStreams them = all.get(island);
     return them == null ? 0 : them.on(channel).unacknowledged.size();

@@ -124,6 +124,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public boolean isKnownToBeBelow(String island, int format) {
+    return correspondents.knowsFormat(island) && format(island) < format;
+  }
+
+  @Override
   public void spend(long work) {
     mail.spend(work);
   }

@@ -69,6 +69,11 @@ public interface Transport {
     return 1;
   }
 
+  /** Whether an island has been heard from, and what it sent was in a lower format than this. */
+  default boolean isKnownToBeBelow(String island, int format) {
+    return false;
+  }
+
   /**
    * For a reader whose message took more work than its size suggests, so that fewer share a
    * command. {@link #WORK_A_COMMAND} is about 10 ms.

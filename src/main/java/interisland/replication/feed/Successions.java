@@ -103,12 +103,24 @@ final class Successions {
   /** Whether a review would change anything. It is for the leader, and looks only now and then. */
   boolean isReviewDue() {
     long nanos = context.replica().loop().nanos();
-    if (registry.settings.successions == null || nanos - nextLookNanos < 0) {
+    if (context.replica().format() < 4 || nanos - nextLookNanos < 0) {
       return false;
     }
     long listings = registry.feeds.values().stream().mapToLong(feed -> feed.catalog.size()).sum();
     nextLookNanos = nanos + (PAUSE_MS + listings / LISTINGS_A_MS) * 1_000_000;
-    return !reviewed(context.replica().clock().now()).equals(state()) || !spentMarks().isEmpty();
+    return areClaimsOutdated()
+        || (registry.settings.successions != null
+            && (!reviewed(context.replica().clock().now()).equals(state())
+                || !spentMarks().isEmpty()));
+  }
+
+  /** Which suffixes are inner changes as their islands' formats become known. */
+  private boolean areClaimsOutdated() {
+    Zones zones = context.editor().snapshot();
+    SortedSet<Name> awaited = awaited();
+    return registry.settings.claims.stream()
+        .filter(claim -> !awaited.contains(claim.suffix()))
+        .anyMatch(claim -> isInner(claim) == claim.equals(zones.claim(claim.suffix())));
   }
 
   /** Brings the state in step with the lists. Returns the own listings that must go. */
@@ -367,6 +379,8 @@ final class Successions {
         && claim.listed()
         && !claim.suffix().isRoot()
         && owner(claim.suffix().parent()).equals(claim.island())
+        // An older origin stops at the suffix, so no request would bring the zone above.
+        && !context.post().isKnownToBeBelow(claim.island(), 4)
         // A catch-all's zone is usually a resolver's, which would deny the names above our zones.
         && registry.settings.claims.stream()
             .map(Claim::suffix)

@@ -126,7 +126,9 @@ final class Walk {
           ended = Status.NODATA;
         }
       } else if (zones.isUnlisted(link.name, 0, link.length)
-          || (type == Type.DS && format > 3 && Delegations.missesParent(zones, link.toName()))) {
+          || (type == Type.DS
+              && seeksParents(zones)
+              && Delegations.missesParent(zones, link.toName()))) {
         ended = Status.MISS;
       } else {
         ended = count == 1 ? Status.REFUSED : Status.OK;
@@ -302,17 +304,21 @@ final class Walk {
     if (type != Type.DS
         || link.length == 1
         || !(zone == null
-            ? format > 3 && Delegations.isSuffix(zones, link.toName())
+            ? seeksParents(zones) && Delegations.isSuffix(zones, link.toName())
             : zone.apex().length() == link.length)) {
       return zone;
     }
     int above = link.name[0] + 1;
     Zone parent = zones.enclosing(link.name, above, link.length);
     if (parent == null) {
-      return format > 3 && zones.isUnlisted(link.name, above, link.length) ? null : zone;
+      return seeksParents(zones) && zones.isUnlisted(link.name, above, link.length) ? null : zone;
     }
     Kind kind = find(parent, link);
     return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0) ? parent : zone;
+  }
+
+  private boolean seeksParents(Zones zones) {
+    return format > 3 && zones.seeksParents();
   }
 
   /** Null if the zone cannot answer for the name yet. */

@@ -43,4 +43,16 @@ class IslandClockTest {
     time = time.after(new AgreedTime.Reading("a", START, SKIP, 1000), voters, format);
     assertThat(time.offset()).isEqualTo(SKIP);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3,b,1", "3,c,1", "4,b,4", "4,c,3"})
+  void aLeapTakesBackOnlyTheOffsetThatMayHaveStoodInForIt(int format, String node, int skips) {
+    List<String> voters = List.of("a", "b", "c");
+    AgreedTime time = AgreedTime.from(START);
+    for (String each : List.of("a", "b")) {
+      time = time.after(new AgreedTime.Reading(each, START, 4 * SKIP, 1000), voters, format);
+    }
+    time = time.after(new AgreedTime.Reading(node, START + SKIP, SKIP, 1000), voters, format);
+    assertThat(time.offset()).isEqualTo(skips * SKIP);
+  }
 }
