@@ -3,6 +3,8 @@ package interisland.dns.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,5 +31,11 @@ class KeyTextTest {
   @Test
   void twoKeysAreRefused() {
     assertThatThrownBy(() -> KeyText.parts(KEY + KEY)).hasMessageContaining("more than one");
+  }
+
+  @Test
+  void aKeyFileMayHaveAComment() {
+    String text = "# for updates\n" + KEY.replace("//AA/A==", "A".repeat(40));
+    assertThat(TsigKey.parse(text, Set.of(), List.of()).name()).hasToString("ops.");
   }
 }
