@@ -206,6 +206,19 @@ class MovingZoneTest {
   }
 
   @Test
+  void theOldOriginsCopyIsAsOldAsTheMoveThoughItHearsLate() {
+    world.run(5000);
+    world.space.cutOff("luna", true);
+    setSuffixes("luna", NET);
+    world.run(5000);
+    world.skip(2 * World.DAY);
+    world.space.cutOff("luna", false);
+    world.run(120_000);
+    assertThat(lookUp("luna", WWW).zones().getFirst().ageMs())
+        .isBetween(2 * World.DAY, 2 * World.DAY + World.HOUR);
+  }
+
+  @Test
   void aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff() {
     ask("earth", WWW);
     order("luna", new OwnZoneCommand.Remove(DEPOT));

@@ -80,6 +80,11 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return book().federation();
   }
 
+  /** The mission time at which an authority last stated a party's terms, or 0 if none has. */
+  public long termsStatedAt(String party) {
+    return federation().version(new Statement.Terms(party, null).subject());
+  }
+
   public Routes routes() {
     return book().topology().routes();
   }

@@ -36,7 +36,14 @@ final class Bypass {
     }
     boolean already = feed.origin.equals(feed.state.upstream);
     return gaps.isAway(context.directory().routes(), feed.origin, hub, now, already)
-        || (isDeaf(hub, now) && hasWayRound(feed.origin, hub, now, already));
+        || (isDeaf(hub, now)
+            && (already || mayLeaveEarly(feed.origin, hub) || isUnheard(feed.origin, hub, now))
+            && hasWayRound(feed.origin, hub, now, already));
+  }
+
+  /** If hub and origin are both older, nobody keeps our history during a return to the hub. */
+  private boolean mayLeaveEarly(String origin, String hub) {
+    return !context.post().isKnownToBeBelow(hub, 4) || context.post().format(origin) > 3;
   }
 
   /** Holds until the hub acknowledges something. */

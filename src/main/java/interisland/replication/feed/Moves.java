@@ -91,8 +91,22 @@ final class Moves {
   private void ageCeded() {
     if (aging == ceded.isEmpty() && context.replica().format() > 3) {
       aging = !aging;
-      context.editor().setConfirmedAt(ZoneInfo.CEDED_SOURCE, aging ? context.replica().time() : 0);
+      context.editor().setConfirmedAt(ZoneInfo.CEDED_SOURCE, aging ? cededAt() : 0);
     }
+  }
+
+  /** The order that moved a zone changed our suffixes or its new owner's, perhaps long ago. */
+  private long cededAt() {
+    long earliest = context.replica().time();
+    for (Name apex : ceded) {
+      String owner = registry.topology().owner(apex);
+      long ordered =
+          Math.max(
+              context.directory().termsStatedAt(context.island()),
+              owner == null ? 0 : context.directory().termsStatedAt(owner));
+      earliest = ordered == 0 ? earliest : Math.min(earliest, ordered);
+    }
+    return earliest;
   }
 
   /** A reply can bring a partial replica before any list has named it. */
