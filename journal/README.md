@@ -148,7 +148,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `damaged_store_log_spoils_backup` | fixed | [notes](bugs/damaged_store_log_spoils_backup.md) |
 | `damaged_blob_file_enters_checkpoints` | fixed | [notes](bugs/damaged_blob_file_enters_checkpoints.md) |
 | `damaged_manifest_spoils_backup` | fixed | [notes](bugs/damaged_manifest_spoils_backup.md) |
-| `damaged_history_loses_lone_gateway` | partly fixed | [notes](bugs/damaged_history_loses_lone_gateway.md) |
+| `damaged_history_loses_lone_gateway` | fixed | [notes](bugs/damaged_history_loses_lone_gateway.md) |
 | `cloned_disk_outvotes_saved_update` | fixed | [notes](bugs/cloned_disk_outvotes_saved_update.md) |
 | `formed_again_member_outvotes_saved_update` | fixed | [notes](bugs/formed_again_member_outvotes_saved_update.md) |
 | `older_tickets_folder_after_power_cut_goes_unseen` | fixed | [notes](bugs/older_tickets_folder_after_power_cut_goes_unseen.md) |
@@ -207,92 +207,99 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restart_makes_old_outside_names_fresh` | fixed | [notes](bugs/restart_makes_old_outside_names_fresh.md) |
 | `failing_outside_name_is_dropped` | fixed | [notes](bugs/failing_outside_name_is_dropped.md) |
 | `recovering_resolver_drops_held_names` | fixed | [notes](bugs/recovering_resolver_drops_held_names.md) |
-| `ds_denied_before_parent_is_known` | open |  |
-| `override_leaves_parent_denied` | open |  |
-| `own_second_suffix_hides_zone_above` | open |  |
-| `unicode_name_is_denied_over_http` | open |  |
-| `fast_origin_clock_freshens_partial_replica` | open |  |
+| `ds_denied_before_parent_is_known` | fixed | [notes](bugs/ds_denied_before_parent_is_known.md) |
+| `override_leaves_parent_denied` | fixed | [notes](bugs/override_leaves_parent_denied.md) |
+| `own_second_suffix_hides_zone_above` | fixed | [notes](bugs/own_second_suffix_hides_zone_above.md) |
+| `unicode_name_is_denied_over_http` | fixed | [notes](bugs/unicode_name_is_denied_over_http.md) |
+| `fast_origin_clock_freshens_partial_replica` | fixed | [notes](bugs/fast_origin_clock_freshens_partial_replica.md) |
 | `restored_signed_zone_shows_older_serial` | fixed | [notes](bugs/restored_signed_zone_shows_older_serial.md) |
 | `restore_lowers_override_serial` | fixed | [notes](bugs/restore_lowers_override_serial.md) |
 | `restored_empty_replica_shows_older_serial` | fixed | [notes](bugs/restored_empty_replica_shows_older_serial.md) |
 | `capped_leaps_lower_serial_of_added_zone` | fixed | [notes](bugs/capped_leaps_lower_serial_of_added_zone.md) |
-| `answered_ticket_is_pending_again` | partly fixed | [notes](bugs/answered_ticket_is_pending_again.md) |
+| `answered_ticket_is_pending_again` | fixed | [notes](bugs/answered_ticket_is_pending_again.md) |
 | `full_disk_reopens_answered_ticket` | fixed | [notes](bugs/full_disk_reopens_answered_ticket.md) |
 | `restored_inbox_stuck_behind_expired_answers` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
 | `second_inbox_reader_skips_answers_after_restore` | open | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
-| `answered_ticket_has_aliases_alone` | open |  |
-| `full_disk_kills_gateway` | open |  |
-| `full_disk_passes_for_damage` | open |  |
-| `followers_bad_disk_takes_leader_out` | open |  |
-| `damaged_zone_file_and_refill_stop_island` | open |  |
-| `mending_without_majority_loses_member` | open |  |
-| `damaged_settings_file_crashes_every_start` | open |  |
-| `ipv6_neighbour_kills_gateway` | open |  |
-| `accept_clocks_kills_old_gateways` | open |  |
-| `earlier_package_does_not_start` | open |  |
-| `confirm_through_alias_never_answered` | open |  |
-| `delegated_name_stays_outstanding_for_good` | open |  |
-| `island_behind_hub_refuses_delegated_names` | open |  |
-| `forked_zone_blocks_bulk_replies_of_other_zones` | open |  |
-| `confirmation_waits_behind_another_zone` | open |  |
-| `retired_hub_stops_feed_for_good` | open |  |
-| `hub_in_planned_blackout_is_not_gone_round` | open |  |
-| `hub_with_full_disk_is_never_gone_round` | open |  |
-| `failed_one_way_link_is_never_routed_round` | open |  |
-| `long_fast_contact_carries_nothing` | open |  |
-| `thin_direct_link_starves_drain` | open |  |
-| `wiped_relay_with_old_plan_stays_mute` | open |  |
-| `restored_island_with_old_plan_stays_mute` | open |  |
-| `wiped_relay_deaf_after_rotation` | open |  |
-| `restored_island_deaf_after_neighbours_rotation` | open |  |
-| `relay_ignores_take_back` | open |  |
-| `restore_drill_stops_original_island` | open |  |
-| `serve_stale_refused_after_short_contact` | open |  |
-| `kill_during_member_replace_stops_island` | open |  |
-| `interrupted_replace_is_half_done` | open |  |
+| `answered_ticket_has_aliases_alone` | open | [notes](bugs/answered_ticket_has_aliases_alone.md) |
+| `full_disk_kills_gateway` | fixed | [notes](bugs/full_disk_kills_gateway.md) |
+| `full_disk_passes_for_damage` | fixed | [notes](bugs/full_disk_passes_for_damage.md) |
+| `followers_bad_disk_takes_leader_out` | fixed | [notes](bugs/followers_bad_disk_takes_leader_out.md) |
+| `damaged_zone_file_and_refill_stop_island` | fixed | [notes](bugs/damaged_zone_file_and_refill_stop_island.md) |
+| `mending_without_majority_loses_member` | fixed | [notes](bugs/mending_without_majority_loses_member.md) |
+| `damaged_settings_file_crashes_every_start` | fixed | [notes](bugs/damaged_settings_file_crashes_every_start.md) |
+| `ipv6_neighbour_kills_gateway` | fixed | [notes](bugs/ipv6_neighbour_kills_gateway.md) |
+| `accept_clocks_kills_old_gateways` | fixed | [notes](bugs/accept_clocks_kills_old_gateways.md) |
+| `earlier_package_does_not_start` | fixed | [notes](bugs/earlier_package_does_not_start.md) |
+| `confirm_through_alias_never_answered` | fixed | [notes](bugs/confirm_through_alias_never_answered.md) |
+| `delegated_name_stays_outstanding_for_good` | fixed | [notes](bugs/delegated_name_stays_outstanding_for_good.md) |
+| `island_behind_hub_refuses_delegated_names` | fixed | [notes](bugs/island_behind_hub_refuses_delegated_names.md) |
+| `forked_zone_blocks_bulk_replies_of_other_zones` | fixed | [notes](bugs/forked_zone_blocks_bulk_replies_of_other_zones.md) |
+| `confirmation_waits_behind_another_zone` | fixed | [notes](bugs/confirmation_waits_behind_another_zone.md) |
+| `retired_hub_stops_feed_for_good` | fixed | [notes](bugs/retired_hub_stops_feed_for_good.md) |
+| `hub_in_planned_blackout_is_not_gone_round` | fixed | [notes](bugs/hub_in_planned_blackout_is_not_gone_round.md) |
+| `hub_with_full_disk_is_never_gone_round` | fixed | [notes](bugs/hub_with_full_disk_is_never_gone_round.md) |
+| `failed_one_way_link_is_never_routed_round` | fixed | [notes](bugs/failed_one_way_link_is_never_routed_round.md) |
+| `long_fast_contact_carries_nothing` | fixed | [notes](bugs/long_fast_contact_carries_nothing.md) |
+| `thin_direct_link_starves_drain` | fixed | [notes](bugs/thin_direct_link_starves_drain.md) |
+| `wiped_relay_with_old_plan_stays_mute` | fixed | [notes](bugs/wiped_relay_with_old_plan_stays_mute.md) |
+| `restored_island_with_old_plan_stays_mute` | fixed | [notes](bugs/restored_island_with_old_plan_stays_mute.md) |
+| `wiped_relay_deaf_after_rotation` | fixed | [notes](bugs/wiped_relay_deaf_after_rotation.md) |
+| `restored_island_deaf_after_neighbours_rotation` | fixed | [notes](bugs/restored_island_deaf_after_neighbours_rotation.md) |
+| `relay_ignores_take_back` | fixed | [notes](bugs/relay_ignores_take_back.md) |
+| `restore_drill_stops_original_island` | fixed | [notes](bugs/restore_drill_stops_original_island.md) |
+| `serve_stale_refused_after_short_contact` | fixed | [notes](bugs/serve_stale_refused_after_short_contact.md) |
+| `kill_during_member_replace_stops_island` | fixed | [notes](bugs/kill_during_member_replace_stops_island.md) |
+| `interrupted_replace_is_half_done` | fixed | [notes](bugs/interrupted_replace_is_half_done.md) |
 | `closed_connections_stall_tcp` | fixed | [notes](bugs/pipelined_large_answers_kill_gateways.md) |
-| `waiting_inboxes_shut_out_http_lookups` | open |  |
+| `waiting_inboxes_shut_out_http_lookups` | fixed | [notes](bugs/waiting_inboxes_shut_out_http_lookups.md) |
 | `abandoned_inbox_polls_keep_their_places` | open |  |
 | `long_calls_fail_health_check` | open |  |
-| `update_command_hangs_on_frozen_gateway` | open |  |
-| `override_at_apex_stops_secondaries` | open |  |
-| `slow_reader_loses_transfer` | open |  |
-| `primary_without_udp_is_copied_once` | open |  |
-| `refused_soa_query_stops_following` | open |  |
+| `update_command_hangs_on_frozen_gateway` | fixed | [notes](bugs/update_command_hangs_on_frozen_gateway.md) |
+| `override_at_apex_stops_secondaries` | fixed | [notes](bugs/override_at_apex_stops_secondaries.md) |
+| `slow_reader_loses_transfer` | fixed | [notes](bugs/slow_reader_loses_transfer.md) |
+| `primary_without_udp_is_copied_once` | fixed | [notes](bugs/primary_without_udp_is_copied_once.md) |
+| `refused_soa_query_stops_following` | fixed | [notes](bugs/refused_soa_query_stops_following.md) |
 | `quiet_link_cost` | open |  |
-| `many_confirmations_are_asked_twice` | open |  |
+| `many_confirmations_are_asked_twice` | fixed | [notes](bugs/many_confirmations_are_asked_twice.md) |
 | `update_waits_at_follower_cut_from_leader` | open |  |
 | `update_waits_through_one_way_cut` | open |  |
 | `queued_updates_outwait_lost_majority` | open |  |
 | `large_transaction_holds_up_other_zone` | fixed | [notes](bugs/large_transaction_holds_up_other_zone.md) |
-| `restart_forgets_use_of_held_name` | open |  |
-| `preloaded_alias_target_goes_first` | open |  |
-| `first_copy_past_512_mib_is_refused` | open |  |
+| `restart_forgets_use_of_held_name` | fixed | [notes](bugs/restart_forgets_use_of_held_name.md) |
+| `preloaded_alias_target_goes_first` | fixed | [notes](bugs/preloaded_alias_target_goes_first.md) |
+| `first_copy_past_512_mib_is_refused` | fixed | [notes](bugs/first_copy_past_512_mib_is_refused.md) |
 | `plan_within_limit_is_too_large` | open |  |
-| `update_command_drops_steady_stream` | open |  |
-| `http2_upload_loses_its_error` | open |  |
+| `update_command_drops_steady_stream` | fixed | [notes](bugs/update_command_drops_steady_stream.md) |
+| `http2_upload_loses_its_error` | fixed | [notes](bugs/http2_upload_loses_its_error.md) |
 | `inbox_wait_of_30_s_is_cut` | open |  |
 | `cancelled_http2_lookups_end_other_calls` | open |  |
-| `later_change_gets_one_notify` | open |  |
-| `rolled_back_alarm_lost_at_restart` | open |  |
-| `removed_party_keeps_alarms` | open |  |
+| `later_change_gets_one_notify` | fixed | [notes](bugs/later_change_gets_one_notify.md) |
+| `rolled_back_alarm_lost_at_restart` | fixed | [notes](bugs/rolled_back_alarm_lost_at_restart.md) |
+| `removed_party_keeps_alarms` | fixed | [notes](bugs/removed_party_keeps_alarms.md) |
 | `config_edits_raise_no_alarm` | open |  |
-| `rotated_key_silences_notify` | open |  |
+| `rotated_key_silences_notify` | fixed | [notes](bugs/rotated_key_silences_notify.md) |
 | `wrong_new_key_reported_as_followed` | fixed | [notes](bugs/new_key_keeps_other_views_records.md) |
 | `gateways_fail_in_turn_in_a_drain` | open |  |
-| `backup_after_rotate_is_never_heard` | open | [notes](bugs/backup_after_rotate_is_never_heard.md) |
-| `backup_under_fast_clock_cannot_be_restored` | open | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
+| `abandoned_load_deletes_later_update` | fixed | [notes](bugs/abandoned_load_deletes_later_update.md) |
+| `backup_after_rotate_is_never_heard` | fixed | [notes](bugs/backup_after_rotate_is_never_heard.md) |
+| `backup_under_fast_clock_cannot_be_restored` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
+| `bind_new_salt_skips_serials` | open | [notes](bugs/new_nsec3_salt_skips_serials.md) |
 | `burst_of_http2_updates_loses_replies` | fixed | [notes](bugs/unread_http2_refusals_exhaust_heap.md) |
 | `busy_zones_starve_timed_checks` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
 | `catalog_added_again_releases_held_removal` | fixed | [notes](bugs/additions_release_held_catalog_removal.md) |
+| `chain_of_32_aliases_has_no_address` | fixed | [notes](bugs/chain_of_32_aliases_has_no_address.md) |
 | `clone_of_unused_disk_outvotes_saved_update` | fixed | [notes](bugs/clone_of_unused_disk_outvotes_saved_update.md) |
 | `confirmation_lets_catalog_be_emptied` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `dead_new_names_slow_sound_misses` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
+| `ds_lookup_blocks_inbox_of_half_upgraded_island` | fixed | [notes](bugs/ds_lookup_blocks_inbox_of_half_upgraded_island.md) |
+| `ds_lookup_refuses_pending_ticket` | fixed | [notes](bugs/ds_lookup_refuses_pending_ticket.md) |
 | `expired_type_freezes_address` | fixed | [notes](bugs/failing_type_freezes_address.md) |
 | `failed_export_allows_removal` | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
+| `failed_form_cannot_be_repeated` | fixed |  |
 | `far_epoch_makes_inbox_call_loop` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
-| `fast_origin_clock_freshens_what_a_relay_held` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
+| `fast_origin_clock_freshens_what_a_relay_held` | fixed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `forked_hub_gives_dead_history_as_fresh` | fixed | [notes](bugs/forked_hub_gives_dead_history_as_fresh.md) |
+| `forked_zone_published_again_stays_withheld` | fixed | [notes](bugs/hidden_forked_zone_stays_served.md) |
 | `formed_again_island_shows_older_replica` | fixed | [notes](bugs/formed_again_island_shows_older_replica.md) |
 | `formed_island_keeps_another_plan` | fixed | [notes](bugs/formed_island_keeps_another_plan.md) |
 | `full_resolver_refuses_ticket_for_alias` | fixed | [notes](bugs/full_resolver_refuses_ticket_for_alias.md) |
@@ -300,60 +307,90 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `half_upgraded_island_ignores_deletion` | fixed | [notes](bugs/half_upgraded_island_ignores_deletion.md) |
 | `hanging_held_names_delay_the_others` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
 | `hanging_names_keep_sound_ones_stale` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
-| `held_signed_zone_acknowledges_older_serial` | open | [notes](bugs/held_signed_zone_acknowledges_older_serial.md) |
-| `hidden_forked_zone_stays_served` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
+| `held_signed_zone_acknowledges_older_serial` | fixed | [notes](bugs/held_signed_zone_acknowledges_older_serial.md) |
+| `hidden_forked_zone_stays_served` | fixed | [notes](bugs/hidden_forked_zone_stays_served.md) |
+| `hidden_zone_removed_before_move_is_published` | fixed | [notes](bugs/hidden-moved-without-export.md) |
 | `idle_connections_cut_off_new_uploads` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
 | `ignored_catalog_member_is_never_taken` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
+| `large_names_in_one_shard_exhaust_heap` | open |  |
 | `large_transaction_outlasts_move` | fixed | [notes](bugs/zone_moved_alarm_while_updates_go_on.md) |
 | `last_of_many_removals_waits_for_retry` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `late_close_after_hub_restore_skips_serials` | fixed | [notes](bugs/late_close_after_hub_restore_skips_serials.md) |
 | `load_with_new_ttl_undoes_deletion` | fixed | [notes](bugs/load_of_edited_file_deletes_updates.md) |
 | `loaded_hidden_export_is_published` | fixed | [notes](bugs/loaded_hidden_export_is_published.md) |
 | `member_at_new_address_disowns_its_folder` | fixed | [notes](bugs/member_at_new_address_disowns_its_folder.md) |
-| `member_moved_after_a_removal_vanishes` | open | [notes](bugs/moved_catalog_member_vanishes.md) |
+| `member_moved_after_a_removal_vanishes` | fixed | [notes](bugs/member_moved_after_a_removal_vanishes.md) |
+| `member_that_moves_back_vanishes` | fixed | [notes](bugs/member_that_moves_back_vanishes.md) |
+| `member_that_moves_twice_vanishes` | fixed |  |
 | `member_vanishes_if_new_catalog_is_unread` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `merged_zone_is_denied_in_a_drain` | fixed | [notes](bugs/merged_zone_is_denied_in_a_drain.md) |
+| `moved_zone_ages_only_from_the_news` | fixed | [notes](bugs/moved_zone_ages_only_from_the_news.md) |
+| `new_nsec3_salt_skips_serials` | fixed | [notes](bugs/new_nsec3_salt_skips_serials.md) |
+| `new_service_list_holds_up_other_zone` | fixed | [notes](bugs/new_service_list_holds_up_other_zone.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
+| `old_export_at_relay_revives_retired_key` | fixed |  |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |
+| `old_neighbour_sends_restored_serial_back` | fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | `old_note_hides_published_zone` | fixed | [notes](bugs/old_note_hides_published_zone.md) |
+| `old_origin_serves_moved_zone_as_fresh` | fixed | [notes](bugs/old_origin_serves_moved_zone_as_fresh.md) |
 | `older_island_shows_age_mark_as_record` | fixed | [notes](bugs/failing_outside_name_is_dropped.md) |
-| `one_slow_clock_sets_island_back` | open | [notes](bugs/one_slow_clock_sets_island_back.md) |
-| `own_ds_record_is_a_miss` | open | [notes](bugs/own_ds_record_is_a_miss.md) |
+| `one_slow_clock_sets_island_back` | fixed | [notes](bugs/one_slow_clock_sets_island_back.md) |
+| `own_ds_record_is_a_miss` | fixed | [notes](bugs/own_ds_record_is_a_miss.md) |
 | `power_cut_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/power_cut_after_restore_publishes_hidden_zone.md) |
 | `power_cut_after_vouch_loses_saved_update` | fixed | [notes](bugs/power_cut_after_vouch_loses_saved_update.md) |
+| `readdressed_primary_is_called_behind` | fixed |  |
 | `rebuilt_island_skips_inbox_answers` | fixed | [notes](bugs/rebuilt_island_skips_inbox_answers.md) |
 | `refilled_member_fails_after_power_cut` | fixed | [notes](bugs/refilled_member_fails_after_power_cut.md) |
 | `refused_list_keeps_hidden_zone` | fixed | [notes](bugs/refused_list_keeps_hidden_zone.md) |
-| `refused_transfers_leave_nsd_behind` | open | [notes](bugs/refused_transfers_leave_nsd_behind.md) |
+| `refused_transfers_leave_nsd_behind` | fixed | [notes](bugs/refused_transfers_leave_nsd_behind.md) |
 | `refused_twin_is_acknowledged_when_resent` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
-| `relay_with_full_disk_is_not_gone_round` | open | [notes](bugs/relay_with_full_disk_is_not_gone_round.md) |
-| `replaced_member_spends_vouched_wait` | open | [notes](bugs/replaced_member_spends_vouched_wait.md) |
+| `refused_update_is_answered_noerror` | fixed | [notes](bugs/refused_update_is_answered_noerror.md) |
+| `relay_with_full_disk_is_not_gone_round` | fixed | [notes](bugs/relay_with_full_disk_is_not_gone_round.md) |
+| `reminder_holds_up_thin_link` | fixed |  |
+| `replace_by_a_member_only_removes` | fixed |  |
+| `replaced_member_spends_vouched_wait` | fixed | [notes](bugs/replaced_member_spends_vouched_wait.md) |
+| `restart_after_rotation_raises_bad_bundles` | fixed | [notes](bugs/restart_after_rotation_raises_bad_bundles.md) |
+| `restarted_relay_never_learns_new_plan` | fixed | [notes](bugs/restarted_relay_never_learns_new_plan.md) |
 | `restore_after_epoch_skips_inbox_answers` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `restore_after_fast_time_lowers_serial` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
 | `restore_answers_ticket_twice` | open | [notes](bugs/restore_answers_ticket_twice.md) |
 | `restore_leaves_gap_in_every_inbox` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
-| `restore_withholds_zone_set_aside_for_good` | open | [notes](bugs/restore_withholds_zone_set_aside_for_good.md) |
+| `restore_withholds_zone_set_aside_for_good` | fixed | [notes](bugs/restore_withholds_zone_set_aside_for_good.md) |
 | `restored_again_member_outvotes_saved_update` | fixed | [notes](bugs/restored_again_member_outvotes_saved_update.md) |
 | `restored_hub_holds_history_for_old_bystander` | fixed | [notes](bugs/restored_hub_holds_history_for_old_bystander.md) |
 | `revoked_update_says_nothing_was_saved` | fixed | [notes](bugs/revoked_token_keeps_updating.md) |
 | `rolled_back_origin_deletes_replica` | fixed | [notes](bugs/rolled_back_origin_deletes_replica.md) |
 | `salvage_is_silent_on_damaged_tickets` | fixed | [notes](bugs/salvage_is_silent_on_damaged_tickets.md) |
+| `salvage_preview_destroys_log` | fixed |  |
 | `second_restore_of_fast_backup_repeats_epoch` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
+| `second_suffix_is_denied_by_resolver` | fixed | [notes](bugs/second_suffix_is_denied_by_resolver.md) |
+| `second_suffix_loops_requests_to_older_origin` | fixed | [notes](bugs/second_suffix_loops_requests_to_older_origin.md) |
+| `secondary_mixes_two_lives_after_second_leap` | fixed | [notes](bugs/secondary_mixes_two_sides_of_a_fork.md) |
+| `secondary_mixes_two_origins_in_a_move` | fixed |  |
+| `secondary_mixes_two_sides_of_a_fork` | fixed | [notes](bugs/secondary_mixes_two_sides_of_a_fork.md) |
 | `serve_stale_splits_half_upgraded_island` | fixed | [notes](bugs/serve_stale_splits_half_upgraded_island.md) |
-| `short_rollback_leaves_dead_history_fresh` | open | [notes](bugs/short_rollback_leaves_dead_history_fresh.md) |
+| `short_hub_outage_skips_serials_of_older_origin` | fixed | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
+| `short_rollback_leaves_dead_history_fresh` | fixed | [notes](bugs/short_rollback_leaves_dead_history_fresh.md) |
 | `shorter_bound_makes_sound_resolver_stale` | fixed | [notes](bugs/followed_zone_forgets_its_bound.md) |
 | `signed_apex_dname_cannot_change` | fixed | [notes](bugs/signed_apex_dname_cannot_change.md) |
+| `slow_clock_sets_island_back_after_a_restart` | fixed | [notes](bugs/slow_clock_sets_island_back_after_a_restart.md) |
+| `sound_primary_is_called_behind` | fixed | [notes](bugs/sound_primary_is_called_behind.md) |
 | `starting_gateway_stops_earlier_gateways` | fixed | [notes](bugs/resent_update_applies_twice.md) |
 | `stray_form_wipes_note_of_epoch` | fixed | [notes](bugs/stray_form_wipes_note_of_epoch.md) |
 | `taken_back_island_keeps_another_plan` | fixed | [notes](bugs/taken_back_island_keeps_another_plan.md) |
 | `taken_back_suffix_blanks_own_names` | fixed | [notes](bugs/taken_back_suffix_blanks_own_names.md) |
 | `unfinished_trailers_exhaust_heap` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
+| `unused_suffix_taken_back_blanks_own_names` | fixed | [notes](bugs/unused_suffix_taken_back_blanks_own_names.md) |
+| `update_command_swallows_stream_after_bad_line` | fixed |  |
 | `upgrade_during_opening_skips_serials` | fixed | [notes](bugs/upgrade_during_opening_skips_serials.md) |
-| `upgraded_bystander_holds_history` | open | [notes](bugs/upgraded_bystander_holds_history.md) |
+| `upgraded_bystander_holds_history` | fixed | [notes](bugs/upgraded_bystander_holds_history.md) |
+| `upgraded_island_is_formed_again_unrefused` | fixed | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
 | `vouched_node_spends_its_wait_alone` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `vouched_node_waits_for_removed_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `vouched_node_waits_for_replaced_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
-| `zone_above_denies_types_of_moving_zone` | open | [notes](bugs/zone_above_denies_types_of_moving_zone.md) |
+| `wks_login_is_stored_as_another_port` | fixed | [notes](bugs/wks_login_is_stored_as_another_port.md) |
+| `zone_above_denies_types_of_moving_zone` | fixed | [notes](bugs/zone_above_denies_types_of_moving_zone.md) |
+| `zone_added_after_restore_ignores_told_serial` | fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | `zone_merged_across_islands_is_denied` | fixed | [notes](bugs/zone_merged_across_islands_is_denied.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
@@ -362,44 +399,44 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K5. The only gateway of an island has a damaged checkpoint or log, even in history that nobody needs. `salvage` cannot be used, so the operator must restore, and loses everything since the backup. | partly fixed | [notes](bugs/k05-lone-gateway-loses-a-large-zones-file.md) |
 | K6. A primary's catalog loses members by mistake. Up to half of the zones are removed from every island, with their history, before any removal is held for confirmation. | documented, and breaks no promise |  |
 | K7. `adopt` is run from a script or otherwise without a terminal. It does not ask first, and discards changes that only the replica still had. | fixed: `adopt_without_terminal_discards` |  |
-| K8. A log entry exhausts the heap, never ends, or fails when replayed at a start. Every gateway stops at it until the operator orders `skip`, which loses that entry and whatever the same gateway sent after it. | open; may have no fix, which is yet to be shown |  |
+| K8. A log entry exhausts the heap, never ends, or fails when replayed at a start. Every gateway stops at it until the operator orders `skip`, which loses that entry and whatever the same gateway sent after it. | [no fix is known](limits-without-a-fix.md) |  |
 | K9. An operator runs `vouch` on an older copy of a data folder. Acknowledged updates can be lost, and the zones' history can fork. `vouch --accept-loss` can lose the tickets of the last seconds. | fixed | [notes](bugs/k09-vouch-for-an-old-folder.md) |
 | K10. `zone load` is given a file with a newer serial that lacks later dynamic updates. Those acknowledged updates are deleted, and the order is not logged. | fixed: `load_of_edited_file_deletes_updates` |  |
 | K11. A zone is moved with an export taken before the old origin stopped taking updates. The updates since that export are lost when the old zone is removed, unless the operator loads a last export. | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
-| K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | open | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
+| K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | partly fixed | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
 | K13. A hub is lost before its report of a new subscriber has left (up to 30 s), or it or its upstream runs version 0.2. The origin may lack that island's history and sends a full copy, so serials are skipped with no operator's order. | fixed: `hub_lost_before_its_report_skips_serials` |  |
-| K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | partly fixed | [notes](bugs/k14-hub-gives-up-zone.md) |
-| K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | open; may have no fix, which is yet to be shown |  |
-| K16. A followed primary replies with the whole zone in place of its changes. The serials in between never reach any island. | open; may have no fix, which is yet to be shown |  |
+| K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | open; no fix is known | [notes](bugs/k14-hub-gives-up-zone.md) |
+| K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | [no fix is known](limits-without-a-fix.md) |  |
+| K16. A followed primary replies with the whole zone in place of its changes. The serials in between never reach any island. | [no fix is known](limits-without-a-fix.md) |  |
 | K17. A fetched or preloaded name goes unused for 38 to 45 days, or a resolver's name keeps failing or is pushed out at `--max-names`. It is dropped, and the next lookup misses, even during a blackout. | fixed for a failing name; the rest is documented |  |
-| K18. An override is set on a name whose parent has no records. A lookup of that parent gets NXDOMAIN, although a name exists below it. | open: `override_leaves_parent_denied` |  |
-| K19. An outside resolver denies every fetched type of a name that has a record of some other type. The gateway answers NXDOMAIN for that other type too. | open | [notes](bugs/k19-unfetched-type-is-denied.md) |
+| K18. An override is set on a name whose parent has no records. A lookup of that parent gets NXDOMAIN, although a name exists below it. | fixed: `override_leaves_parent_denied` |  |
+| K19. An outside resolver denies every fetched type of a name that has a record of some other type. The gateway answers NXDOMAIN for that other type too. | fixed | [notes](bugs/k19-unfetched-type-is-denied.md) |
 | K20. During a zone's move, an island hears of the old origin's `zone remove` before it hears of the new suffix, or the suffix is handed over in two orders. Clients get NXDOMAIN from the zone above for names that exist. | fixed: `zone_above_denies_moving_zone`, `suffix_moved_in_two_orders_is_denied` |  |
 | K21. A resolver's zone moves to an island that has never shown it. Its serial starts again at 1, and islands that showed a later one raise `older-serial` and withhold it until `rewind`, which shows the older serial. | fixed: `moved_resolver_zone_starts_serial_again` |  |
-| K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | open |  |
-| K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | open | [notes](bugs/k23-zone-outruns-the-leap.md) |
+| K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | partly fixed |  |
+| K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | partly fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
-| K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; may have no fix, which is yet to be shown |  |
-| K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; may have no fix, which is yet to be shown |  |
-| K27. An island has one gateway, or has only two that can compare. With one, wrong state is never found. With two, both go on answering with different contents, and only raise `members-differ`. | open; may have no fix, which is yet to be shown |  |
+| K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | [no fix is known](limits-without-a-fix.md) |  |
+| K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K27. An island has one gateway, or has only two that can compare. With one, wrong state is never found. With two, both go on answering with different contents, and only raise `members-differ`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K28. A member goes wrong while another still counts as a copy of the leader. It may only raise `members-differ`, and go on answering without a refill. | partly fixed | [notes](bugs/k28-wrong-member-beside-a-copy.md) |
-| K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; may have no fix, which is yet to be shown |  |
-| K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | partly fixed |  |
-| K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open: `answered_ticket_has_aliases_alone` |  |
+| K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | fixed |  |
+| K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open; no fix is known |  |
 | K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | open: `second_inbox_reader_skips_answers_after_restore` |  |
-| K33. An origin at version 0.2 goes back in time. A partial replica sees the fork only if the origin seals an earlier version than the one that it holds, and otherwise raises no `forked-history`. | open; may have no fix, which is yet to be shown |  |
-| K34. A host has several search domains, or one with a wildcard, and a lookup misses. glibc or systemd-resolved tries the next domain, and gives the program another machine's address until the reply arrives. | open; may have no fix, which is yet to be shown |  |
+| K33. An origin at version 0.2 goes back in time. A partial replica sees the fork only if the origin seals an earlier version than the one that it holds, and otherwise raises no `forked-history`. | [no fix is known](limits-without-a-fix.md) |  |
+| K34. A host has several search domains, or one with a wildcard, and a lookup misses. glibc or systemd-resolved tries the next domain, and gives the program another machine's address until the reply arrives. | [no fix is known](limits-without-a-fix.md) |  |
 | K35. An alias chain loops, passes 32 aliases or leaves all islands. The client gets NOERROR with only the aliases so far. | documented, and breaks no promise |  |
-| K36. A gateway starts with its clock ahead, or most of an island's clocks step forward. Fresh answers are marked stale, and ages are wrong. | open | [notes](bugs/k36-start-with-clock-ahead.md) |
-| K37. A feed passes through a hub that carries many feeds. An idle zone's age reads too high, by up to 75 minutes with 300 feeds. | open; may have no fix, which is yet to be shown |  |
+| K36. A gateway starts with its clock ahead, or most of an island's clocks step forward. Fresh answers are marked stale, and ages are wrong. | fixed | [notes](bugs/k36-start-with-clock-ahead.md) |
+| K37. A feed passes through a hub that carries many feeds. An idle zone's age reads too high, by up to 75 minutes with 300 feeds. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K38. A validating resolver asks about a signed zone. The gateway gives no DNSSEC proofs, so every name fails with SERVFAIL. No alarm warns that signatures would expire in a blackout. | a feature or speed, and left |  |
 | K39. A client asks for a type that is not in the fetched list, or for ANY, at a name from an outside resolver. It gets SERVFAIL even if the record exists. | documented, and breaks no promise |  |
-| K40. An HTTP lookup or the dashboard is given a name such as `bücher.lib.earth`. It is not converted to its IDNA form, so the intended name is not looked up. | open: `unicode_name_is_denied_over_http` |  |
+| K40. An HTTP lookup or the dashboard is given a name such as `bücher.lib.earth`. It is not converted to its IDNA form, so the intended name is not looked up. | fixed: `unicode_name_is_denied_over_http` |  |
 | K41. A zone is hidden by an order after the last backup, and the island is then restored. The order is lost, and other islands can read the zone. | fixed: `restore_publishes_hidden_zone` |  |
 | K42. A hidden zone moves to another island that has not hidden it first. The zone is published to the federation. | fixed: `moved_hidden_zone_is_published` |  |
 | K43. A `hide` pattern is added to the config of a gateway with a new or emptied folder, or at its first start after an upgrade. The gateway hides nothing, and only raises `config-ignored`. | fixed: `hide_in_config_of_emptied_gateway_leaks` |  |
-| K44. A zone is hidden after it was added, or a published zone has an alias or delegation into it. What was sent cannot be taken back, and the published records still name the hidden zone. | open; may have no fix, which is yet to be shown |  |
-| K45. A host forges a UDP source address. It passes the lookup networks' check, can use up another host's ticket limit, can put answers in that host's inbox, and can prompt checks by NOTIFY. | open; may have no fix, which is yet to be shown |  |
+| K44. A zone is hidden after it was added, or a published zone has an alias or delegation into it. What was sent cannot be taken back, and the published records still name the hidden zone. | [no fix is known](limits-without-a-fix.md) |  |
+| K45. A host forges a UDP source address. It passes the lookup networks' check, can use up another host's ticket limit, can put answers in that host's inbox, and can prompt checks by NOTIFY. | [no fix is known](limits-without-a-fix.md) |  |
 | K46. The DNS port has no response rate limiting and no DNS cookies, so it answers forged queries without limit on the replies. | documented, and breaks no promise |  |
 | K47. A signed UPDATE is captured and sent again within its fudge, usually 300 s. The gateway accepts it again. | fixed |  |
 | K48. A proxy runs on a gateway's machine. Every client of the proxy looks local, so the address checks and the rule that tokens need TLS no longer apply to it. | documented, and breaks no promise |  |
@@ -408,39 +445,39 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K51. Backups and data folders are not encrypted, and hold the island's private keys and its primaries' TSIG keys. A backup's checksums do not detect forgery. | documented, and breaks no promise |  |
 | K52. A holder of `update` or `admin` writes without limit. Zones have no quota, so it can fill the disks of the island and of all its replicas. | documented, and breaks no promise |  |
 | K53. A holder of `admin` can replace a zone's contents without the `update` right. With `admin` for all zones, it can take a backup with the private keys, and make the island call any address. | documented, and breaks no promise |  |
-| K54. Hosts behind one address or resolver share one inbox unless they send `Requester`, so they see each other's answers. Whoever has a ticket's ID can fetch it. | open; may have no fix, which is yet to be shown |  |
+| K54. Hosts behind one address or resolver share one inbox unless they send `Requester`, so they see each other's answers. Whoever has a ticket's ID can fetch it. | [no fix is known](limits-without-a-fix.md) |  |
 | K55. A hub can read, delay or withhold a feed, misreport acknowledgements, raise a false `forked-history`, and misstate what an adoption loses. A relay can delay, drop or divert messages. | documented, and breaks no promise |  |
 | K56. Updates by RFC 2136, zone transfers and queries passed between gateways are readable on the wire. A primary that is followed with no key is not authenticated, and the signatures in signed zones are not verified. | documented, and breaks no promise |  |
 | K57. Orders such as `zone remove`, `hide` and `refill` log nothing, so there is no record of who gave them or when. | a feature or speed, and left |  |
-| K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | open | [notes](bugs/k58-http-key-does-not-match.md) |
-| K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | open; may have no fix, which is yet to be shown |  |
+| K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-http-key-does-not-match.md) |
+| K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | [no fix is known](limits-without-a-fix.md) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
 | K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | open, with no test | [notes](bugs/k61-retry-storm.md) |
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | open: `gateways_fail_in_turn_in_a_drain` |  |
-| K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | open: `earlier_package_does_not_start` |  |
+| K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
 | K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | open: `update_waits_at_follower_cut_from_leader`, `update_waits_through_one_way_cut` |  |
-| K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | open: `kill_during_member_replace_stops_island` |  |
-| K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | open: `confirmation_waits_behind_another_zone` |  |
-| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | open; may have no fix, which is yet to be shown |  |
-| K69. Two large transactions cross a hub at once. The hub passes nothing on until both are whole (77 s in one case), and the replicas miss the simulation's time limit. | open | [notes](bugs/k69-hub-waits-for-two-transactions.md) |
-| K70. Four islands behind one relay stop sharing messages and are each sent their own, so four times the bytes cross and they miss the time limit. The cause is not known. | open, with no test | [notes](bugs/k70-islands-stop-sharing-messages.md) |
-| K71. An update waited 9.6 s, 15 s after a member's disk had been full. The developers' guess is that it waited for an abandoned large transaction to be dropped. | open | [notes](bugs/k71-large-update-waits-for-an-abandoned-one.md) |
+| K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
+| K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
+| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | [no fix is known](limits-without-a-fix.md) |  |
+| K69. Two large transactions cross a hub at once. The hub passes nothing on until both are whole (77 s in one case), and the replicas miss the simulation's time limit. | fixed | [notes](bugs/k69-hub-waits-for-two-transactions.md) |
+| K70. Four islands behind one relay stop sharing messages and are each sent their own, so four times the bytes cross and they miss the time limit. The cause is not known. | fixed | [notes](bugs/k70-islands-stop-sharing-messages.md) |
+| K71. An update waited 9.6 s, 15 s after a member's disk had been full. The developers' guess is that it waited for an abandoned large transaction to be dropped. | fixed | [notes](bugs/k71-large-update-waits-for-an-abandoned-one.md) |
 | K72. A large transaction is under way. Other updates of its zone, and any other large transaction, wait for it. A gateway that restarts part-way applies the staged pieces again in one step, and issues no tickets meanwhile. | open | [notes](bugs/k72-restart-in-a-large-transaction.md) |
-| K73. Some work is still done in one step that holds up updates: a zone's first copy from a primary, an origin's gathering of a huge zone list, a session's opening, an order about every zone, and an edit of a 16 MiB name. | open | [notes](bugs/k73-first-copy-in-one-step.md) |
-| K74. The gateway that takes a transaction, or fetches one from a primary, holds it whole and can run out of heap, which ends the process. One name's edits may reach 32 MiB, and no test tries that on a small heap. | open | [notes](bugs/k74-change-larger-than-the-heap.md) |
-| K75. A gateway meets a damaged table of its store outside a command or a client's call. The process may stop. | open | [notes](bugs/k75-damage-outside-a-command.md) |
-| K76. A gateway starts with under 64 MiB of free disk, or while the island cannot write. It answers no lookups until there is room. | open | [notes](bugs/k76-start-on-a-full-disk.md) |
+| K73. Some work is still done in one step that holds up updates: a zone's first copy from a primary, an origin's gathering of a huge zone list, a session's opening, an order about every zone, and an edit of a 16 MiB name. | partly fixed | [notes](bugs/k73-first-copy-in-one-step.md) |
+| K74. The gateway that takes a transaction, or fetches one from a primary, holds it whole and can run out of heap, which ends the process. One name's edits may reach 32 MiB, and no test tries that on a small heap. | fixed | [notes](bugs/k74-change-larger-than-the-heap.md) |
+| K75. A gateway meets a damaged table of its store outside a command or a client's call. The process may stop. | fixed | [notes](bugs/k75-damage-outside-a-command.md) |
+| K76. A gateway starts with under 64 MiB of free disk, or while the island cannot write. It answers no lookups until there is room. | partly fixed | [notes](bugs/k76-start-on-a-full-disk.md) |
 | K77. `chown -R`, `chmod -R` or a move to another file system touches the data folders of a majority. They look like copies, and the island waits until the operator vouches for them. | documented, and breaks no promise |  |
 | K78. An island that is the origin of many names held on demand enters format 3. That zone's misses wait for about 40 s for each million names. | documented, and breaks no promise |  |
 | K79. A gateway falls behind the majority. Its misses and inbox calls wait or fail with 503, and it refuses lookups that its peer has no room for, even with no fault. If another gateway is down, updates wait for it. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K80. A restored island's partial replica is asking for its old names again. A new miss in that zone waits until all of them have come. | open | [notes](bugs/k80-new-miss-after-a-restore.md) |
-| K81. A partial replica's origin has forked, or has lapsed and no longer keeps enough history to tell. The zone ages, and its new tickets stay pending until an operator runs `adopt`. | open; may have no fix, which is yet to be shown |  |
-| K82. A restored island cannot hear an origin or a primary. Those zones miss, its own followed zones included, until the source is heard or an operator orders `serve-stale` or `rewind`. | open; may have no fix, which is yet to be shown |  |
+| K81. A partial replica's origin has forked, or has lapsed and no longer keeps enough history to tell. The zone ages, and its new tickets stay pending until an operator runs `adopt`. | [no fix is known](limits-without-a-fix.md) |  |
+| K82. A restored island cannot hear an origin or a primary. Those zones miss, its own followed zones included, until the source is heard or an operator orders `serve-stale` or `rewind`. | [no fix is known](limits-without-a-fix.md) |  |
 | K83. A zone is between the new suffix and the new origin's `zone add` in a move. Other islands drop their replica, and refuse its names until they hear of the addition. | fixed: `suffix_moved_in_two_orders_is_denied`, `moving_zone_is_refused_elsewhere`, `pending_ticket_refused_in_a_move` |  |
-| K84. A hub falls silent. The zones behind it get no changes for six hours beyond the round trip, and for longer if the plan has no other way. | open: `hub_in_planned_blackout_is_not_gone_round` |  |
+| K84. A hub falls silent. The zones behind it get no changes for six hours beyond the round trip, and for longer if the plan has no other way. | fixed | [notes](bugs/k84-silent-hub-costs-six-hours.md) |
 | K85. A party is gone during a key rotation, or a member is down during an upgrade. The rotation or the new format waits until an operator removes it. | documented, and breaks no promise |  |
-| K86. A wildcard changes so often that its zone is swept all the time. Late verdicts for that zone get in only one message for each seal. | open | [notes](bugs/k86-hot-wildcard-holds-late-verdicts.md) |
+| K86. A wildcard changes so often that its zone is swept all the time. Late verdicts for that zone get in only one message for each seal. | fixed | [notes](bugs/k86-hot-wildcard-holds-late-verdicts.md) |
 | K87. After a one-way cut of the old leader, both survivors refused everything for 433 ms and held another election. This was seen once on an earlier build, and is not explained. | open, with no test | [notes](bugs/k87-silence-after-a-one-way-cut.md) |
 | K88. An inbox call with `wait_s=30` is sometimes cut (13 of 1,500), and a poll whose client has gone keeps its place. 68 quickly cancelled lookups on one HTTP/2 connection end the other calls on it. | open: `abandoned_inbox_polls_keep_their_places`, `inbox_wait_of_30_s_is_cut`, `cancelled_http2_lookups_end_other_calls` |  |
 | K89. Local lookups miss the promised p99 of 50 ms (P5) when faults strike busy machines. All four recorded runs of this version missed it, with 2.4% to 27% of lookups late in the worst 10 s against a limit of 1%. | open: `gateways_fail_in_turn_in_a_drain` |  |
@@ -450,28 +487,28 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | open: `long_calls_fail_health_check` |  |
 | K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | open: `quiet_link_cost` |  |
-| K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | open | [notes](bugs/k96-apex-with-two-backlogs.md) |
+| K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | fixed | [notes](bugs/k96-apex-with-two-backlogs.md) |
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |
 | K99. Half of a link's 15 s contacts are missed, or Earth's leader dies after a cut. Catching up meets its target in only 22 of 36 runs, and 8 of 9. | a feature or speed, and left |  |
 | K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | open | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
-| K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | open | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
-| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | open | [notes](bugs/k103-move-raises-foreign-zone.md) |
+| K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
+| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed | [notes](bugs/k103-move-raises-foreign-zone.md) |
 | K104. After an unplanned cut behind a relay, the dashboard's "Still to come" read 124 serials when 19,875 were left. It was right in 2 drains of 7. | open | [notes](bugs/k104-backlog-behind-a-relay.md) |
 | K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | open | [notes](bugs/k105-dashboard-stays-green.md) |
 | K106. The dashboard ignores a ticket link pasted into an open tab, does not show a pending ticket's name, takes "As of" from the browser's clock, and pushes ages out of view beside a long zone name at 360 px. | a feature or speed, and left |  |
 | K107. `status` prints "not shown yet" alike for zones that are unsubscribed, withheld or older, so an operator cannot tell why a name does not resolve. | a feature or speed, and left |  |
-| K108. `adopt` cannot say which transactions it will lose after a rebuilding or a fork, for a partial replica, or when the origin or a hub runs 0.2. | open; may have no fix, which is yet to be shown |  |
+| K108. `adopt` cannot say which transactions it will lose after a rebuilding or a fork, for a partial replica, or when the origin or a hub runs 0.2. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K109. A config's `zones`, `stale_after_s`, `[members]`, `party_keys` or federation file is edited. The edit has no effect and raises no alarm; it is only logged. | open: `config_edits_raise_no_alarm` |  |
 | K110. The runbook says that `rewind PATTERN` "shows the zones that are held back", which reads as a listing. The command starts serving older data. | fixed | [notes](bugs/k110-rewind-reads-as-a-listing.md) |
-| K111. The README says that a ticket is always answered. A verdict of over 512 KiB, a full resolver or a name that keeps failing ends the ticket as `refused`, and a failing resolver or a fork leaves it pending. | open; may have no fix, which is yet to be shown |  |
+| K111. The README says that a ticket is always answered. A verdict of over 512 KiB, a full resolver or a name that keeps failing ends the ticket as `refused`, and a failing resolver or a fork leaves it pending. | [no fix is known](limits-without-a-fix.md) |  |
 | K112. The README's and the benchmarks' link bytes leave out spare repair, which is about 13 times the backlog at Mars's delay. | fixed |  |
 | K113. Zones grow while there are few, and then fall idle. They keep more than their share of the 128 MiB of history, by calculation up to 1.2 GiB for 40,000 zones. | open | [notes](bugs/k113-idle-zones-keep-history.md) |
-| K114. A streamed HTTP/2 upload has a bad line. The client sees a reset, and not the error that says how many lines were saved. | open: `http2_upload_loses_its_error` |  |
-| K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | open | [notes](bugs/k115-ordinary-input.md) |
+| K114. A streamed HTTP/2 upload has a bad line. The client sees a reset, and not the error that says how many lines were saved. | fixed: `http2_upload_loses_its_error` |  |
+| K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | fixed | [notes](bugs/k115-ordinary-input.md) |
 | K116. A lone survivor of an island cannot be backed up, and its zones cannot be exported. | a feature or speed, and left |  |
-| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | open; may have no fix, which is yet to be shown |  |
+| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | [no fix is known](limits-without-a-fix.md) |  |
 | K118. In a federation of 1,000 simulated islands, 271 of 33,933 updates from islands other than Earth arrived later than 1.2 times the plan's earliest time. The cause was not isolated. | a feature or speed, and left |  |
 | K119. Simulation seeds 208854, 314804, 325179 and 417154 fail, and about one seed in 10,000 fails in all. After the last fix only 90 seeds and those of the unit suite were run. | open; about the checks |  |
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |
@@ -495,15 +532,15 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K138. The full-size `miss_storm` workload failed on 0.2.0: 2 of 3,000 tickets became pending again, and only one was traced, to a moved alias. No result on this version is recorded. | open; about the checks |  |
 | K139. Full-size `bench/worst-day` gave the survivors a p99 of 12 ms against a target of 10. At 300,000 lookups a second an earlier build of this version had up to 3.48% late, which was not traced. | a feature or speed, and left |  |
 | K140. A run with 1,000 real processes was last made two transports ago, and the `federation` workload was not run at full size. | a feature or speed, and left |  |
-| K141. A majority of an origin's disks is lost, or an island is restored or salvaged. Updates and tickets that only the lost disks held are gone, and adopting the new epoch drops such changes at the replicas. The origin has no other copy from which to recover them. | open; may have no fix, which is yet to be shown |  |
-| K142. A disk reports a sync that it has not done, a snapshot loses under two seconds of writes, or all nodes go back to one moment. Saved writes can be lost unseen if their other holders are down, because no reachable machine has evidence of them. | open; may have no fix, which is yet to be shown |  |
-| K143. A gateway cannot reach a majority of its island. It refuses every lookup, local names included, because it cannot prove that no newer serial was shown elsewhere. With one disk lost and one node down, an island of three refuses everything. | open; may have no fix, which is yet to be shown |  |
-| K144. A client gets 503, SERVFAIL or a lost connection for an update. The update may still apply later, because the gateway cannot know whether a majority has it. For a like reason, a ticket can reach an inbox although its `pending` reply was lost. | open; may have no fix, which is yet to be shown |  |
-| K145. A client sees an older serial behind a cache, on another island, or in requests that overlap in time. A stock DNS query does not say what the client has seen, and the gateway does not control caches. | open; may have no fix, which is yet to be shown |  |
-| K146. An origin's serial jumps round the 32-bit circle between two lookups, so the later serial compares as older. RFC 1982 orders serials only within half of the circle. | open; may have no fix, which is yet to be shown |  |
-| K147. An operator orders `rewind`, `serve-stale`, `refill`, `adopt`, `zone add --keep-serial` or `restore --serial`. Clients may see an older serial, or serials are skipped, because that is what these orders ask for. | open; may have no fix, which is yet to be shown |  |
-| K148. A partial replica skips serials and has no history, and two zones in one alias chain need not have been current together. The replica is sent only its own names' latest state, and origins share no common order. | open; may have no fix, which is yet to be shown |  |
-| K149. A bug strikes a majority of gateways in the same way, or a gateway or an authority lies. It is not found, because members check only against each other and are trusted wholly. | open; may have no fix, which is yet to be shown |  |
-| K150. Ordinary programs never see the ticket, the serial or the stale mark, and a secondary cannot mark a stale zone. Stub resolvers and zone transfers have no way to pass these on. | open; may have no fix, which is yet to be shown |  |
-| K151. A host asks a dead gateway, and waits out its own timeout (5 s with glibc). musl also takes 5 s to report a miss. The host's resolver decides these waits. | open; may have no fix, which is yet to be shown |  |
-| K152. A majority of an island's clocks is wrong. Ages and contacts follow a step forward, because the island cannot tell it from having been down, and TSIG answers BADTIME. | open; may have no fix, which is yet to be shown |  |
+| K141. A majority of an origin's disks is lost, or an island is restored or salvaged. Updates and tickets that only the lost disks held are gone, and adopting the new epoch drops such changes at the replicas. The origin has no other copy from which to recover them. | [no fix is known](limits-without-a-fix.md) |  |
+| K142. A disk reports a sync that it has not done, a snapshot loses under two seconds of writes, or all nodes go back to one moment. Saved writes can be lost unseen if their other holders are down, because no reachable machine has evidence of them. | [no fix is known](limits-without-a-fix.md) |  |
+| K143. A gateway cannot reach a majority of its island. It refuses every lookup, local names included, because it cannot prove that no newer serial was shown elsewhere. With one disk lost and one node down, an island of three refuses everything. | [no fix is known](limits-without-a-fix.md) |  |
+| K144. A client gets 503, SERVFAIL or a lost connection for an update. The update may still apply later, because the gateway cannot know whether a majority has it. For a like reason, a ticket can reach an inbox although its `pending` reply was lost. | [no fix is known](limits-without-a-fix.md) |  |
+| K145. A client sees an older serial behind a cache, on another island, or in requests that overlap in time. A stock DNS query does not say what the client has seen, and the gateway does not control caches. | [no fix is known](limits-without-a-fix.md) |  |
+| K146. An origin's serial jumps round the 32-bit circle between two lookups, so the later serial compares as older. RFC 1982 orders serials only within half of the circle. | [no fix is known](limits-without-a-fix.md) |  |
+| K147. An operator orders `rewind`, `serve-stale`, `refill`, `adopt`, `zone add --keep-serial` or `restore --serial`. Clients may see an older serial, or serials are skipped, because that is what these orders ask for. | [no fix is known](limits-without-a-fix.md) |  |
+| K148. A partial replica skips serials and has no history, and two zones in one alias chain need not have been current together. The replica is sent only its own names' latest state, and origins share no common order. | [no fix is known](limits-without-a-fix.md) |  |
+| K149. A bug strikes a majority of gateways in the same way, or a gateway or an authority lies. It is not found, because members check only against each other and are trusted wholly. | [no fix is known](limits-without-a-fix.md) |  |
+| K150. Ordinary programs never see the ticket, the serial or the stale mark, and a secondary cannot mark a stale zone. Stub resolvers and zone transfers have no way to pass these on. | [no fix is known](limits-without-a-fix.md) |  |
+| K151. A host asks a dead gateway, and waits out its own timeout (5 s with glibc). musl also takes 5 s to report a miss. The host's resolver decides these waits. | [no fix is known](limits-without-a-fix.md) |  |
+| K152. A majority of an island's clocks is wrong. Ages and contacts follow a step forward, because the island cannot tell it from having been down, and TSIG answers BADTIME. | [no fix is known](limits-without-a-fix.md) |  |

@@ -15,3 +15,7 @@ Script: `abandoned_load_deletes_later_update`. Found by the independent check th
 **Ways not taken.** Asking whether the client is still there misses the two operators. A version written into each export fails for files that are kept and edited for years.
 
 **A slip.** The first version passed its test and failed the script: a zone that came with `form` has no row, and its first load still forgave all before it. After a restore or an upgrade the first load does that on purpose, since earlier loads cannot be told from updates.
+
+## What the independent checks tried
+
+The independent check ran the script with a frozen gateway, and the update stayed. By reading, an update that has left the history is not guarded from an old file with a raised serial, if a later load is still in the history; that was not tried.

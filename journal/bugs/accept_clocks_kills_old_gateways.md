@@ -11,3 +11,7 @@ Script: `accept_clocks_kills_old_gateways`. Found by the check of the operator's
 **Test.** `AcceptClocksTest`. Without the fix the order is not refused, and the call times out.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check only read this change, and found no fault.

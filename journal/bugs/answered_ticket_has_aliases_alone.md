@@ -14,3 +14,7 @@ So a reply can have the old alias with its address, which is an older serial; or
 **Test.** `ApiServerTest.aTicketThatEndsAtAnAliasDoesNotPassForAWholeAnswer`. Without the fix the status is `ok`.
 
 **Cost.** A program that lists the statuses must learn one more.
+
+## What the independent checks tried
+
+The independent check read the argument and the new reply's code, and saw no way to give the missing records.

@@ -26,3 +26,5 @@ All the names that the page lacks are asked for at once. If the plan brings the 
 ## What the independent checks tried
 
 The independent check read an answered ticket after `names drop` and after a restore. It gave 503 and then 200, and never 202.
+
+The independent check read an inbox after `names drop`, with the link up and down, and after a zone was hidden. Pages ended before the missing name or gave 503, and no entry was pending. It found that an inbox also waited for a name that nobody had asked for (`ds_lookup_blocks_inbox_of_half_upgraded_island`).

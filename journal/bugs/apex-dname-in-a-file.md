@@ -11,3 +11,7 @@
 **Test.** `ZoneFilesTest.onlyNsec3NamesMayLieBelowADnameAtTheApex`. Without the fix nothing is thrown.
 
 **Cost.** A primary's zone of that kind is now refused at its next full copy. Stored zones open as before.
+
+## What the independent checks tried
+
+The independent check made such a zone under 0.3, upgraded with its file still in the config, and restored its backup. The zone was served throughout, and a load of its export was refused with the file and line.

@@ -32,3 +32,5 @@ The independent check restored an island of three from such a backup with the pr
 The independent check restored twice from a backup that was a year ahead, and the second restore passed the first. With a clock only 40 s fast on an island 100 days old, a second restore made after the backup's time had passed fell 864 million serials and 100 days of epoch below the first (`restore_after_fast_time_lowers_serial`). That was worse than 0.3, which refused the first restore.
 
 After the undoing, the independent check found that `restore` refused such a backup as version 0.3 does, so no serial went back. `salvage` took the same node's folder, in both versions.
+
+The independent check read the change and saw no defect. It ran nothing for it.

@@ -17,3 +17,5 @@ Script: `capped_leaps_lower_serial_of_added_zone`. Found by the check of other c
 ## What the independent checks tried
 
 The independent check added zones after each of four restores, and the first serial rose each time until the leaps passed half the range. Then `zone add` refused, `--keep-serial` worked, and that zone could be removed and added again plainly. It did not try `resolver add`.
+
+The independent check read the change and saw no defect. It ran nothing for it.

@@ -11,3 +11,7 @@ Script: `chain_of_32_aliases_has_no_address`. Found by the check of the cluster'
 **Test.** `ResponderTest.aChainIsCutOnlyAfterItsLastAllowedAlias`. Without the fix the address is missing.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check only read this change, and saw that commands walk as before until format 4.

@@ -11,3 +11,7 @@ Script: `confirm_through_alias_never_answered`. Found by the check of clients an
 **Tests.** `WaitingNamesTest.aChainThatComesBackToThisIslandNeedsNoConfirmation` and `aChainThatComesBackToAnotherIslandIsConfirmedThere`. Without the fix the first ticket stays open, and the second is answered with the link down.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check confirmed a chain that led back to the asking island, under load and across an upgrade node by node. Its ticket was answered once.

@@ -11,3 +11,7 @@ Script: `confirmation_waits_behind_another_zone` (K67). It was a documented limi
 **Test.** `WaitingNamesTest.aConfirmationWaitsOnlyForItsOwnZone`, in both formats, and across an upgrade and a restart. Without the fix the second ticket stays pending.
 
 **Cost.** The leader looks at the first reply of each zone that has any.
+
+## What the independent checks tried
+
+The independent check ran the script again, and it passed. It also had 959 confirmations answered while an island was upgraded node by node, and no gateway went astray.

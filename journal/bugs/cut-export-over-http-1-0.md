@@ -13,3 +13,7 @@ Test id: `cut-export-over-http-1-0`. Found by reading, in the independent check 
 **Cost.** A client or proxy that speaks HTTP/1.0 can no longer export or back up.
 
 **Way not taken.** A reset in place of the close would keep HTTP/1.0. But Jetty sends TLS's own goodbye first, and some clients take a reset for the end.
+
+## What the independent checks tried
+
+The independent check exported from a real gateway. HTTP/1.0 was refused, and HTTP/1.1 with `Connection: close` came in chunks with a last one. It did not cut an export off.

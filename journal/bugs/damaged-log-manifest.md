@@ -11,3 +11,7 @@
 **Test.** `DamagedFolderTest.aLoneGatewayIsSalvagedWholeWithoutTheListOfItsLogsFiles`, with entries in both kinds of file.
 
 **Cost.** Such a salvage copies the log's entries after the checkpoint into `scratch/`.
+
+## What the independent checks tried
+
+The independent check deleted `CURRENT` and emptied the manifest, and the salvage reached the last serial. With `SYNCED` lost as well as `CURRENT`, the preview wrote an empty manifest, and the salvage that followed lost what the preview had listed.

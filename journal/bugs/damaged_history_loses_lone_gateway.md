@@ -23,3 +23,5 @@ Script: `damaged_history_loses_lone_gateway` (K5). Found when the list of known 
 ## What the independent checks tried
 
 The independent check flipped a bit in the newest checkpoint 8 times under load, and the gateway went back to its spare with no loss. It ran `salvage` on 72 copies of a folder with one file of the log or the checkpoint damaged, and none lost an update in silence; two, with a table that both checkpoints share, were refused. It found that a bit at the end of an old log table cost all updates since the checkpoint (`old_log_table_costs_salvage_newer_updates`), and that `salvage` did not tell of a damaged ticket journal (`salvage_is_silent_on_damaged_tickets`).
+
+The independent check damaged the file of a lone gateway's large values, while it ran and after a power cut. The twin took its place both times, and a backup then passed.

@@ -13,3 +13,7 @@ Script: `damaged_settings_file_crashes_every_start`. Found by the check of the c
 **Cost.** None.
 
 **Way not taken.** A checksum would change a file that 0.3 must still read if a gateway goes back. A flipped bit inside a value is therefore taken for an edit of the config, which can raise `config-ignored`.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script. All three starts went well.

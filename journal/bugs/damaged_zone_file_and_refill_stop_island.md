@@ -11,3 +11,7 @@ Script: `damaged_zone_file_and_refill_stop_island`. Found by the check of the cl
 **Test.** `LargeZoneFileTest.aLeaderThatSendsItToAnEmptyMemberWritesItAfresh`. Without the fix the empty member never served.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check only read this fix, and found no fault.

@@ -12,3 +12,7 @@ Script: `delegated_name_stays_outstanding_for_good`. Found by the check of links
 The test's first version lacked the script's earlier miss of another name, and its second ticket was answered even in format 3.
 
 **Cost.** At that moment a request that is on its way to such an origin is repeated.
+
+## What the independent checks tried
+
+The independent check ran the script again, and it passed. It also fetched a delegated name between islands of both versions, under a resolver's root.

@@ -12,3 +12,7 @@ If that island has no zone above, its list says so, and the child answers. The r
 **Tests.** In `ZoneAboveTest`, `aChildsIslandAsksTheParentsForItsDsSet` and `theChildAnswersOnceItIsKnownThatThereIsNoParent`. Without the fix the first got NODATA, or REFUSED where the child had no zone.
 
 **Cost.** The first such lookup takes a round trip. A half-upgraded island [keeps the old rule](ds_lookup_blocks_inbox_of_half_upgraded_island.md).
+
+## What the independent checks tried
+
+The independent check asked for the DS sets of suffixes and apexes at islands of both versions, with a resolver's root above them. It found that in a half-upgraded island one such lookup got a ticket that gave 503, and held up its host's whole inbox (`ds_lookup_blocks_inbox_of_half_upgraded_island`).

@@ -11,3 +11,7 @@ Script: `ds_lookup_refuses_pending_ticket`. Found by the independent check of th
 **Test.** `partial.MissesTest`. Without the fix it asks the root while Mars is still awaited.
 
 **Cost.** A third island needs both islands' replies for a DS set.
+
+## What the independent checks tried
+
+The independent check only read this change, and saw that it waits for format 4.

@@ -11,3 +11,7 @@ Script: `earlier_package_does_not_start` (K63). Found when that row of the list 
 **Test.** `PackageIT` checks that a package which has made its cache leaves no `start.log`. Only the script runs 0.1 itself.
 
 **Cost.** None. Going back from 0.2 or 0.3 to 0.1 still needs an emptied folder, since those launchers are released.
+
+## What the independent checks tried
+
+The independent check only read the launcher's change, and saw no fault.

@@ -11,3 +11,7 @@ Found by reading the code.
 **Test.** `FoundingIT.aRestoreNotesItsEpochBeforeItTakesEffectAndCanBeRepeatedUntilThen`.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check killed a first `form`, and gave another too small a disk. It found that the earlier note made both refuse to be repeated, which they had allowed before.

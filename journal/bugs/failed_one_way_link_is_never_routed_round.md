@@ -13,3 +13,7 @@ Script: `failed_one_way_link_is_never_routed_round`. Found by the check of links
 **Cost.** While the link stays dead, each new try delays messages by the source's wait, about a round trip. A source cannot tell a dead link from a dead destination, so after an island's outage it may avoid a sound link for up to six hours, or twice the other way's time. A relay of version 0.3 ignores news of its own link. No message or stored data changed.
 
 **Rejected.** Sending everything both ways would fill a thin two-way link from a wide broadcast. Marking resent packets would have changed what custodians store, and every message would still have been lost once.
+
+## What the independent checks tried
+
+The independent check only read most of this change, and found no fault.

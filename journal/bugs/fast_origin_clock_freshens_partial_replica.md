@@ -11,3 +11,7 @@ Script: `fast_origin_clock_freshens_partial_replica`. Found by the check of link
 **Test.** `ClockTest.aFastOriginsAnswerIsAsOldAsTheLightTime`. Without the fix the partial replica was 3 s old, a minute from its origin.
 
 **Cost.** See [the wait at a relay](fast_origin_clock_freshens_what_a_relay_held.md).
+
+## What the independent checks tried
+
+The independent check only read this change, and saw that it waits for format 4.

@@ -16,3 +16,7 @@ A right clock passes the first probe, and its time stands. So does any time if t
 **What is open.** If the link is down against the plan, the age is understated by as much as the origin's clock is ahead. To the receiver, a message from a right clock that left just now looks the same.
 Only the time that each hop held it could tell them apart, which messages do not carry; that was not tried. Remembering an origin's earlier error would not help where the clock steps during the cut.
 `ClockTest.anAnswerIsAsOldAsItsUnplannedWaitAtARelay` shows `fast-clock-in-unplanned-cut`.
+
+## What the independent checks tried
+
+The independent check only read this change, and found nothing beyond the limits stated here.

@@ -11,3 +11,7 @@ Script: `first_copy_past_512_mib_is_refused`, and the first item of K73. Found b
 **Tests.** In `LargeTransferTest`: the expected failure of K73, a restart between all parts, and format 3.
 
 **Cost.** The parts are stored until the copy is installed, begun again, or no longer followed. A follower that is slower than the leader waits for the rest of its building in the last command.
+
+## What the independent checks tried
+
+The independent check killed the leader during a first copy of 60 MB, and a follower during a `zone add` of 150,000 names, and started each again. Both zones arrived, and all three gateways exported the same records. It did not repeat the full 560 MB.

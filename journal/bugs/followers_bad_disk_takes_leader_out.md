@@ -11,3 +11,7 @@ Script: `followers_bad_disk_takes_leader_out`. Found by the check of other check
 **Test.** `LargeZoneFileTest.aCopyThatTheReceiversDiskSpoilsLeavesTheSenderInTheLog` met `disk-failed` without the fix.
 
 **Cost.** The leader reads its checkpoint through at each try of such a follower.
+
+## What the independent checks tried
+
+The independent check only read this fix, and found no fault.

@@ -14,3 +14,7 @@ A seal's digest counts those names, so it is not checked while they wait in that
 **Test.** `WaitingNamesTest.aForkedZoneHoldsUpOnlyItsOwnLateReplies`, in both formats, and across an upgrade and a restart. Without the fix the sound zone's name does not come.
 
 **Cost.** A waiting verdict is stored twice in turn. After a long sweep, other replies wait while the verdicts that piled up behind it are applied.
+
+## What the independent checks tried
+
+The independent check ran the script again, and it passed. It read the new queues for effects in format 3, and saw none.

@@ -13,3 +13,7 @@ Script: `full_disk_kills_gateway`. Found by the check of the cluster's core.
 **Cost.** None while writes succeed.
 
 **A way not taken.** Catching the failure in every timer. Each would have stopped half way, ten times a second, for as long as the disk was full.
+
+## What the independent checks tried
+
+The independent check started a gateway on a full or nearly full disk eight times, and the process never ended. It did not fill the disk under load.

@@ -11,3 +11,7 @@ Script: `full_disk_passes_for_damage`. Found by the check of the cluster's core.
 **Test.** `DiskFaultTest.aDiskThatFillsWhileTheLogIsOpenedIsNotTakenForDamage` ended in `untrusted-folder` without the fix.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check had a start run out of room while it copied its libraries, opened its log and opened its store. None passed for damage, and no sampled update was missing.

@@ -11,3 +11,7 @@ Script: `held_signed_zone_acknowledges_older_serial`. Found by the independent c
 **Test.** `RestorationTest.aSignedZoneTakesNoUpdateThatLeavesItHeldBackUntilItIsRewound`. Without the fix both of its updates are acknowledged. It replaces a test which expected that an update may strip the signature, and that acknowledgement had an older serial too.
 
 **Cost.** To stop signing such a zone, an operator must `rewind` it first.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

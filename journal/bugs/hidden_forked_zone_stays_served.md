@@ -15,3 +15,7 @@ It came with [the fix that keeps a rolled-back origin's zone](rolled_back_origin
 **Cost.** A list cannot tell hidden from removed, so a forked zone that is removed is withheld too. Its names miss until the adoption, and are not answered from the zone above. Behind a hub of 0.3 the numbers are unknown, and the zone stays served.
 
 **Rejected.** Dropping the zone, as 0.3 does, deletes the only copy of the forgotten changes.
+
+## What the independent checks tried
+
+The independent check hid a forked zone and published it again. The replica stayed withheld (`forked_zone_published_again_stays_withheld`).

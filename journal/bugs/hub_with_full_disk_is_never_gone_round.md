@@ -11,3 +11,7 @@ Script: `hub_with_full_disk_is_never_gone_round`. Found by the check of links, f
 **Tests.** `SilentHubTest.aHubThatSendsItsOwnFeedButTakesNothingInIsGoneRound`, in which the update never arrives without the fix. `UselessWayTest.fromFormat4OnlyAnAcknowledgementEndsTheWaitForOne` covers format 3 and the upgrade. The simulation's `Absence` fills a hub's disks. Without the fix, two of four seeds that drew this failed (158 and 184).
 
 **Cost.** One more stored number for each stream that waits.
+
+## What the independent checks tried
+
+The independent check only read this change, and found no fault. It saw that the new stored time is set only in format 4.

@@ -11,3 +11,7 @@ Script: `ipv6_neighbour_kills_gateway`. Found by the check of the operator's too
 **Test.** `UdpConvergenceLayerTest.anAddressOfAFamilyThatTheMachineLacksRaisesAnAlarm`, which threw without the fix.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script. The gateway raised `cannot-send` and kept running.

@@ -13,3 +13,7 @@ Script: `island_behind_hub_refuses_delegated_names`. Found by the check of links
 **Test.** `WaitingNamesTest.anOriginThatHasNotBeenHeardFromIsAskedForADelegatedName`, with an origin of each format. Without the fix no request is sent.
 
 **Cost.** Such a miss takes a round trip to an origin of version 0.1 before it is refused.
+
+## What the independent checks tried
+
+The independent check ran the script again, and the name came with one request. It did not try an origin of 0.1.

@@ -11,3 +11,7 @@ K102.
 **Test.** `AlarmsTest.aPlannedBlackoutRaisesNoAlarmAboutHistory`, which also sees the alarm once the blackout is over and Mars stays silent. It tries the silence, and not the gigabyte.
 
 **Cost.** For an island that is really gone, the alarm comes one planned contact later, and again so after a restart.
+
+## What the independent checks tried
+
+The independent check kept a subscriber silent for 35 days with no planned blackout, and the alarm was still raised.

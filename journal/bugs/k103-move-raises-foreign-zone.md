@@ -13,3 +13,7 @@ K103.
 **A failed attempt.** Excusing only the name that was asked for was not enough, since the alarm is also raised for an island that has answered nothing yet.
 
 **Cost.** None was seen.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

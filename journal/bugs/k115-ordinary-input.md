@@ -7,3 +7,7 @@ From the project's own records. Its three expected failures are now plain tests.
 - **A link-local `dns` address** passed `check` and did not work. It is now refused when the config is read. Test: `CheckTest.aLinkLocalDnsAddressThatCannotWorkIsRefused`.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check gave `secondary add` six files as `tsig-keygen`, `ddns-confgen` and `keymgr` write them, and none was refused. A link-local `dns` address with an interface did not start in the last release either, so its refusal takes nothing away. The change to ION plans was only read.

@@ -11,3 +11,7 @@
 **What no evidence reaches.** If that file is lost too, the machines hold the same bytes as at a first founding in a blackout. Holding the zones back would then stop every new island until it has a link, and a lone island for ever.
 
 **Test of what is open.** `simulation.KnownBugsTest.anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour` and `anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour`.
+
+## What the independent checks tried
+
+The independent check saw `form` refused on machines that this version had formed or restored. An island that 0.3 had formed had no epoch file after its upgrade, and was formed again unrefused (`upgraded_island_is_formed_again_unrefused`).

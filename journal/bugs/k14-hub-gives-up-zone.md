@@ -15,3 +15,5 @@ Found by reading the promises, which had it as a limit.
 ## What the independent checks tried
 
 The independent check's plans took the subscriber away from hubs that held the zone only for it, and later brought it back. It skipped nothing, and a hub that was left held no zone at the end.
+
+The independent check read the argument, and saw no fix that does not keep history without a bound.

@@ -14,3 +14,7 @@ Otherwise another island could tell a hidden name from one that does not exist, 
 
 **Cost.** An outside name that really does not exist gets SERVFAIL for an unfetched type, and for ANY. Each denial is about 35 bytes longer.
 Denials that are already held get their list at their next refresh. An island of 0.3 ignores the list.
+
+## What the independent checks tried
+
+The independent check asked for a fetched and an unfetched type of a missing name and of a hidden one. A new island got the same replies for both names, and an island of 0.3 took the longer denial and gave NXDOMAIN as before.

@@ -17,3 +17,7 @@ The simulation's serials outrun the leap too, and its first seed failed on a tra
 **Cost.** A new message. A neighbour can move a restored origin's serials forward once, though no record.
 
 **What no evidence reaches.** Until a neighbour is heard, a backup after which the serial was raised looks the same as one after which nothing happened. The zone's earlier rate says nothing of a serial that is set by hand. Withholding own zones until then would make local names depend on a link. The same holds for good of a serial that had reached no other island. `simulation.KnownBugsTest.aRestoreShowsNoOlderSerialBeforeItHearsANeighbour` shows this part.
+
+## What the independent checks tried
+
+The independent check saw a zone that had outrun the leap pass it once a neighbour was heard. It found that a neighbour with a much older serial sent a restored serial round the circle, to before that of the backup (`old_neighbour_sends_restored_serial_back`). A zone that was added again after the restore ignored the serial that had been told (`zone_added_after_restore_ignores_told_serial`).

@@ -27,3 +27,5 @@ The first try also replayed while three or five different stores were being made
 The independent check changed a record in one gateway's checkpoint in a way that its checksum misses, and emptied a second gateway, twice with the wrong one leading and twice with it following. Each time the wrong record was served for under 3 s, and all three were right within 10 s. None of 1,181 updates and 1,182 tickets was lost.
 
 The independent check also found that the first replacements no longer restarted a copy of wrong zones, so the test that does was added.
+
+The independent check changed a row in the effects of one of two members, under a good checksum, and restarted it under load. That member mended and raised `astray` within about a second of the dispute. No lookup got an older serial, no update was refused, and a subscriber raised no alarm.

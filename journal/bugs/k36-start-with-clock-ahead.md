@@ -14,3 +14,7 @@ Going by the island's time at once would have shown old answers as fresh after a
 **Cost.** Such a gateway answers 5 s later. After an outage of over 30 s, an island answers only once a majority's reports are in its log.
 
 **What has no fix.** If most of an island's clocks step forward, it follows them. The same readings come from an island that was suspended for that long.
+
+## What the independent checks tried
+
+The independent check saw that the wait did not hold up sound islands after a power cut of three days, half upgraded or in format 4. It did not start a gateway with a fast clock.

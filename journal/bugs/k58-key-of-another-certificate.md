@@ -11,3 +11,7 @@ From the project's own records.
 **Test.** `CheckTest.anHttpKeyThatDoesNotMatchItsCertificateIsRefused`, which was the expected failure.
 
 **Cost.** `check` needs those two files. A renewed certificate still needs a restart, as the manual says.
+
+## What the independent checks tried
+
+The independent check gave `check` matching and foreign keys of RSA, P-256, P-384 and Ed25519, keys of another curve or kind, and a missing file. Only the matching keys passed.

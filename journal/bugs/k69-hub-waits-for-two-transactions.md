@@ -13,3 +13,7 @@ K69. Found by the simulation, in seeds 208854 and 314804.
 **Cost.** The larger of two transactions moves at an eighth of the other's pace until that has ended. Both together end no later.
 
 **Rejected.** One after the other would let a huge transaction hold up another zone's large one. Always the nearest first would let a stream of large ones starve a huge one.
+
+## What the independent checks tried
+
+The independent check sent three transactions of 60,000 records at once to a subscriber of 0.3, three times over, and all arrived. It did not measure their order.

@@ -15,3 +15,7 @@ K70. Found by the simulation, in seed 325179.
 **Wrong guesses.**
 - We first looked for islands that fall out of step, with 0.8 MB to four islands over equal links, staggered contacts, unequal rates, and loss. That took at most 1.35 times the bytes for one island.
 - The first test cut the islands' way back, to make acknowledgements late. The relay then found them silent and delivered nothing, with the fix or without.
+
+## What the independent checks tried
+
+The independent check only read this change, and found no fault.

@@ -13,3 +13,7 @@ K71. Found by the simulation, in seed 417154.
 **Cost.** A gateway that stalls for 2 s while another's upload waits sends its pieces again.
 
 **A failed attempt.** The uploader proposed the drop itself when it found its disk full. The test still failed, presumably because a node with no room at all has left the log by then. It would not have helped with a killed node either.
+
+## What the independent checks tried
+
+The independent check paused a gateway for 4 s soon after it was sent a large update, while the other two were each sent one, in a half-upgraded island and twice in format 4. Every update was acknowledged and raised its serial once. It did not confirm that the pause fell inside an upload.

@@ -11,3 +11,7 @@ From the project's own records.
 **Tests.** `LargeTransferTest.aDeltaThatTheHeapCannotHoldIsRefused`, which was the expected failure, and `soIsADifferenceBetweenCopies`.
 
 **Cost.** A change that fitted by luck in more than a quarter of the heap is now refused. An IXFR that is refused only because others hold the share is replaced by an AXFR, which merges its serials.
+
+## What the independent checks tried
+
+The independent check changed the TTL of 200,000 records at BIND, with 128 MiB of heap at the gateway. The IXFR and the AXFR's difference were both refused with the cause, `transfer-failed` was raised, and the gateway went on at the old serial.

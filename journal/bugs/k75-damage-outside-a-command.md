@@ -11,3 +11,7 @@ K75. Found by reading the manual.
 **Test.** `DamagedStoreTest`, which also checks that the subscriber gets the rest. It ended in the exception without the fix. The damage is a stand-in, `RottingDisk`, since caches decide when a real table is read.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check only read this fix, and found no fault.

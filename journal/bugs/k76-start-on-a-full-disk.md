@@ -13,3 +13,7 @@ K76. Found by reading the manual.
 **Cost.** None.
 
 **Still open.** With no room at all, or in an island that cannot write, it answers nothing. A start copies its native libraries and its store's recent writes, and joins the fence only behind a new log entry. `simulation.KnownBugsTest.aGatewayThatStartsWithNoRoomAtAllAnswersLookups` shows that.
+
+## What the independent checks tried
+
+The independent check started a lone gateway on ext4 with 0 to 32 MB free. It answered with 32 MB, but not with 22 MB or less, and each time took updates within 3 s of there being room.

@@ -13,3 +13,7 @@ Where the plan has no way round the hub, no change can arrive by any means, and 
 **Tests.** `SilentHubTest.aSilentHubIsGoneRoundUntilItAnswersAgain` asserted that the update had not come after five hours. It now asserts that the hub is kept for 25 minutes, and that the update has come three hours later, which fails without the fix. `anIslandThatIsItselfCutOffKeepsItsHub` fails without it too.
 
 **Cost.** A hub that is down for over half an hour now costs each island behind it two changes of session.
+
+## What the independent checks tried
+
+The independent check killed a hub for four and a half hours just before a blackout, and the island went round it. With the hub or the origin upgraded too, nothing was skipped. With both at 0.3 the island skipped 300 serials, which it had not done before this fix (`short_hub_outage_skips_serials_of_older_origin`).

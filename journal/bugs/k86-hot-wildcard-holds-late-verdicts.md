@@ -14,3 +14,7 @@ That wait was also unsafe: a flood of requests with a better turn would have kep
 **Test.** `WaitingNamesTest.aWildcardThatKeepsChangingHoldsLateVerdictsBackForOneSweepAtMost`. Without the fix it counts four seals, where two may be. Seed 430530, which starved a ticket, had passed before this fix, as its story changed with the code.
 
 **Cost.** A sweep with a backlog takes up to twice as long, and each name that joins it crosses the link twice. A backlog that is many times its zone's held names still takes several sweeps, each about twice the last.
+
+## What the independent checks tried
+
+The independent check changed two wildcards every second under a stream of misses, while the asking island was upgraded node by node and restarted. All 2,885 tickets were answered once, with 2,884 requests. It did not count the sweeps.

@@ -11,3 +11,7 @@ K96. It was a documented limit.
 **Test.** `WaitingNamesTest.anApexWhoseTwoZonesBothHaveABacklogIsRequestedOnce`. Without the fix there are two requests.
 
 **Cost.** None was found. If a reply is so large that it is split between the two verdicts, the name is still asked for again.
+
+## What the independent checks tried
+
+The independent check asked for a child's apex while wildcards in both zones kept changing. It was answered, and the run made no more requests than it had tickets.

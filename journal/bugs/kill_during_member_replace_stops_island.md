@@ -11,3 +11,7 @@ Script: `kill_during_member_replace_stops_island` (K66). Found when the list of 
 **Test.** `ClusterNodeTest.aReplacementSurvivesTheDeathOfAnotherMemberBetweenItsSteps` fails without the fix. `aChangeOfVotersWaitsUntilReadersHaveReachedTheLast` now finds four voters between the steps, not two.
 
 **Cost.** None. A member that keeps its name or its address, or one of nine, is still removed first.
+
+## What the independent checks tried
+
+The independent check replaced a member of a half-upgraded island under load, and killed the gateway that took the order between the steps. The island had four members then, and no sampled update was missing.

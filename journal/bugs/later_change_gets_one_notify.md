@@ -11,3 +11,7 @@ Script: `later_change_gets_one_notify`. Found by the check of existing DNS serve
 **Test.** `NotifierTest.eachChangeIsTriedTenTimes` counted 10 requests without the fix, and 19 with it.
 
 **Cost.** A dead secondary of a busy zone is tried more often.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script, which passed. It tried no variant.

@@ -11,3 +11,7 @@ Script: `long_fast_contact_carries_nothing`. Found by the check of links, feeds 
 **Test.** `UselessWayTest.aContactOfMoreBytesThanALongCanCountCarriesMessages`. Without the fix no message arrives.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check only read the new arithmetic, and found no fault.

@@ -11,3 +11,7 @@ Script: `many_confirmations_are_asked_twice`. Found by the check of links, feeds
 **Test.** `WaitingNamesTest.aLateReplyConfirmsOnceTheWholeZoneHasReachedIt`, which also sees that none is answered too soon. Without the fix 400 names take 544 requests.
 
 **Cost.** One row for each such zone. An apex whose two verdicts are over 32 KiB is still asked for again.
+
+## What the independent checks tried
+
+The independent check asked for 700 confirmations three times, each time while the replica was 14 or more serials behind the update that added the names. Each took one request, and none was answered too soon.

@@ -15,3 +15,7 @@ A check that failed because of the island's own log no longer counts as a readin
 **Cost.** The additions of a version that also has a removal wait with it: for up to two timed-out checks, if another catalog's primary is silent.
 
 **Ways not taken.** Letting any number of checks wait deadlocks when two read at the same time, and nine would fill a primary's eight places. Reading the other catalogs from inside the check would race with their own checks.
+
+## What the independent checks tried
+
+The independent check ran the script, which passed, and then froze the primary of a third catalog while a member moved to a second catalog and back. The member was removed with its history, by commands that had been worked out before the wait (`member_that_moves_back_vanishes`). The code before this fix kept it.

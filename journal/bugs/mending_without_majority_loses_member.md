@@ -11,3 +11,7 @@ Script: `mending_without_majority_loses_member`. Found by the review of the code
 **Test.** `LargeZoneFileTest.aMemberThatFindsItWithoutAMajorityKeepsItsStateAndMendsLater` could save no update without the fix.
 
 **Cost.** Until it has mended, the node reads its checkpoint about every 10 s, and must be refilled if it restarts.
+
+## What the independent checks tried
+
+The independent check only read this fix, and found no fault.

@@ -11,3 +11,7 @@
 **Test.** `ZoneAboveTest.theNamesOfAMergedZoneAreNotDeniedDuringAnAdoption`. Without the fix it meets NXDOMAIN.
 
 **Cost.** The names of any zone that an adoption drops miss until the copy of the zone above has come.
+
+## What the independent checks tried
+
+The independent check read the change and its test, and saw no fault. It did not run an adoption.

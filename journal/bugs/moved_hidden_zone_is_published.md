@@ -19,3 +19,5 @@ Script: `moved_hidden_zone_is_published` (K42). Found by trying the list of know
 ## What the independent checks tried
 
 The independent check moved zones that a wildcard hid: an export with CRLF line ends stayed hidden, and one that was added before the suffix came was refused. It found that `zone load` ignored the mark (`loaded_hidden_export_is_published`), and that the command of 0.3 dropped it.
+
+The independent check tried only moves without an export this time.

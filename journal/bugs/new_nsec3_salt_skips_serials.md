@@ -13,3 +13,7 @@ Script: `new_nsec3_salt_skips_serials`. Found by the independent check of the li
 **Cost.** The touched names' records are on the heap while they are judged.
 
 **What is left.** A DNAME at a name that existed without one, or a name below a DNAME that the same IXFR removes, still leads to an AXFR. So does a serial of BIND that has the old and the new NSEC3PARAM at once (`bind_new_salt_skips_serials`, open). The records end right.
+
+## What the independent checks tried
+
+The independent check found every serial kept when Knot changed its salt, and when BIND did with no other change. When BIND's inline signing got a new salt and an edited file in one reload, one serial had two NSEC3PARAM records, and 36 serials became one (`bind_new_salt_skips_serials`).

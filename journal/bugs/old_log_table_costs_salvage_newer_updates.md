@@ -15,3 +15,5 @@ Script: `old_log_table_costs_salvage_newer_updates`. Found by the independent ch
 ## What the independent checks tried
 
 The independent check read the repair and ran its script again, which passed. It tried no further variant.
+
+The independent check overwrote the log's write-ahead file, and the salvage kept what the tables held and reported the loss.

@@ -13,3 +13,7 @@ The time is not in the zone's own info, since a time there means that the zone f
 
 **Cost.** One more map lookup for each answer from an own zone. There is one time for the island, so a zone that is ceded while an earlier one is still there looks as old as that.
 A zone that follows a primary or a resolver goes on aging by that source.
+
+## What the independent checks tried
+
+The independent check moved a zone from an island of three, and all three gave its age alike through an upgrade and a power cut. It found that the age runs only from when the island hears of the move or enters format 4, so a copy three days old could look fresh (`moved_zone_ages_only_from_the_news`).

@@ -11,3 +11,7 @@ Script: `one_slow_clock_sets_island_back`. Found by the record that was judged a
 **Tests.** `ClockTest.anAbsentGatewayDoesNotHelpOneSlowClockToSetTheIslandBack`, in which the age fell from three days to one without the fix, and `IslandClockTest.oneOfTwoClocksSetsTheIslandBackOnlyInFormat3`.
 
 **Cost.** If both running gateways of three stepped forward wrongly, both must be set right before the time comes back.
+
+## What the independent checks tried
+
+The independent check cut the power of sound islands for three days, half upgraded and in format 4 with two gateways of three, and they answered and took updates within about 5 s of starting. It found that one slow clock still set the time back once the other running gateway had been down for 35 s (`slow_clock_sets_island_back_after_a_restart`).

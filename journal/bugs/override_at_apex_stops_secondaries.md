@@ -12,3 +12,7 @@ Commands follow the new rule from format 4.
 **Test.** `OverridesTest.anOverriddenApexKeepsItsSoaAndItsServers`. Without the fix the answer is empty.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check overrode an apex with an address, in a half-upgraded island, and with an alias. Upgraded gateways gave the zone's SOA in both cases, and with the alias its NS set was checked too.

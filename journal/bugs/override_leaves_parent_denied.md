@@ -12,3 +12,7 @@ Storing them as entries would have needed counts, a migration and a second meani
 **Test.** `OverridesTest.theNamesAboveAnOverrideExistWhileItDoes`. Without the fix it gets NXDOMAIN.
 
 **Cost.** On an island with overrides, each NXDOMAIN allocates a name, and the first after a change reads all the overrides. This was not measured.
+
+## What the independent checks tried
+
+The independent check set and removed overrides two labels deep, in an own zone and a resolver's, and in a half-upgraded island. The names above got NODATA from upgraded gateways while the override stood, other islands still got NXDOMAIN, and no gateway went astray.

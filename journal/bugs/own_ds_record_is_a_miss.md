@@ -11,3 +11,7 @@ Script: `own_ds_record_is_a_miss`. Found by the independent check of the clients
 **Test.** `ZoneAboveTest.aParentsIslandHasTheDsSetThoughItKnowsNothingOfTheChilds`. Without the fix it misses.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check asked for the DS set of another island's suffix where the zone above was a failing resolver's. When the resolver gave up, another host's ticket for that name's address was refused too (`ds_lookup_refuses_pending_ticket`).

@@ -13,3 +13,7 @@ No script. Found by the simulation, in seed 45, where a member raised `astray`.
 **Cost.** None.
 
 **A wrong guess.** The first test passed without the fix. Its old origin was a hub for the new one, so its patterns did not narrow, and narrowing is what drops the replica early.
+
+## What the independent checks tried
+
+The independent check read the change and saw that it waits for format 4. It did not run a suffix that comes back.

@@ -11,3 +11,7 @@ Script: `preloaded_alias_target_goes_first`. Found by the check of existing DNS 
 **Test.** `OutsideTest.theTargetsOfAPreloadedAliasOutlastOneHostsJunk`. Without the fix only the first alias is left.
 
 **Cost.** One lookup for each stored verdict. A target keeps its weight after its alias has moved on, until it goes as unused.
+
+## What the independent checks tried
+
+The independent check only read this change, and saw that it waits for format 4.

@@ -16,3 +16,7 @@ A difference at the same serial raises `primary-behind`: the zone ages, and the 
 **Cost.** One AXFR of each followed zone in two days, by default. That zone's next change waits for it.
 
 **First attempt.** The time came from the zone's name alone, and an equal copy was confirmed by a command of its own. Two existing tests refused that: a zone could be copied again minutes after a copy, and 1,200 confirmations no longer shared log entries. The leader now remembers its own last copy, and an audit that finds nothing is reported like any other check.
+
+## What the independent checks tried
+
+The independent check followed six zones of BIND, Knot and NSD, three of them signed, through 16 rounds of edits and about a day of hourly comparisons, and then tried eleven kinds of edit one by one. Two raised a false `primary-behind` and let the zone go stale: a change of case in a PTR at BIND, and the deletion of the lower of an RRset's two TTLs at NSD (`sound_primary_is_called_behind`). Knot and the signed zones raised none; whether a comparison merges serials was only read.

@@ -11,3 +11,7 @@ Script: `primary_without_udp_is_copied_once`. Found by trials of public bug repo
 **Test.** `SoaQueriesTest.aPrimaryWithoutUdpIsFollowed` stayed at serial 1 without the fix.
 
 **Cost.** A check of a silent primary takes up to 17 s, not 7, and 37 s if its kernel still accepts connections. One spell of lost UDP moves a primary's checks to TCP until the next failure there, or a restart.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script, which passed. A frozen primary whose kernel still accepted connections held a catalog's removal for about 37 s, which is more than the 17 s stated for a silent one.

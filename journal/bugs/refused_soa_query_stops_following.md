@@ -11,3 +11,7 @@ Script: `refused_soa_query_stops_following`. Found by trials of public bug repor
 **Test.** `SoaQueriesTest.aPrimaryThatRefusesQueriesIsFollowed` stayed at serial 1 without the fix.
 
 **Cost.** With such a primary, each change starts one IXFR that is dropped after its first message.
+
+## What the independent checks tried
+
+The independent check followed an NSD whose `allow-query` left the gateway out, through 16 changes. It ended at the primary's serial, with no alarm.

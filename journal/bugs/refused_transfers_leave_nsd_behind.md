@@ -13,3 +13,7 @@ Script: `refused_transfers_leave_nsd_behind`. Found by the independent check of 
 **Cost.** A refusal comes 3 s later, and every transfer begins with a turn of the state loop.
 
 **First attempt.** The NOTIFY alone left the script failing, with 443 zones behind. Its NSD was never added with `secondary add`, which the manual allows.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script on a busy machine. None of the 1,000 zones was refused or stayed behind.

@@ -11,3 +11,7 @@ Script: `refused_update_is_answered_noerror`. Found by the independent check of 
 **Test.** `KeyedExchangeTest.aRefusedUpdateKeepsItsCodeWhenItsReasonDoesNotFit` got NOERROR without the fix.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script. The cut reply kept its FORMERR.

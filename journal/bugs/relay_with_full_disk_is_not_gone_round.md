@@ -13,3 +13,7 @@ Script: `relay_with_full_disk_is_not_gone_round`. Found by the independent check
 **Cost.** The neighbours raise `link-silent`, whose text now names the disk. On a long hop with no other way they send their packets again each round trip, as to a dead party. The cure is at the full party, so one of version 0.3 still holds packets up.
 
 **Rejected.** The sender could count only confirmed packets as an answer. But a probe's answer must still end a silence, since a short hop sends nothing else, so the packets would go back to the full relay after each probe.
+
+## What the independent checks tried
+
+The independent check only read this change, and found no fault.

@@ -15,3 +15,7 @@
 **What has no fix.** Until it hears of the move, an island gives REFUSED. Take two histories: in one Luna deletes its zone for good, and in the other Earth has also ordered a move, behind a blackout of any length.
 Luna and Mars get the same messages in both. A miss in the second is a miss in the first, so no `zone remove` would take effect, even at its own island, until every party that may give the order had been heard from.
 An island needs nothing outside itself, so we did not do that. `simulation.KnownBugsTest.aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove` shows this half.
+
+## What the independent checks tried
+
+The independent check took back a suffix with no zone from an island that was cut off. It found that the wait lasted until that island was heard, not ten minutes, and blanked names of the new owner's own zone (`unused_suffix_taken_back_blanks_own_names`). It saw no fix for the REFUSED.

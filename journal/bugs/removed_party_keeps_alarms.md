@@ -11,3 +11,7 @@ Script: `removed_party_keeps_alarms`. Found by the check of the operator's tools
 **Test.** `AlarmsTest.nothingIsAwaitedOfAPartyThatWasRemoved`. Without the fix both alarms stay.
 
 **Cost.** None was seen.
+
+## What the independent checks tried
+
+The independent check removed a subscriber that had been silent for 35 days. `history-held` cleared, though not at once.

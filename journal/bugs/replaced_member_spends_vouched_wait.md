@@ -13,3 +13,7 @@ Script: `replaced_member_spends_vouched_wait` (K9). Found by the independent che
 **Tests.** `DiskFaultTest.aMemberThatWasReplacedDoesNotSpendTheWaitOfAnOldFolder` ended in "nodes disagree" without the fix. `norDoesAMajorityThatRanOnlyForAMoment` passed before too, and guards the new rule.
 
 **Cost.** While a member is down, the first start after `vouch` waits 5 s from the last peer's start, and holds elections in vain meanwhile.
+
+## What the independent checks tried
+
+The independent check vouched for one, two and all three folders of an island, the first two with a member down. A leader came within about 5 s each time, and no sampled update was missing. It did not try an old folder.

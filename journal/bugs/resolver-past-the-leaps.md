@@ -11,3 +11,7 @@
 **Test.** `EarlierLifeTest.aResolverIsRefusedOnceNoLeapIsSafe`, which also takes that way on. Without the fix nothing is refused.
 
 **Cost.** Two more orders for each new resolver, after some 21 restores.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

@@ -13,3 +13,7 @@ We thought of dropping nothing for 38 days after any start. A gateway that resta
 
 **Cost.** While new names are being used, each gateway reads up to 5,000 rows a second on its state loop. This was not measured.
 A lookup still writes nothing, so a kill loses the uses that the pass has not reached: 0.1 s of them for every 500 held names.
+
+## What the independent checks tried
+
+The independent check only read this change, and found no fault.

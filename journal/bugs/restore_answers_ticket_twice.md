@@ -14,3 +14,7 @@ Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the indepen
 In both, the island is restored from that backup, the five are answered, and the host calls with `after=5`. The island's state and the call are the same. In the first history it must give nothing (T3), and in the second all five (R5, B17).
 The origin cannot tell the histories apart either, since it does not know whether its reply was read. So the island can only choose between a repeat and a loss. It repeats, because the ticket's ID is the same and a reader can see that. The manual now says so.
 A folder that survived does know, and `salvage` starts from that.
+
+## What the independent checks tried
+
+The independent check agreed that a backup alone cannot tell the two histories apart. It noted that `restore --replace` could learn from the replaced folder which tickets had been answered, where that folder can still be read.

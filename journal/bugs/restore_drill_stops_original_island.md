@@ -11,3 +11,7 @@ Script: `restore_drill_stops_original_island`. Found by the check of other check
 **Test.** `EarlierLifeTest.aTrialRestoreThatReachesANeighbourLeavesTheRealIslandServing`. Without the fix Earth raises `formed-again`.
 
 **Cost.** None was seen. A neighbour that has met the spare, and never the real island, still stops it.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

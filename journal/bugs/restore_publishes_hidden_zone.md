@@ -35,3 +35,5 @@ An island behind a hub could end the wait itself, by telling the origin what it 
 The independent check restored an origin twice from one backup, with its folder lost, a hub, an island behind the hub and another cut off, and nothing leaked. Three rollbacks to a snapshot from before the order leaked nothing either. It found that an earlier note, from an island that had been cut off, hid a zone again that had since been published (`old_note_hides_published_zone`).
 
 Another check judged the change to `aHubsOldEpochDoesNotReplaceAnswersFromTheNew`. The old test failed in its set-up, which needed an answer from an origin that could not know what it had hidden. With the guard against a hub's old epoch taken out, the changed test fails at its last assertion, as it should.
+
+The independent check read the argument, and saw no full fix. It noted that followers which passed notes to each other would narrow the gap, and not close it.

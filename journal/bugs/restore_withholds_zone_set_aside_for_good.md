@@ -13,3 +13,7 @@ It came with [the fix that keeps a rolled-back origin's zone](rolled_back_origin
 **Test.** `RollbackTest.forkedZonesCanBeServedStaleAfterARestore`, with the origin heard and unheard. Without the fix the zones stay withheld, or the order is refused.
 
 **Cost.** None was seen.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

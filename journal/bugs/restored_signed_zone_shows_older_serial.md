@@ -19,3 +19,5 @@ Script: `restored_signed_zone_shows_older_serial` (K24). It was a documented lim
 ## What the independent checks tried
 
 The independent check restored a signed zone that two islands followed, had them adopt, restarted the origin and loaded a newer version. No lookup showed an older serial, and waiting tickets were answered. It found that an update which changed nothing was acknowledged with the backup's serial (`held_signed_zone_acknowledges_older_serial`), and that the zone could not be exported while it waited.
+
+The independent check read the change and saw no defect. It ran nothing for it.

@@ -17,3 +17,7 @@ A gap of under a day that comes again within two days is waited out, or a hub wi
 **Rejected, and wrong guesses.**
 - A tree of upstreams that changes with the date. An origin must know which islands may be behind a lost hub, and two islands whose clocks differ could each take the other for its upstream. Going straight to the origin has neither trouble, since any custodian carries the packets.
 - The first test's later contacts repeated only after 20,000 days. That added minutes of typical wait, so the hub was never the plan's choice, and the island rightly did not return to it.
+
+## What the independent checks tried
+
+The independent check read the rule and ran it for a planned blackout, in which the island skipped nothing. It did not run contacts that end for good.

@@ -15,3 +15,7 @@
 **Cost.** A byte or two in each heartbeat. Version 0.3 reads past it.
 
 **Not covered.** If the origin gives the number to another zone and removes that, all before the replica hears a list, the list looks just like a removal.
+
+## What the independent checks tried
+
+The independent check put an origin back to a snapshot in which a zone was still hidden, and hid it again. The other island dropped the name that it had fetched.

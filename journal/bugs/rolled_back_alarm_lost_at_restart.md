@@ -11,3 +11,7 @@ Script: `rolled_back_alarm_lost_at_restart`. Found by the check of the operator'
 **Test.** `RollbackTest.anOriginThatWentBackKeepsItsAlarmUntilItIsRestored` covers the feeds, and `StreamAlarmsTest.aRollbackThatOnlyTheStreamsShowOutlivesARestart` the streams. Without the fix the alarm does not return.
 
 **Cost.** None was seen.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

@@ -11,3 +11,7 @@ Script: `rotated_key_silences_notify`. Found by trials of public bug reports.
 **Test.** `NotifierTest.aRejectedNotifyIsSignedWithTheSecretThatItsKeyHasNow` saw only the old signature without the fix.
 
 **Cost.** Each NOTIFY to such a secondary goes twice until `secondary add` is repeated. A primary's key has the same copy, but its failure raises `transfer-failed`.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script. The secondary rejected one NOTIFY, and reached the new serial.

@@ -11,3 +11,7 @@ Found by reading the code.
 **Test.** `DamagedFolderTest.aSalvageReadsRoundADamagedCheckpointAndLeavesItAsItWas`.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check only read this fix. It found that a preview could still change a log that had lost both `CURRENT` and `SYNCED`.

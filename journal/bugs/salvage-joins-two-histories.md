@@ -13,3 +13,7 @@ Found by reading the code.
 **Cost.** None.
 
 **What it cannot see.** Lost writes that end exactly where yet another term begins. `salvage` still says that the log is damaged.
+
+## What the independent checks tried
+
+The independent check only read this fix, and found no fault.

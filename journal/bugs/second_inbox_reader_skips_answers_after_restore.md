@@ -30,3 +30,5 @@ Only the client can tell the histories apart. Readers that each send their own `
 The independent check read one inbox from several places across repeated restores, and on a half-upgraded island; readers that passed their last `seq` got every answer. It found that the leap broke the promise of no gaps even in a new inbox, which failed the recorded restore run and gave a reader that counts the same page for ever (`restore_leaves_gap_in_every_inbox`). After two restores with `--after-epoch` the leap was only 100, and a second reader missed answers (`restore_after_epoch_skips_inbox_answers`).
 
 After the undoing, the independent check found a restored inbox numbered without gaps, and a recorded run with three restores broke no rule. The second reader again missed 15 of 30 answers.
+
+The independent check read the argument that there is no fix, and agreed: with numbers that have no gaps, the two histories give the same calls.

@@ -13,3 +13,7 @@ An island whose format is unknown counts as new. Otherwise one that is only hear
 **Test.** `ZoneAboveTest.theSecondSuffixOfAnOlderOriginStillBarsItsZoneAbove`. Without the fix its ticket is never answered.
 
 **Cost.** Names that an older origin merged into the zone above are refused, as they are at that origin.
+
+## What the independent checks tried
+
+The independent check only read this change, and saw that it waits for format 4.

@@ -11,3 +11,7 @@ Script: `serve_stale_refused_after_short_contact`. Found by the review of the co
 **Test.** `RollbackTest.forkedZonesCanBeServedStaleAfterARestore`, in the case where the origin is heard first. Without the fix the order is refused.
 
 **Cost.** Each heartbeat looks through the list for a withheld zone, until there is none.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

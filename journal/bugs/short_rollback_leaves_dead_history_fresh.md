@@ -17,3 +17,7 @@ Script: `short_rollback_leaves_dead_history_fresh`. Found by the independent che
 **A test that this upset.** The known-bug test of K104 waited for a quarter of a backlog, and assumed that over half was then still to come. With the fix the backlog came in one burst after 13 transactions, and no trail differed. The test now looks as soon as the first has come.
 
 **Rejected.** Comparing sequences with the second list after a segment misses an origin that has saved as many other updates meanwhile.
+
+## What the independent checks tried
+
+The independent check sent updates through a hub of three gateways at each stage of its upgrade from 0.3, and none was rejected or went astray. A subscriber that was put back to a snapshot of 0.3 caught up again.

@@ -11,3 +11,7 @@ Script: `slow_reader_loses_transfer`. Found by trials of public bug reports.
 **Test.** `DnsServerTest.aClientThatTakesAFewRepliesIsNotIdle` fails without the bound on the buffer. It does not need the second try, which matters below about 9 kB/s.
 
 **Cost.** One transfer moves at most about 256 KiB in a round trip: 5 MB/s at 50 ms.
+
+## What the independent checks tried
+
+The independent check read the change and ran the script on a busy machine. All 40,004 records arrived.

@@ -15,3 +15,7 @@ Script: `thin_direct_link_starves_drain`. Found by the check of links, feeds and
 **Rejected, and wrong guesses.**
 - Searching the plan for the backlog's size treats each custodian as storing all of it first, and finds nothing once the backlog outgrows the wide way's contacts. The search is for wider links, and they are then timed.
 - The first version sent 512 fragments twice. A new timer times its first stall from the log, and that wait did not allow for the slower way.
+
+## What the independent checks tried
+
+The independent check only read most of this change, and found no fault.

@@ -13,3 +13,7 @@ Found by reading the code.
 **Cost.** A member that is astray is refilled up to 2 s later, and answers nothing meanwhile.
 
 **A first try** kept the 1.6 s and waited 4 s. Five different stores then took over 40 s to become equal, and two existing tests failed.
+
+## What the independent checks tried
+
+The independent check ran gateways of 0.3 beside new ones, and they took the longer greeting. It did not send two members astray.

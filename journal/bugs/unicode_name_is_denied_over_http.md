@@ -14,3 +14,7 @@ It also follows IDNA 2003, which turns `faß` into `fass`, a different name.
 **Test.** `TextTest.aNameOutsideAsciiIsRefusedAndNotTakenForAnother`. Without the fix nothing is thrown.
 
 **Cost.** A client must convert the name itself.
+
+## What the independent checks tried
+
+The independent check stored an override and a hidden pattern with such a name under 0.3, and upgraded. Both opened and could be reached in the `\DDD` form, and the plain form got 400.

@@ -9,3 +9,7 @@ Script: `unused_suffix_taken_back_blanks_own_names`. Found by the independent ch
 **Fix.** That gap waits only for the new owner.
 
 **Test.** `MovingZoneTest.aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff`. Without the fix the name misses.
+
+## What the independent checks tried
+
+The independent check only read this change, and saw that the losses it judges are recorded only in format 4.

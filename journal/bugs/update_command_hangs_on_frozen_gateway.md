@@ -13,3 +13,7 @@ Script: `update_command_hangs_on_frozen_gateway`. Found by the check of clients 
 **Cost.** One health check every 5 s during a long call.
 
 **Way not taken.** A read timeout would cut long orders, and would miss a client that is blocked in writing.
+
+## What the independent checks tried
+
+The independent check ran the script, and the command ended after 65 s, saying that the outcome was not known. It did not try an upload that fills a slow link, where the health checks might time out.

@@ -13,3 +13,7 @@ It came with [the stand-ins for islands behind a lost hub](restored_hub_holds_hi
 **Test.** `HandoverTest.nothingIsKeptForABystanderThatIgnoredItsNoticeAndWasThenUpgraded`. Without the fix the stand-in stays.
 
 **Cost.** One more short message to an island that had never written.
+
+## What the independent checks tried
+
+The independent check read the change and saw no defect. It ran nothing for it.

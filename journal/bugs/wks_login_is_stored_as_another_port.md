@@ -11,3 +11,7 @@ Script: `wks_login_is_stored_as_another_port`. Found by the independent check of
 **Test.** `RdataTest.aServiceNameHasThePortThatBindGivesIt`.
 
 **Cost.** None.
+
+## What the independent checks tried
+
+The independent check loaded `tcp LOGIN smtp`, and the gateway served ports 25 and 513.

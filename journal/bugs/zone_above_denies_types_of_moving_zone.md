@@ -12,3 +12,7 @@ Script: `zone_above_denies_types_of_moving_zone`. Found by the independent check
 **Test.** `MovingZoneTest.theZoneAboveDeniesNoTypeOfANameThatItHasToo`. Without the fix it meets NODATA.
 
 **Cost.** A name that was added to the zone above misses for the types that it lacks, until the wait ends.
+
+## What the independent checks tried
+
+The independent check ran the script again, and nothing was denied. It also met the stated cost: the AAAA of a saved address missed for as long as its suffix was awaited.
