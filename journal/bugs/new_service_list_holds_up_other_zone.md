@@ -10,6 +10,6 @@ Script: `new_service_list_holds_up_other_zone`. Found by the independent check o
 
 **Test.** `PiecesTest`; without the fix one piece had all 5,000 children.
 
-**Cost.** Such a transaction takes longer, as it has about one piece for each child. The same records in two transactions took 62 s before.
+**Cost.** Such a transaction takes longer, as it has about one piece for each child. The script's had not ended after 40 s, where it took about 9. The same records in two transactions took 62 s before.
 
 **Left.** The copying itself stays. By reading, deleting names far below a large set is still weighed too low.

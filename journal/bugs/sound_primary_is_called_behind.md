@@ -11,3 +11,5 @@ Script: `sound_primary_is_called_behind`. Found by the independent check of [the
 **Test.** `ChangedSourceTest.aTtlOrACaseThatAnIxfrLeftOutRaisesNoAlarm`.
 
 **Cost.** A primary that went back unseen, and differs only in a TTL, is not noticed.
+
+**What is left.** The difference stays, so a later exact comparison, as after a change of address, raises the false alarm (`readdressed_primary_is_called_behind`, open).

@@ -6,8 +6,5 @@ Script: `update_command_drops_steady_stream`. Found by the check of clients and 
 
 **Cause.** The command kept its input until it had a chunk of 64 KiB, so the gateway heard only silence.
 
-**Fix.** It sends whatever each read gives it.
-
-**Test.** `SendUpdatesCommandTest`. It calls the new method, so it was not run without the fix.
-
-**Cost.** A slow writer's lines travel in smaller chunks. Input that is itself silent for 30 s still ends the call, as it does for any client.
+**Open.** A fix that sent whatever each read gave was undone. With it, a stream with a bad line went on for ever: the gateway discards all that follows, and the command reads the reply only when its input ends (`update_command_swallows_stream_after_bad_line`).
+Lines that vanish in silence are worse than a call that fails. The way left is to read the reply while sending, which `HttpURLConnection` cannot do, or to send a slow stream as many calls.

@@ -7,7 +7,6 @@ import interisland.tools.client.Wording;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,23 +54,13 @@ final class SendUpdatesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (InputStream transactions = transactions()) {
-      JsonNode result =
-          target.authorized().post("/v1/updates", out -> forward(transactions, out)).body();
+      JsonNode result = target.authorized().post("/v1/updates", transactions::transferTo).body();
       output.result(result, () -> describe(result));
       return 0;
     } catch (ApiException refused) {
       output.note("interisland: " + refused.getMessage());
       output.result(refused.body(), () -> describe(refused.body()));
       return Main.FAILED;
-    }
-  }
-
-  /** Sends input as it comes, since a gateway ends a call that is silent for long. */
-  static void forward(InputStream in, OutputStream out) throws IOException {
-    byte[] buffer = new byte[1 << 16];
-    for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
-      out.write(buffer, 0, read);
-      out.flush();
     }
   }
 
