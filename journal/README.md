@@ -114,6 +114,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
+| [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
+| [record-false-alarms](record-false-alarms.md) | two reports of lost and repeated updates that were the judge's fault |
+| [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |

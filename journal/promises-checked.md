@@ -59,6 +59,16 @@ Most of those lay between versions, or in what a fix newly kept or waited for. T
 
 `RestoreIT` failed once with a connection that closed before the reply to an update. Over 200,000 such calls, with split writes and on a slowed gateway, did not repeat it, and its cause is not known.
 
+## Checks of the first fixes, at 2ed811c
+
+| part | how | result |
+|---|---|---|
+| [every promise](promises-at-2ed811c.md) | eight records, with 2.7 million answers and 57,000 updates: five members, changes of members, power cuts, salvages, restores, key rotations and upgrades from 0.3.0; 2,400 loads raced against updates; 2,150 checks of access; single faults at 20,000 lookups a second | no wrong answer or older serial in the records; two new scripts. With the known bugs, 64 of 164 promises were broken, and 30 were not checked |
+| links and other DNS servers | five random runs on four islands and a relay, with loss, duplicates and reordering; 480 comparisons of signed zones through BIND, Knot and NSD | held; five scripts, two of them for secondaries that mixed two histories |
+| the core | a model of its own over 3,864 IXFR steps and 62,000 lookups; 73 faults; BIND as a reference | nothing lost; five lesser scripts |
+
+The fixes that followed went to seven more checks, and again each found something. Two records then seemed to lose or repeat updates; [both were the judge's fault](record-false-alarms.md) when they were reproduced.
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.
