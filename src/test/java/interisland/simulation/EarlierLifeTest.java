@@ -16,6 +16,7 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -319,6 +320,52 @@ class EarlierLifeTest {
   }
 
   @Test
+  void aNeighboursSerialFromBeforeTheBackupMovesNothing() {
+    start(Neighbour.WHOLE);
+    world.site("mars").machines().forEach(Machine::kill);
+    assertThat(setSerial(Integer.MAX_VALUE)).isNull();
+    restore(backUp());
+    world.site("mars").machines().forEach(Machine::start);
+    world.run(120_000);
+
+    assertThat(alarms("mars")).contains("new-epoch");
+    assertThat(serial("earth")).isEqualTo(Integer.MAX_VALUE + 1000);
+    assertThat(isReused(serial("earth"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1280, 1290})
+  void serialsThatTwoLivesShareAreKnownOnceANeighbourIsHeard(int reached) {
+    start(Neighbour.WHOLE);
+    Path backup = backUp();
+    assertThat(setSerial(1280)).isNull();
+    world.run(20_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+    assertThat(setSerial(reached)).isNull();
+    world.site("mars").machines().forEach(Machine::start);
+    world.run(120_000);
+
+    assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
+    assertThat(isReused(reached + 1)).isFalse();
+  }
+
+  @Test
+  void aZoneThatTheBackupLacksIsAddedPastTheSerialThatANeighbourHolds() {
+    start(Neighbour.WHOLE);
+    Name late = Name.of("late.earth.");
+    Path backup = backUp();
+    add(late, 500_000_000);
+    world.run(20_000);
+    restore(backup);
+
+    add(late, 1);
+
+    assertThat(Serials.of(gateway("earth").fence().latest().zones().get(late).soa()))
+        .isEqualTo(500_001_001);
+  }
+
+  @Test
   void aSecondRebuildingLeapsPastTheFirstOnceANeighbourIsHeard() {
     start(Neighbour.WHOLE);
     formAgain(1000);
@@ -423,6 +470,10 @@ class EarlierLifeTest {
   private @Nullable Refusal setSerial(int serial) {
     var change = new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa()));
     return world.await(gateway("earth").updater().apply(List.of(change))).refusal();
+  }
+
+  private boolean isReused(int serial) {
+    return ReusedSerials.has(gateway("earth").island().state().store(), EARTH, serial);
   }
 
   private void ask(String island) {

@@ -81,6 +81,9 @@ final class ZoneModel {
   /** The rank at which each epoch begins. */
   private final NavigableMap<Long, Integer> epochs = new TreeMap<>(Map.of(World.START, 0));
 
+  /** The serial in the backup from which the last epoch began. */
+  private int backupSerial;
+
   private final Map<Integer, Version> bySerial = new HashMap<>();
   private final Map<Name, NavigableMap<Integer, Set<Rr>>> owners = new HashMap<>();
   private final Map<Name, List<Name>> subtrees = new HashMap<>();
@@ -112,6 +115,7 @@ final class ZoneModel {
   void restore(long epoch, Version backup, int serial) {
     head().supersededAt = epoch;
     epochs.put(epoch, versions.size());
+    backupSerial = backup.serial;
     append(
         serial,
         -1,
@@ -120,13 +124,15 @@ final class ZoneModel {
   }
 
   /**
-   * Changes only the serial, if that leaps past one of an earlier epoch which it had not passed.
+   * Changes only the serial, if that leaps past one of an earlier epoch which neither it nor its
+   * backup had passed.
    */
   void leapAgain(int serial, long now) {
     Version head = head();
     boolean due =
         versions.stream()
             .filter(old -> old.epoch < head.epoch && head.serial - old.serial <= 0)
+            .filter(old -> old.serial - backupSerial > 0)
             .mapToLong(old -> Integer.toUnsignedLong(old.serial - head.serial) + 100_000_000)
             .anyMatch(leap -> serial - head.serial == Math.min(leap, Integer.MAX_VALUE));
     if (due) {

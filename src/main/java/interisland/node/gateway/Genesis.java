@@ -16,6 +16,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.origin.serial.RestoredSerials;
 import interisland.origin.zones.Endings;
 import interisland.replication.feed.Feeds;
 import interisland.zone.Admission;
@@ -118,6 +119,10 @@ public record Genesis(
             seed(made.feeds(), seededWith);
           }
           if (leap != 0) {
+            for (OwnZone zone : zones) {
+              RestoredSerials.note(
+                  made.state(), zone.built().apex(), null, Restoration.serial(zone.built()) + leap);
+            }
             made.feeds().restored();
             made.tickets().restored();
             new Endings(made.state(), made.ledger()).leap(leap);

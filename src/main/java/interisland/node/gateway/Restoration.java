@@ -13,6 +13,7 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.Endings;
@@ -180,6 +181,7 @@ public record Restoration(
       waits = true;
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
+    RestoredSerials.note(made.state(), zone.apex(), serial(zone), next);
     return new Renewed(zone.apex(), serial(zone), next);
   }
 

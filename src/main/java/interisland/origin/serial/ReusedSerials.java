@@ -20,7 +20,7 @@ public record ReusedSerials(int from, int to) {
   }
 
   /** A history begins at this serial, and another was last shown at that one. */
-  static void note(Store store, Name apex, int first, int shown) {
+  public static void note(Store store, Name apex, int first, int shown) {
     ReusedSerials earlier = read(store, apex);
     int last =
         earlier != null && Serials.isNewer(earlier.to, shown) && has(store, apex, shown)

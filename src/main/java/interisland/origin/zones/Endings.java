@@ -2,6 +2,7 @@ package interisland.origin.zones;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -15,7 +16,9 @@ import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +144,35 @@ public final class Endings {
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());
+  }
+
+  /** Another island holds this serial of a zone that is not here, from before a restore. */
+  public void wasShown(Name apex, int serial) {
+    OptionalInt last = lastSerial(apex);
+    if (last.isEmpty() || Serials.isNewer(serial, last.getAsInt())) {
+      Ending old = of(apex);
+      Ending ending =
+          old == null
+              ? new Ending(serial, 0, null, null)
+              : new Ending(serial, old.sequence, null, old.leapt);
+      replica.store().put(key(apex), Cbor.encode(ending));
+    }
+  }
+
+  /** The apexes of the zones that this island once had. */
+  public List<Name> removed() {
+    List<Name> apexes = new ArrayList<>();
+    byte[] table = Keyspace.OWN_ZONES.key(OwnZones.REMOVED).toBytes();
+    replica
+        .store()
+        .scanPrefix(
+            table,
+            (key, _) -> {
+              ByteReader in = new ByteReader(key);
+              in.raw(table.length);
+              return apexes.add(Name.fromWire(in.sized()));
+            });
+    return apexes;
   }
 
   /** Adds an own zone. */

@@ -254,6 +254,8 @@ final class Heartbeats {
         replicas.refresh(feed, listing);
       }
     }
-    state.recovering = state.recovering && feed.behind().findAny().isPresent();
+    // A withdrawn zone may be listed again, and is then behind.
+    state.recovering =
+        state.recovering && (!state.withdrawn.isEmpty() || feed.behind().findAny().isPresent());
   }
 }

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.origin.zones.Endings;
 import interisland.zone.Claim;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +61,14 @@ record HiddenMoves(Context context, Registry registry) {
         state().gains.add(new Gain(suffix, old, context.replica().time()));
       }
     }
-    for (Name apex : registry.moves.ceded) {
+    NavigableSet<Name> apexes = new TreeSet<>(registry.moves.ceded);
+    // A zone may have been removed before its suffix moved, or not have been added yet.
+    Stream.concat(
+            new Endings(context.replica(), context.ledger()).removed().stream(),
+            registry.settings.hidden.stream().map(ZonePattern::name))
+        .filter(apex -> !apex.isWildcard() && self.equals(FeedTopology.owner(owners, apex)))
+        .forEach(apexes::add);
+    for (Name apex : apexes) {
       String heir = registry.topology().owner(apex);
       if (heir != null
           && registry.isHidden(apex)

@@ -80,7 +80,7 @@ final class Replicas {
     listener.zoneChanged(apex);
   }
 
-  /** Stops showing a zone that is set aside. It can be exported until the adoption. */
+  /** Stops showing a zone that is set aside. It can still be exported. */
   void withdraw(Feed feed, Name apex) {
     feed.state.withdrawn.add(apex);
     context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
@@ -123,7 +123,18 @@ final class Replicas {
     } else if (!zone.whole() && zone.head().epoch() != listing.shape().epoch()) {
       makePartial(feed, listing, 0);
     } else {
+      reinstate(feed, zone);
       refresh(feed, listing);
+    }
+  }
+
+  /** Shows a withdrawn zone that is listed again, unless a restore of this island withholds it. */
+  private void reinstate(Feed feed, Zone zone) {
+    if (feed.state.withdrawn.remove(zone.apex())
+        && !feed.state.unconfirmed
+        && !feed.state.recovering) {
+      context.editor().setInfo(zone.apex(), zone.info().withWithheld(false));
+      listener.zoneChanged(zone.apex());
     }
   }
 

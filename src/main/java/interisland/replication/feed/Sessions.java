@@ -185,7 +185,7 @@ final class Sessions implements Transport.Reader {
         }
       }
       case Control.Hidden hidden -> registry.get().hiddenMoves.hear(from, hidden.apexes());
-      case Control.Shown shown -> ShortLeaps.hear(context, registry.get().settings, from, shown);
+      case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.origin.serial.RestoredSerials;
+import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
@@ -44,8 +47,8 @@ final class ShortLeaps {
   }
 
   /** Each island is believed once in an epoch, and never against the operator's own serial. */
-  static void hear(
-      Context context, Registry.Settings settings, String island, Control.Shown shown) {
+  static void hear(Context context, Registry registry, String island, Control.Shown shown) {
+    Registry.Settings settings = registry.settings;
     if (settings.serialsHeard == null
         || shown.epoch() != context.replica().epoch()
         || settings.serialsHeard.contains(island)) {
@@ -58,26 +61,34 @@ final class ShortLeaps {
     shown
         .serials()
         .forEach(
-            (apex, serial) -> {
+            (apex, told) -> {
               Zone zone = context.zone(apex);
-              if (zone != null
-                  && SerialGuard.isNumberedBy(context.island(), zone)
-                  && !zone.info().withheld()
-                  && !Admission.isSigned(zone)
-                  && !settings.chosenSerials.contains(apex)
-                  && !Serials.isNewer(serial(zone), serial)) {
-                long leap =
-                    Math.min(
-                        Integer.toUnsignedLong(serial - serial(zone)) + MARGIN, Integer.MAX_VALUE);
-                Draft draft = context.ledger().draft(apex);
-                draft.apply(
-                    new Delta(
-                        Serials.with(draft.soa(), serial(zone) + (int) leap),
-                        List.of(),
-                        List.of()));
-                context.ledger().commit(draft);
+              if (zone == null && context.island().equals(registry.topology().owner(apex))) {
+                new Endings(context.replica(), context.ledger()).wasShown(apex, told);
+              } else if (zone != null && SerialGuard.isNumberedBy(context.island(), zone)) {
+                pass(context, zone, told, settings.chosenSerials.contains(apex));
               }
             });
+  }
+
+  private static void pass(Context context, Zone zone, int told, boolean chosen) {
+    int present = serial(zone);
+    RestoredSerials restored = RestoredSerials.of(context.replica(), zone.apex(), present);
+    // After a leap, a serial from long before the backup can look like a newer one (RFC 1982).
+    if (restored.hadReached(told)) {
+      return;
+    }
+    boolean passed = Serials.isNewer(present, told);
+    if (Serials.isAtLeast(told, restored.first())) {
+      // The earlier life may have got further than this island heard.
+      ReusedSerials.note(context.store(), zone.apex(), restored.first(), passed ? present : told);
+    }
+    if (!passed && !chosen && !zone.info().withheld() && !Admission.isSigned(zone)) {
+      long leap = Math.min(Integer.toUnsignedLong(told - present) + MARGIN, Integer.MAX_VALUE);
+      Draft draft = context.ledger().draft(zone.apex());
+      draft.apply(new Delta(Serials.with(draft.soa(), present + (int) leap), List.of(), List.of()));
+      context.ledger().commit(draft);
+    }
   }
 
   private static int serial(Zone zone) {

@@ -8,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
+import interisland.origin.zones.Endings;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
@@ -230,6 +231,24 @@ class HidingTest {
     Name host = Name.of("host1.medical.earth");
     assertThat(Lookup.answer(mars.zones(), host, Type.A, moving.now()).status())
         .isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  void aHiddenZoneThatIsRemovedBeforeItsSuffixMovesStaysHidden() {
+    for (String pattern : List.of("medical.earth.", "*.earth.")) {
+      Archipelago moving = new Archipelago("earth-luna");
+      Island old = moving.found("earth");
+      Island luna = moving.found("luna");
+      old.order(new FeedCommand.Hide(Archipelago.patterns(pattern)));
+      old.add("medical.earth", 3);
+      old.replica.entry(
+          () -> new Endings(old.replica.state, old.ledger).end(old.zone("medical.earth")));
+
+      moving.replan(moving.giving("medical.earth", "luna"));
+      moving.run(70_000);
+
+      assertThat(luna.feeds.status().hidden()).isEqualTo(MEDICAL);
+    }
   }
 
   private long notesSent() {

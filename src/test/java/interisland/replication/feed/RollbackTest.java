@@ -218,6 +218,35 @@ class RollbackTest {
     assertThat(luna.alarms()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkedZoneThatIsPublishedAgainIsShownAsItWas(boolean restored) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna", "earth.");
+    earth.edit("earth");
+    sea.awaitEqual("earth", earth, luna);
+    Head held = luna.zone("earth").head();
+    Island back = sea.rollBack("earth");
+    sea.run(130_000);
+    back.order(new FeedCommand.Hide(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    assertThat(luna.shows("earth", held)).isFalse();
+    if (restored) {
+      luna.restore();
+      sea.run(200_000);
+    }
+
+    back.order(new FeedCommand.Publish(Archipelago.patterns("earth.")));
+    sea.run(130_000);
+
+    if (restored) {
+      assertThat(luna.shows("earth", held)).isFalse();
+      luna.order(new FeedCommand.ServeStale("earth"));
+    }
+    assertThat(luna.shows("earth", held)).isTrue();
+  }
+
   @Test
   void aForkedZoneThatItsOriginHidesIsKeptButNotShown() {
     Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
