@@ -240,7 +240,7 @@ final class Inspector {
                 + " what it hid after the backup. To go on without them, repeat any later `interisland hide`, and `interisland dismiss` each");
       }
       if (!feed.own
-          && feed.awaitsRecovery()
+          && (state.unconfirmed || state.recovering)
           && feed.listed()
           && holdsNames(feed, measure)) {
         now.put(
