@@ -254,11 +254,14 @@ public final class Partials implements StateModule<PartialCommand> {
       listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
       return null;
     }
+    // No reply can fill a zone that its origin has forgotten, so a ticket would ask again and
+    // again. The adoption wakes it. Nothing would wake an order, which asks only once.
     if (zone != null
         && replica.format() > 3
+        && !turn.equals(Turn.ORDERED)
         && lists.isForked(zone.apex())
         && !lists.isListed(zone.apex())) {
-      return new Fetch(island); // no reply can fill a zone that its origin has forgotten
+      return new Fetch(island);
     }
     if (zone == null) {
       lists.follow(island);
