@@ -2,6 +2,7 @@ package interisland.base.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -95,6 +96,13 @@ final class RocksStore implements Store {
   /** It only reads: opening to write deletes all that follows a fault, which a salvage may need. */
   private static boolean isMarkedAndWhole(Path folder) {
     try {
+      // RocksDB would begin a new store here, and delete the old one's tables.
+      if (!Files.exists(folder.resolve("CURRENT"))
+          && Folders.list(folder).stream()
+              .map(Path::toString)
+              .anyMatch(file -> Disk.isTable(file) || file.endsWith(".log"))) {
+        throw new IOException("the store has data, but its file CURRENT is missing");
+      }
       long synced = SyncMark.read(folder);
       if (synced < 0) {
         return false;

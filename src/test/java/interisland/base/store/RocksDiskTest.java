@@ -38,6 +38,26 @@ class RocksDiskTest {
   }
 
   @Test
+  void tablesThatLostTheirIndexAndMarkAreNotTakenForANewStore() {
+    Path log = folder.resolve("store");
+    try (Store store = disk.open(log)) {
+      store.put(new byte[] {1}, new byte[] {2});
+      store.sync();
+    }
+    disk.open(log).close();
+    Folders.list(log).stream()
+        .filter(file -> !Disk.isTable(file.toString()))
+        .forEach(Folders::delete);
+    List<Path> tables = Folders.list(log);
+    assertThat(tables).isNotEmpty();
+
+    assertThatThrownBy(() -> disk.open(log).close())
+        .isInstanceOf(UncheckedIOException.class)
+        .isNotInstanceOf(UnwritableException.class);
+    assertThat(Folders.list(log)).isEqualTo(tables);
+  }
+
+  @Test
   void behavesAsTheStoreInMemoryDoesAndKeepsWhatWasSynced() {
     MemoryStore model = new MemoryStore();
     try (Store store = disk.open(folder.resolve("store"))) {
