@@ -68,6 +68,9 @@ final class MemberChanges {
   /** On the leader: the latest request of each asker. */
   private final Map<Member, Hearing> hearings = new HashMap<>();
 
+  /** The names of all who have been voters since this node started. */
+  private final Set<String> seenVoters = new HashSet<>();
+
   MemberChanges(
       Member self,
       Peers peers,
@@ -100,7 +103,9 @@ final class MemberChanges {
         leaving != null
             && joining != null
             && !joining.equals(old)
-            && ((old == null && added) || mayBeHalfDone(voters, leaving, joining));
+            && (old == null
+                ? wasMember(leaving) && (added || mayBeHalfDone(voters, -1))
+                : mayBeHalfDone(voters, 1));
     if (order != null) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.CONFLICT, "another change of members is under way"));
@@ -132,14 +137,17 @@ final class MemberChanges {
   }
 
   /**
-   * Whether a replacement may have been given before, and interrupted. That leaves an island of the
-   * usual size even, and the config as it was. Otherwise a name is more likely to be mistyped.
+   * Whether a replacement may have been interrupted after a step that changed the number of voters
+   * by this much. That leaves an island of the usual size even, and any other one off from its
+   * config.
    */
-  private boolean mayBeHalfDone(List<Member> voters, String leaving, Member joining) {
-    List<Member> configured = peers.seeds();
-    return voters.size() % 2 == 0
-        || (!configured.contains(joining)
-            && configured.stream().anyMatch(member -> member.name().equals(leaving)));
+  private boolean mayBeHalfDone(List<Member> voters, int step) {
+    return voters.size() % 2 == 0 || voters.size() == peers.seeds().size() + step;
+  }
+
+  private boolean wasMember(String name) {
+    return seenVoters.contains(name)
+        || peers.seeds().stream().anyMatch(member -> member.name().equals(name));
   }
 
   /**
@@ -156,6 +164,7 @@ final class MemberChanges {
   }
 
   void tick(List<Member> voters) {
+    voters.forEach(voter -> seenVoters.add(voter.name()));
     hearings.keySet().removeIf(asker -> !asker.equals(self) && peers.current(asker) == null);
     Order now = order;
     if (now != null && ++now.ticks > PATIENCE_TICKS) {

@@ -393,6 +393,30 @@ class ClusterNodeTest {
   }
 
   @Test
+  void anEarlierReplacementDoesNotExcuseAMistakenName() {
+    Node leader = island.leader();
+    Member stays = island.followers().getFirst().member;
+    Node old = island.followers().getLast();
+    Node fresh = island.newNode();
+    fresh.start();
+    island.run(3000);
+    island.await(leader.log.replace(old.member.name(), fresh.member));
+
+    assertThat(refusalOf(island, leader.log.replace(stays.name(), fresh.member)))
+        .hasMessageContaining("already a member");
+    assertThat(refusalOf(island, leader.log.replace("nobody", fresh.member)))
+        .hasMessageContaining("nobody is not a member");
+  }
+
+  @Test
+  void anIslandOfTwoRefusesAMistakenOldName() {
+    SimulatedIsland two = new SimulatedIsland(1, 2);
+    Node leader = two.leader();
+    assertThat(refusalOf(two, leader.log.replace("nobody", two.newNode().member)))
+        .hasMessageContaining("nobody is not a member");
+  }
+
+  @Test
   void aLoneNodeGrowsToThreeAndShrinksAgain() {
     SimulatedIsland small = new SimulatedIsland(1, 1);
     Node first = small.leader();
