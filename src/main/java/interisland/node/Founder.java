@@ -46,7 +46,7 @@ public final class Founder {
       if (!Founding.holdsState(disk) || SettingsFile.read(config.data()) == null) {
         epoch.ifPresent(given -> FoundingNote.requireFirstTime(config, disk, given));
         if (leap == 0 && !Founding.holdsState(disk)) {
-          FoundingNote.requireNoEarlierLife(config, genesis.epoch());
+          FoundingNote.requireNoEarlierLife(config, disk, genesis.epoch());
         }
         Founding.retract(disk);
       } else if (!noted.isEmpty()) {

@@ -20,6 +20,7 @@ import interisland.node.config.ConfigWatch;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
 import interisland.node.gateway.Gateway;
+import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -91,6 +92,12 @@ public final class GatewayProcess {
         gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
     HidingRecord hiding = new HidingRecord(gateway.island(), config.data());
     var _ = gateway.cluster().joined().thenRunAsync(hiding::start, gateway.island().state().loop());
+    var _ =
+        gateway
+            .cluster()
+            .joined()
+            .thenApplyAsync(_ -> gateway.island().state().epoch(), gateway.island().state().loop())
+            .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().post()::receive);

@@ -10,7 +10,6 @@ import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -133,9 +132,11 @@ public final class Founding {
     disk.sync(disk.root());
   }
 
-  /** Whether a founding was announced, and never took effect. */
-  public static boolean isUnfinished(Disk disk, long epoch) {
-    return Files.exists(DataFolder.ofStopped(disk).announced().resolve(Long.toString(epoch)));
+  /** The epochs of the foundings that were announced, and never took effect. */
+  public static List<String> unfinished(Disk disk) {
+    return Folders.list(DataFolder.ofStopped(disk).announced()).stream()
+        .map(path -> String.valueOf(path.getFileName()))
+        .toList();
   }
 
   /** Whether the folder holds a founding that no node has ever started on. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ public final class FoundingNote {
     boolean noted = epochs.contains(Long.toString(epoch));
     boolean unused =
         noted
-            && (Founding.isUnfinished(disk, epoch)
+            && (Founding.unfinished(disk).contains(Long.toString(epoch))
                 || (epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk)));
     boolean old = config.clock().now() - epoch > config.clock().during(LONGEST_FOUNDING.toMillis());
     if (old || (noted && !unused)) {
@@ -52,9 +53,10 @@ public final class FoundingNote {
   }
 
   /** Refuses to form as a new island one whose clients may have seen later serials. */
-  public static void requireNoEarlierLife(NodeConfig config, long epoch) {
-    List<String> epochs = read(config);
-    if (!epochs.isEmpty() && !epochs.contains(Long.toString(epoch))) {
+  public static void requireNoEarlierLife(NodeConfig config, Disk disk, long epoch) {
+    List<String> epochs = new ArrayList<>(read(config));
+    epochs.removeAll(Founding.unfinished(disk));
+    if (!epochs.isEmpty() && !read(config).contains(Long.toString(epoch))) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("%s was founded before, in the epoch %s, and clients may have seen later serials than its zone files have."
@@ -82,6 +84,19 @@ public final class FoundingNote {
     if (!read(config).contains(Long.toString(epoch))) {
       Founding.announce(disk, epoch);
     }
+    append(config, epoch);
+  }
+
+  /**
+   * Notes the epoch that a node runs in, which it may have joined or had from an earlier version.
+   */
+  public static void running(NodeConfig config, long epoch) {
+    if (!read(config).contains(Long.toString(epoch))) {
+      append(config, epoch);
+    }
+  }
+
+  private static void append(NodeConfig config, long epoch) {
     try {
       Folders.sync(
           Files.writeString(

@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
 import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
@@ -55,6 +56,18 @@ class FoundingIT {
     assertThat(data(1).resolve("checkpoints")).doesNotExist();
     Files.delete(site.resolve("earth-1.epoch"));
     Shell.interisland("form", config(1)).ok();
+  }
+
+  @Test
+  void firstFormingsThatNeverTookEffectAreNoEarlierLife() throws Exception {
+    NodeConfig second = NodeConfig.read(config(2));
+    try (RocksDisk disk = new RocksDisk(Folders.create(second.data()))) {
+      FoundingNote.write(second, disk, epoch - 2);
+      FoundingNote.write(second, disk, epoch - 1);
+    }
+    Shell.interisland("form", config(2)).ok();
+    Folders.delete(data(2));
+    assertThat(Shell.interisland("form", config(2)).err()).contains("founded before");
   }
 
   @Test
