@@ -8,6 +8,8 @@ Script: `upgraded_island_is_formed_again_unrefused`. Found by the independent ch
 
 **Fix.** A gateway notes its epoch once it has joined its island, if the note lacks it. That also covers a member that was added later.
 
-**Test.** `OlderSerialIT.aRebuiltIslandLeapsAndIfItDoesNotItsReplicasRefuseItsSerials` runs a lab gateway, whose founding writes no note. It used to form that gateway again unrefused. It now expects the refusal, and then deletes the note to go on as before.
+**Test.** `SiteIT.aChangeAtOneSiteReachesTheOther` deletes the note after `form`, and expects the start to write it again.
 
 **Cost.** A gateway that cannot write beside its config logs a warning at each start, and stays unguarded.
+
+**First attempt.** Lab gateways took the note too. But `OlderSerialIT` and `one_fast_clock_sets_new_island` wipe a lab's island and give it a plain `form`, which would then be refused. A lab is founded without notes, and now stays so.

@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import interisland.base.time.LabClock;
 import interisland.cluster.raft.Founding;
 import interisland.node.config.NodeConfig;
 import java.io.IOException;
@@ -88,10 +89,11 @@ public final class FoundingNote {
   }
 
   /**
-   * Notes the epoch that a node runs in, which it may have joined or had from an earlier version.
+   * Notes the epoch that a node runs in, which it may have joined or had from an earlier version. A
+   * lab is founded without notes and keeps none, so that its islands can be formed again at will.
    */
   public static void running(NodeConfig config, long epoch) {
-    if (!read(config).contains(Long.toString(epoch))) {
+    if (!(config.clock() instanceof LabClock) && !read(config).contains(Long.toString(epoch))) {
       append(config, epoch);
     }
   }

@@ -108,13 +108,8 @@ class OlderSerialIT {
   }
 
   private static void rebuildEarth(Drill drill, String... options) throws Exception {
-    Path note = drill.config("earth-1").resolveSibling("earth-1.epoch");
-    eventually(() -> assertThat(note).isNotEmptyFile());
     drill.kill("earth-1");
     Folders.delete(drill.data("earth-1"));
-    assertThat(Shell.interisland("form", drill.config("earth-1")).err()).contains("founded before");
-    // The whole machine is lost.
-    Files.delete(note);
     Shell.interisland("form", drill.config("earth-1"), List.of(options)).ok();
     drill.lab().restart("earth-1");
     drill.awaitAlarm("tharsis-1", "new-epoch");

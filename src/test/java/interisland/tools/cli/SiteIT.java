@@ -88,6 +88,10 @@ class SiteIT {
     assertThat(others).hasSize(2);
     others.forEach(
         line -> Shell.interisland(Stream.of(line.strip().split(" ")).skip(1).toList()).ok());
+    // An earlier version formed a gateway without this note, so a start must write it.
+    Path note = earth.resolve("earth-1.epoch");
+    String epoch = Files.readString(note);
+    Files.delete(note);
     start(earth.resolve("earth-1.toml"));
     for (int node = 1; node <= moon.size(); node++) {
       start(luna.resolve("luna-" + node + ".toml"));
@@ -95,6 +99,7 @@ class SiteIT {
 
     String atEarth = "--server=" + network + "11:8053";
     eventually(() -> Shell.interisland("lookup", "ns1.earth.", atEarth).ok());
+    eventually(() -> assertThat(note).content().isEqualTo(epoch));
     Shell.interisland(
             "update",
             atEarth,
