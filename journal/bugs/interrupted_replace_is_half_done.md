@@ -10,10 +10,8 @@ Script: `interrupted_replace_is_half_done`. Found by the check of the operator's
 
 **Test.** `ClusterNodeTest.aReplacementThatWasInterruptedIsGivenAgain`, after either first step, was refused without the fix. `aReplacementWithAMistakenNameIsRefused` keeps the refusals.
 
-**Cost.** On an island of even size, a mistyped old name adds the new member and removes nobody. So the reply's list of members is worth reading.
+**Cost.** On an island of even size, a mistyped old name adds the new member and removes nobody. So the reply's list of members is worth reading. The rule was narrowed later: see `replace_by_a_member_only_removes`.
 
 ## What the independent checks tried
 
 The independent check repeated an order after a kill, and it took the step that was left. It found that a mistaken order, whose new gateway was already a member, passed for a repeat and removed a sound member.
-
-**Cost.** On an island of even size, a mistyped old name adds the new member and removes nobody. So the reply's list of members is worth reading. The rule was narrowed later: see `replace_by_a_member_only_removes`.
