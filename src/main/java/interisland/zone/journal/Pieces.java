@@ -9,9 +9,7 @@ import interisland.zone.ZoneRules;
 import interisland.zone.delta.Edit;
 import interisland.zone.delta.ScriptReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,16 +47,12 @@ public final class Pieces {
             item -> item.record().owner(),
             item -> recent != null && recent.exists(item.record().owner()));
     List<Part> parts = new ArrayList<>();
-    Map<Name, Long> grown = new HashMap<>();
     long partBytes = BYTES;
     long ownerBytes = 0;
     Name owner = null;
     for (Item item : items) {
       Rr record = item.record();
       if (!record.owner().equals(owner)) {
-        if (owner != null && Weigher.ofGrownParent(ownerBytes) > 0) {
-          grown.put(owner, ownerBytes);
-        }
         owner = record.owner();
         ownerBytes = 0;
         if (partBytes >= BYTES) {
@@ -66,10 +60,6 @@ public final class Pieces {
           partBytes = 0;
         }
         partBytes += Weigher.ofName(recent, owner);
-        for (Name above = owner; !grown.isEmpty() && !above.isRoot(); ) {
-          above = above.parent();
-          partBytes += Weigher.ofGrownParent(grown.getOrDefault(above, 0L));
-        }
       }
       ownerBytes += bytes(record);
       partBytes += bytes(record) + (item.add() ? Weigher.ofTarget(recent, record) : 0);

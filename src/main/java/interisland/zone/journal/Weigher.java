@@ -58,11 +58,6 @@ public final class Weigher {
     return recent == null ? 0 : excess(recent.entryBytes(owner)) + ofCopy(recent, owner.parent());
   }
 
-  /** What a new name costs below one that its own transaction has given so many bytes. */
-  static long ofGrownParent(long bytes) {
-    return excess(bytes) / COPY_DIVISOR;
-  }
-
   /** A script may spell a record's target from a name that is held. */
   static long ofTarget(@Nullable Zone recent, Rr record) {
     Name target = ScriptWriter.target(record.type(), record.data());
