@@ -10,4 +10,4 @@ Script: `wiped_relay_with_old_plan_stays_mute`. Found by the check of links, fee
 
 **Test.** `LostStateTest.aWipedRelayWhosePlanHasRunOutLearnsTheNext`. Without the fix, the update never reached Tharsis.
 
-**Cost.** Each unplanned silence costs one copy of the compressed log, ahead of bulk, if any statement has ever been made. A neighbour that is sent nothing, or is reached only by a one-way link, is never found silent, and so gets no reminder.
+**Cost.** Each unplanned silence costs one copy of the compressed log, ahead of bulk while the silence lasts, if any statement has ever been made. A neighbour that is sent nothing, or is reached only by a one-way link, is never found silent, and so gets no reminder.

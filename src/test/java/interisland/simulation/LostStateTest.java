@@ -7,6 +7,7 @@ import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.link.NeighbourStatus;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
@@ -15,7 +16,9 @@ import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +157,61 @@ class LostStateTest {
     assertThat(relay.relay().link().status())
         .noneMatch(each -> each.neighbour().equals("earth") && each.receivedBytes() > 0);
     assertThat(relay.alarms().active()).extracting(Alarms.Alarm::kind).contains("bad-bundles");
+  }
+
+  @Test
+  void aDeadNeighbourIsNotSentALargePlanOverAndOver() {
+    silenceRelayAfterLargePlan();
+    world.run(60_000);
+    long before = sentToRelay();
+
+    world.run(60_000);
+
+    assertThat(sentToRelay() - before).as("a tenth of the link").isLessThan(48_000);
+  }
+
+  @Test
+  void aNeighbourThatHasLostNothingGetsUpdatesAheadOfTheReminder() {
+    silenceRelayAfterLargePlan();
+    world.run(2000);
+    long before = sentToRelay();
+
+    world.space.cutOff("orbiter", false);
+
+    assertThat(world.runUntil(this::hasArrived, 120_000)).isTrue();
+    assertThat(sentToRelay() - before).isLessThan(30_000);
+  }
+
+  private void silenceRelayAfterLargePlan() {
+    planUntil(World.DAY);
+    var random = new SplittableRandom(1);
+    var plan = new ArrayList<>(directory("earth").federation().contacts());
+    long at = World.START + 2 * World.DAY;
+    for (int i = 0; i < 5000; i++) {
+      long start = at + random.nextInt(600_000, 7_200_000);
+      at = start + random.nextInt(300_000, 900_000);
+      plan.add(
+          new Contact("earth", "orbiter", start, at, 0, random.nextInt(8000, 900_000), 50, 50));
+    }
+    order("earth", new DirectoryCommand.SetPlan(plan, false));
+    world.run(60_000);
+    world.space.cutOff("orbiter", true);
+    update();
+    assertThat(world.runUntil(() -> hopToRelay().silent(), 120_000)).isTrue();
+  }
+
+  private long sentToRelay() {
+    return hopToRelay().sentBytes();
+  }
+
+  private NeighbourStatus hopToRelay() {
+    return world
+        .await(first(world, "earth").gateway().island().post().status())
+        .neighbours()
+        .stream()
+        .filter(each -> each.neighbour().equals("orbiter"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static Hours firstHour() {

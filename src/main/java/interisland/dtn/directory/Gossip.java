@@ -165,7 +165,7 @@ final class Gossip {
 
   /** Custody holds it until the neighbour has it, so it is not repeated. */
   void remind(String neighbour) {
-    Batches.cut(book.log, 0).forEach(fragment -> post(neighbour, fragment));
+    Batches.cut(book.log, 0).forEach(fragment -> post(CustodyQueue.reminders(neighbour), fragment));
     reminded.put(neighbour, book.log.end());
   }
 
@@ -320,6 +320,11 @@ final class Gossip {
   }
 
   private void post(String party, Notice.Body body) {
+    post(new CustodyQueue(Packet.NOTICE_PRIORITY, party, book.self), body);
+  }
+
+  private void post(CustodyQueue lane, Notice.Body body) {
+    String party = lane.destination();
     Topology topology = book.topology();
     if (topology.knows(party)) {
       // After a loss of state at either end, there is no telling which of our keys it accepts.
@@ -330,7 +335,7 @@ final class Gossip {
           opening && usesEveryKey.getAsBoolean() ? usual.voices() : List.of(usual)) {
         byte[] sealed = voice.seal(party, Notice.context(), new Notice(life, body).toBytes());
         Packet packet = Packet.notice(topology.number(book.self), topology.number(party), sealed);
-        notices.send(new CustodyQueue(packet.priority(), party, book.self), packet);
+        notices.send(lane, packet);
       }
     }
   }

@@ -115,7 +115,7 @@ public final class RelayDirectory {
         .filter(
             body ->
                 isNewer(file, body.subject())
-                    || (!before.contains(body) && !isOutdated(file, body.subject())))
+                    || (!before.contains(body) && !isOutdated(file, body)))
         .forEach(edits::add);
     PartyKey newest = keys.getLast();
     String text = newest.publicKey().text();
@@ -142,9 +142,15 @@ public final class RelayDirectory {
     return file.version(subject) > book.federation().version(subject);
   }
 
-  /** An export that is older than what we have learnt. */
-  private boolean isOutdated(Federation file, String subject) {
-    return !file.versions().isEmpty() && file.version(subject) < book.federation().version(subject);
+  /**
+   * An entry of an export that is older than what we have learnt. A file with no versions may be
+   * written by hand, so only a retired key shows its age.
+   */
+  private boolean isOutdated(Federation file, Statement.Body body) {
+    return file.version(body.subject()) < book.federation().version(body.subject())
+        && (!file.versions().isEmpty()
+            || (body instanceof Statement.Keys keys
+                && RetiredKeys.load(book.store).areRevivedBy(keys, book.federation())));
   }
 
   private void remember(Federation file, PartyKey newest) {

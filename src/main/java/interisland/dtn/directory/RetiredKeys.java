@@ -23,6 +23,16 @@ record RetiredKeys(SortedMap<String, List<Integer>> ids) {
     return saved == null ? new RetiredKeys(new TreeMap<>()) : Cbor.decode(saved, RetiredKeys.class);
   }
 
+  /** Whether the entry lists a key that its party has had, and does not have now. */
+  boolean areRevivedBy(Statement.Keys entry, Federation now) {
+    Party party = now.party(entry.name());
+    List<Integer> retired = ids.getOrDefault(entry.name(), List.of());
+    return party != null
+        && entry.keys().stream()
+            .filter(key -> !party.keys().contains(key))
+            .anyMatch(key -> retired.contains(PublicPartyKey.parse(key).id()));
+  }
+
   /** Stores what a change of the federation retires, and forgets the parties that it removes. */
   static void record(Store store, Federation before, Federation after) {
     RetiredKeys old = load(store);

@@ -107,19 +107,32 @@ final class Backlog {
     return packets == null ? 0 : packets.ageMs;
   }
 
-  /** Takes the lane's oldest packet, if it has any. */
-  synchronized OptionalLong take(CustodyQueue lane) {
+  /** Takes the lane's oldest packet from that index on, if it has any. */
+  synchronized OptionalLong take(CustodyQueue lane, long from) {
     Waiting packets = waiting.get(lane);
     if (packets == null) {
       return OptionalLong.empty();
     }
     Ranges indexes = packets.indexes;
-    long first = indexes.first();
-    indexes.remove(first, first + 1);
+    OptionalLong first = from == 0 ? OptionalLong.of(indexes.first()) : peek(lane, from);
+    first.ifPresent(index -> indexes.remove(index, index + 1));
     if (indexes.isEmpty()) {
       waiting.remove(lane);
     }
-    return OptionalLong.of(first);
+    return first;
+  }
+
+  /** The lane's oldest packet from that index on, which stays there. */
+  synchronized OptionalLong peek(CustodyQueue lane, long from) {
+    Waiting packets = waiting.get(lane);
+    if (packets != null) {
+      for (Ranges.Run run : packets.indexes.runs()) {
+        if (run.to() > from) {
+          return OptionalLong.of(Math.max(from, run.from()));
+        }
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** A packet that was taken has left. */

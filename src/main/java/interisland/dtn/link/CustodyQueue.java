@@ -44,6 +44,14 @@ public record CustodyQueue(
     return new CustodyQueue(priority, destination, destination);
   }
 
+  /**
+   * The queue for notices that a neighbour needs only if it cannot answer. It goes first while that
+   * is silent, and otherwise last.
+   */
+  public static CustodyQueue reminders(String neighbour) {
+    return straight(Packet.LOWEST_PRIORITY, neighbour);
+  }
+
   @Override
   public int compareTo(CustodyQueue other) {
     return ORDER.compare(this, other);

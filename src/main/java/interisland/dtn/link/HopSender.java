@@ -6,6 +6,7 @@ import interisland.federation.plan.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,13 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Probes take at most one part in so many of the link. */
   private static final int PROBE_SHARE = 500;
 
+  /**
+   * A notice is repeated to a silent neighbour this seldom, and in one part in so many of the link.
+   */
+  private static final long REPEAT_REAL_MS = 1000;
+
+  private static final int REPEAT_SHARE = 20;
+
   private final String neighbour;
   private final Custody custody;
   private final Backlog backlog;
@@ -61,6 +69,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private final OutboundSession uncoded;
 
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
+  private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
   private @Nullable OutboundSession inherited;
   private int inheritedRepairs;
   private List<CustodyQueue> lanes = new ArrayList<>();
@@ -151,17 +160,11 @@ final class HopSender implements OutboundSession.Outcomes {
       probedAt = now;
       return new Frame.Probe(false);
     }
-    if (silent && shortHop) {
-      // It may be silent only because its plan has run out, and a notice brings it the next.
-      return lanes.stream()
-          .filter(
-              lane ->
-                  lane.priority() == Packet.NOTICE_PRIORITY
-                      && lane.destination().equals(neighbour)
-                      && backlog.count(lane) > 0)
-          .findFirst()
-          .map(lane -> take(lane, timing, now))
-          .orElse(null);
+    if (silent) {
+      Frame notice = notice(window, timing, now);
+      if (notice != null || shortHop) {
+        return notice;
+      }
     }
     int covered = current.encoder.size(now);
     if (covered == 0) {
@@ -198,6 +201,26 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
+  }
+
+  /** It may be silent only because its plan has run out, and a notice brings it the next. */
+  private @Nullable Frame notice(Window window, Timing timing, long now) {
+    long pauseMs =
+        Math.max(
+            timing.clock().during(REPEAT_REAL_MS),
+            window.sendingMs(REPEAT_SHARE * Packet.MAX_BYTES));
+    for (CustodyQueue lane : lanes) {
+      if (lane.destination().equals(neighbour)
+          && (lane.equals(CustodyQueue.reminders(neighbour))
+              || (timing.isShort() && lane.priority() == Packet.NOTICE_PRIORITY))) {
+        OptionalLong index =
+            repeats.computeIfAbsent(lane, _ -> new Repeats(backlog, lane)).next(now, pauseMs);
+        if (index.isPresent()) {
+          return take(lane, index.getAsLong(), timing, now);
+        }
+      }
+    }
+    return null;
   }
 
   /**
@@ -303,7 +326,7 @@ final class HopSender implements OutboundSession.Outcomes {
           lanes.stream().filter(lane -> lane.priority() == priority).toList();
       CustodyQueue lane = equals.get((int) (taken / TURN % equals.size()));
       boolean repliesWait = lanes.getFirst().priority() == Packet.REPLY_PRIORITY;
-      Frame source = take(lane, timing, now);
+      Frame source = take(lane, 0, timing, now);
       if (source != null) {
         replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
         return source;
@@ -330,10 +353,12 @@ final class HopSender implements OutboundSession.Outcomes {
         : first;
   }
 
-  /** Null if the lane is empty. */
-  private @Nullable Frame take(CustodyQueue lane, Timing timing, long now) {
+  /** Null if the lane has nothing from that index on. */
+  private @Nullable Frame take(CustodyQueue lane, long from, Timing timing, long now) {
     boolean fresh = backlog.ageMs(lane) < REPORTS_AN_AGE * reportMs(timing);
-    for (OptionalLong index = backlog.take(lane); index.isPresent(); index = backlog.take(lane)) {
+    for (OptionalLong index = backlog.take(lane, from);
+        index.isPresent();
+        index = backlog.take(lane, from)) {
       byte[] packet = custody.read(lane, index.getAsLong());
       if (packet != null) {
         taken++;
@@ -397,6 +422,9 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private void setSilent(boolean now) {
     silent = now;
+    if (!silent) {
+      repeats.clear();
+    }
     schedule.setSilent(now);
     backlog.setSilent(neighbour, now);
   }

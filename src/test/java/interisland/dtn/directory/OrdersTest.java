@@ -133,6 +133,17 @@ class OrdersTest {
         own);
 
     assertThat(relay.topology().party("p0").keys()).isEqualTo(restored);
+
+    List<String> later = List.of(parties.newKey().publicKey().text());
+    relay.take(
+        Amendments.apply(
+            relay.topology().federation(), new Statement.Keys("p0", later), parties.now + 1),
+        own);
+    relay.take(parties.founded, own);
+
+    assertThat(relay.topology().party("p0").keys())
+        .as("a file with no versions, after a later export")
+        .isEqualTo(later);
   }
 
   /** Keeps what is sent. */

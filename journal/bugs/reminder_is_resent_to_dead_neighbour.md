@@ -1,0 +1,13 @@
+# The whole log was sent to a dead neighbour over and over
+
+Script: `reminder_is_resent_to_dead_neighbour`. Found by the check of the fixes to keys and plans. The fix of `wiped_relay_with_old_plan_stays_mute` caused it.
+
+**How it showed.** With a plan of 8,000 contacts, a short hop carried the log again and again for as long as the neighbour was dead.
+
+**Cause.** `HopSender` sent a silent neighbour's notices again as soon as their flights expired.
+
+**Fix.** `Repeats` lets each notice leave once without delay. After that a lane's notices take turns, at most one a second and in a twentieth of the link.
+
+**Test.** `LostStateTest.aDeadNeighbourIsNotSentALargePlanOverAndOver`.
+
+**Cost.** A wiped neighbour that missed the first copy gets a large log slowly: by calculation, 100 KB takes 75 s at 2 Mbit/s and 17 minutes at 16 kbit/s. The repeats never stop, as a neighbour with no plan cannot say that it is back. A long hop still repeats the log once a round trip, as it does any packet.
