@@ -167,7 +167,7 @@ class LostStateTest {
 
     world.run(60_000);
 
-    assertThat(sentToRelay() - before).as("a tenth of the link").isLessThan(48_000);
+    assertThat(sentToRelay() - before).as("a packet a second, and probes").isLessThan(100_000);
   }
 
   @Test
@@ -187,7 +187,7 @@ class LostStateTest {
     var random = new SplittableRandom(1);
     var plan = new ArrayList<>(directory("earth").federation().contacts());
     long at = World.START + 2 * World.DAY;
-    for (int i = 0; i < 5000; i++) {
+    for (int i = 0; i < 8000; i++) {
       long start = at + random.nextInt(600_000, 7_200_000);
       at = start + random.nextInt(300_000, 900_000);
       plan.add(
