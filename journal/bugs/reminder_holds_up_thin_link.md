@@ -8,6 +8,6 @@ Script: `reminder_holds_up_thin_link`. Found by the check of the fixes to keys a
 
 **Fix.** It has a lane of its own, `CustodyQueue.reminders`, which goes first while the neighbour is silent and otherwise last. A neighbour that can answer asks for what it lacks in the usual way.
 
-**Test.** `LostStateTest.aNeighbourThatHasLostNothingGetsUpdatesAheadOfTheReminder`.
+**Test.** `LostStateTest.aNeighbourThatHasLostNothingGetsUpdatesAheadOfTheReminder`. 4,395 bytes leave before the update is applied, and 137,675 without the fix. Its first form ran at 60 times real time, and failed with the fix too: the update left first, but each 50 ms that it took to be saved and applied let 24 kB of the reminder follow it.
 
 **Cost.** The reminder is not withdrawn, so it still crosses when the link has nothing else to carry.

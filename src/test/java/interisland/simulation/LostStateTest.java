@@ -21,31 +21,22 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A party that has lost its state, or gone back, learns the plan and the keys from neighbours. */
 class LostStateTest {
   private static final Name EARTH = Name.of("earth.");
 
-  /** The founding plan ends after an hour. */
-  private final World world =
-      new World(
-              WorldTest.islands(1, true)
-                  .relay("orbiter")
-                  .link("earth", "orbiter", firstHour(), 64_000, 50, Noise.NONE)
-                  .link("orbiter", "tharsis", firstHour(), 64_000, 50, Noise.NONE),
-              1)
-          .start();
-
-  private final Orbiter relay = world.relays().getFirst();
+  private World world = found(60);
   private int updates;
 
   @Test
   void aRelayThatRestartsBetweenTwoPlansLearnsTheSecondAtOnce() {
     planUntil(2 * World.HOUR);
     world.skip(3 * World.HOUR);
-    relay.kill();
-    relay.start();
+    relay().kill();
+    relay().start();
 
     planUntil(World.DAY);
 
@@ -154,24 +145,29 @@ class LostStateTest {
     update();
     world.run(120_000);
 
-    assertThat(relay.relay().link().status())
+    assertThat(relay().relay().link().status())
         .noneMatch(each -> each.neighbour().equals("earth") && each.receivedBytes() > 0);
-    assertThat(relay.alarms().active()).extracting(Alarms.Alarm::kind).contains("bad-bundles");
+    assertThat(relay().alarms().active()).extracting(Alarms.Alarm::kind).contains("bad-bundles");
   }
 
-  @Test
-  void aDeadNeighbourIsNotSentALargePlanOverAndOver() {
+  /** In real time the limit is a tenth of the link. In a fast lab it is a packet a real second. */
+  @ParameterizedTest
+  @CsvSource({"1, 48000", "60, 100000"})
+  void aDeadNeighbourIsNotSentALargePlanOverAndOver(int speed, int limit) {
+    world = found(speed);
     silenceRelayAfterLargePlan();
     world.run(60_000);
     long before = sentToRelay();
 
     world.run(60_000);
 
-    assertThat(sentToRelay() - before).as("a packet a second, and probes").isLessThan(100_000);
+    assertThat(sentToRelay() - before).isLessThan(limit);
   }
 
+  /** In a fast lab, much of the reminder would follow the update while Tharsis applies it. */
   @Test
   void aNeighbourThatHasLostNothingGetsUpdatesAheadOfTheReminder() {
+    world = found(1);
     silenceRelayAfterLargePlan();
     world.run(2000);
     long before = sentToRelay();
@@ -180,6 +176,22 @@ class LostStateTest {
 
     assertThat(world.runUntil(this::hasArrived, 120_000)).isTrue();
     assertThat(sentToRelay() - before).isLessThan(30_000);
+  }
+
+  /** The founding plan ends after an hour. */
+  private static World found(int speed) {
+    return new World(
+            WorldTest.islands(1, true)
+                .speed(speed)
+                .relay("orbiter")
+                .link("earth", "orbiter", firstHour(), 64_000, 50, Noise.NONE)
+                .link("orbiter", "tharsis", firstHour(), 64_000, 50, Noise.NONE),
+            1)
+        .start();
+  }
+
+  private Orbiter relay() {
+    return world.relays().getFirst();
   }
 
   private void silenceRelayAfterLargePlan() {
@@ -245,8 +257,8 @@ class LostStateTest {
   }
 
   private void wipeRelay() {
-    relay.wipe(world.federation());
-    relay.start();
+    relay().wipe(world.federation());
+    relay().start();
   }
 
   /** Returns what restores the backup. */
