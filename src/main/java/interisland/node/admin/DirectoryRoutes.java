@@ -34,6 +34,9 @@ public final class DirectoryRoutes implements RouteGroup {
   public static final int DEFAULT_CONTACTS = 20;
   private static final int MAX_DAYS = 36_500;
 
+  /** Room for the most contacts and parties, with the longest names and numbers. */
+  private static final int MAX_BODY_BYTES = 48 << 20;
+
   /** Kept history is about this many times its size on the link. */
   private static final int HISTORY_PER_LINK_BYTE = 14;
 
@@ -119,7 +122,7 @@ public final class DirectoryRoutes implements RouteGroup {
 
   /** Nothing with a field missing may reach the log, where it would stop every node. */
   private static Federation body(Call call, boolean forPlan) throws IOException {
-    Federation given = call.read(Federation.class);
+    Federation given = call.read(Federation.class, MAX_BODY_BYTES);
     Federation federation =
         new Federation(
             forPlan ? List.of() : given.parties(),

@@ -352,8 +352,13 @@ public final class Call implements AutoCloseable {
 
   /** The body as one JSON value. */
   public <T> T read(Class<T> type) throws IOException {
+    return read(type, MAX_JSON_BYTES);
+  }
+
+  /** The same, with another limit in bytes. */
+  public <T> T read(Class<T> type, int limit) throws IOException {
     try {
-      byte[] json = bytes(MAX_JSON_BYTES);
+      byte[] json = bytes(limit);
       hold((long) HELD_A_JSON_BYTE * json.length);
       T value = Json.MAPPER.readValue(json, type);
       if (value == null) {

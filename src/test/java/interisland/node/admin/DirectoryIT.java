@@ -73,6 +73,26 @@ class DirectoryIT {
   }
 
   @Test
+  void aPlanOfTheMostContactsIsTakenAndCanBeReplaced() throws IOException {
+    try (RunningLab lab = RunningLab.up("large-plan", SCENARIO)) {
+      Path plan = ion(lab, YEAR_S, "1 3", "3 2");
+      Files.write(
+          plan,
+          IntStream.range(0, 100_000 - 4)
+              .mapToObj(
+                  i ->
+                      "a contact +%d +%d 1 3 100000"
+                          .formatted(YEAR_S + 20L * i + 10, YEAR_S + 20L * i + 20))
+              .toList(),
+          StandardOpenOption.APPEND);
+      Files.writeString(
+          plan, "a range +%d +%d 1 3 1\n".formatted(YEAR_S, 2 * YEAR_S), StandardOpenOption.APPEND);
+      assertThat(replace(lab, "earth", plan).ok()).containsPattern("100,?000 contacts");
+      replace(lab, "earth", ion(lab, YEAR_S, "1 3", "3 2")).ok();
+    }
+  }
+
+  @Test
   void aNewIslandJoinsAndIsTakenBackWithNewKeys() throws Exception {
     try (RunningLab lab = RunningLab.up("newcomer", SCENARIO)) {
       Path shared = lab.lab().folder();
