@@ -1,9 +1,15 @@
-# A link that carries far less than planned raises no alarm
+# A link that carried far less than planned raised no alarm
 
-**Open.** K100.
+K100. Found by the independent check of an earlier version.
 
-**How it shows.** A link that is planned at 2 Mbit/s carries 128 kbit/s. In a minute the sender offers 14.7 MB, of which under 1 MB can cross, and no alarm is raised. With a backlog of 20 kB messages, not one was read in two minutes.
+**How it showed.** A link that is planned at 2 Mbit/s carried 128 kbit/s. In a minute the sender offered 14.7 MB, of which under 1 MB could cross, and the status was healthy. With a backlog of 20 kB messages, not one was read in two minutes.
 
-**Cause.** The sender keeps to the planned rate, and a link's only alarm is for silence.
+**Cause.** The sender keeps to the planned rate, and a link's only alarm was for silence.
 
-**Test.** `dtn.stream.KnownBugsTest.aLinkThatCarriesFarLessThanPlannedSlowsItsSenderOrRaisesAnAlarm`.
+**Fix.** A sender raises `link-lossy` when reports show that over half of 2,048 packets were lost. It clears with a better sample, or once fewer than 256 packets are left to deliver.
+
+**Test.** `LossyLinkTest`. Without the fix no alarm is raised. Its second case has 10% loss in bursts and a short cut, which raise none.
+
+**Cost.** None was seen. The sender still does not slow down, so such a link delivers badly until the plan is corrected. A link that carries over half of its planned rate raises nothing. Slowing down was not tried: on a long hop the news is a round trip old, and a sender cannot tell a thin link from a noisy one, on which slowing down only loses time.
+
+**Wrong guess.** The alarm first cleared only when nothing was unconfirmed. On a long hop a heartbeat always is.

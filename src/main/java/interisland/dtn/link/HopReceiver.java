@@ -78,8 +78,10 @@ final class HopReceiver {
   /**
    * A party that is full reports only what it has newly kept, and answers no probe. So its
    * neighbours find it silent, and take another way if they have one.
+   *
+   * @param clean whether the link that carries reports has shown no loss
    */
-  @Nullable Frame next(Window window, Timing timing, long now) {
+  @Nullable Frame next(Window window, Timing timing, long now, boolean clean) {
     interval =
         Math.max(
             Math.max(
@@ -89,7 +91,7 @@ final class HopReceiver {
     for (InboundSession session : sessions.values()) {
       if (session.reportDue(now, interval, timing.isShort())
           && (session.hasNews() || !full.getAsBoolean())) {
-        Frame.Report report = session.report(now, timing.isShort());
+        Frame.Report report = session.report(now, timing.isShort() || clean);
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
         return report;
       }

@@ -62,6 +62,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private final Backlog backlog;
   private final Supplier<Progress> progress;
   private final Redundancy redundancy = new Redundancy();
+  private final LossRecord shown = new LossRecord();
   private final SpareSchedule schedule = new SpareSchedule();
   private final OutboundSession current;
 
@@ -84,6 +85,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long probedAt;
   private long resent;
   private boolean silent;
+  private boolean clean;
   private boolean behind;
   private boolean lastWasUncoded;
 
@@ -133,6 +135,7 @@ final class HopSender implements OutboundSession.Outcomes {
       setSilent(true);
     }
     schedule.forgetBefore(unconfirmed());
+    shown.outstanding(unconfirmed() + queued());
     behind =
         !lanes.isEmpty()
             && (current.isBehindBy(MAX_BEHIND, timing, now)
@@ -148,7 +151,9 @@ final class HopSender implements OutboundSession.Outcomes {
    * @param relied whether the neighbour is known to read spare repair, and there may be enough
    */
   @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
-    redundancy.relyOnSpare(relied && takesSpare(window, timing));
+    boolean spared = relied && takesSpare(window, timing);
+    redundancy.relyOnSpare(spared);
+    clean = spared && !silent && shown.isClean(timing.roundTrip());
     if (window.startMs() != contactStart) {
       contactStart = window.startMs();
       redundancy.contactOpened();
@@ -229,7 +234,7 @@ final class HopSender implements OutboundSession.Outcomes {
    */
   Frame.@Nullable Spare spare(Window window, Timing timing, double share) {
     if (!takesSpare(window, timing)
-        || !schedule.isDue(window, share, timing.clock().speed())
+        || !schedule.isDue(window, share, timing.clock().speed(), clean)
         || unconfirmed() == 0) {
       return null;
     }
@@ -245,7 +250,10 @@ final class HopSender implements OutboundSession.Outcomes {
     for (OutboundSession session : sessions.values()) {
       if (turn < before + session.unconfirmed()) {
         session.recall(custody);
-        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
+        boolean plain = clean && schedule.isFew();
+        return plain || turn < before + session.uncoded()
+            ? session.repeat(custody, plain)
+            : session.spare(window);
       }
       before += session.unconfirmed();
     }
@@ -269,7 +277,7 @@ final class HopSender implements OutboundSession.Outcomes {
     answered(now);
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
-      session.report(report, redundancy, now);
+      session.report(report, now);
     }
   }
 
@@ -309,6 +317,15 @@ final class HopSender implements OutboundSession.Outcomes {
 
   double loss() {
     return redundancy.loss();
+  }
+
+  /** Whether the hop has shown no loss, and spare repair is ready for a cut. */
+  boolean isClean() {
+    return clean;
+  }
+
+  boolean losesMost() {
+    return shown.losesMost();
   }
 
   boolean isSilent() {
@@ -371,7 +388,9 @@ final class HopSender implements OutboundSession.Outcomes {
           uncoded.encoder.retireBelow(Ranges.LIMIT);
           return source;
         }
-        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
+        // Spare repair would wait behind a backlog.
+        boolean safe = clean && queued() < FEW;
+        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh, safe);
         return current.send(lane, index.getAsLong(), packet, now);
       }
       released(lane, index.getAsLong(), index.getAsLong() + 1);
@@ -449,6 +468,13 @@ final class HopSender implements OutboundSession.Outcomes {
   @Override
   public void overdue(CustodyQueue lane, long from, long to) {
     resent += to - from;
+    shown.lost();
     backlog.offer(lane, from, to);
+  }
+
+  @Override
+  public void observed(long arrived, long missed) {
+    redundancy.observe(arrived, missed);
+    shown.observe(arrived, missed);
   }
 }

@@ -57,6 +57,8 @@ public final class Link {
   /** Bounds what a new leader sends again. */
   private static final long PROGRESS_MS = 500;
 
+  private static final String LOSSY = "link-lossy";
+
   private static final long BUSY_POLL_MS = 10;
   private static final long POLL_MS = 100;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
@@ -420,11 +422,25 @@ public final class Link {
                 neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
     active.values().forEach(neighbour -> neighbour.sender.closeFlight());
     shareMemory();
+    neighbours.values().forEach(this::watchLoss);
     if (leading) {
       reportProgress();
       if (tickAt == Long.MAX_VALUE) {
         tickIn(0);
       }
+    }
+  }
+
+  private void watchLoss(Neighbour neighbour) {
+    if (neighbour.sender.losesMost() && topology.knows(neighbour.name)) {
+      node.alarms()
+          .raise(
+              LOSSY,
+              neighbour.name,
+              "over half of the packets sent to it are lost, so messages are late. Check the link,"
+                  + " and that the plan's rate is no higher than what it really carries");
+    } else {
+      node.alarms().clear(LOSSY, neighbour.name);
     }
   }
 

@@ -31,6 +31,9 @@ final class OutboundSession {
     void released(CustodyQueue lane, long from, long to);
 
     void overdue(CustodyQueue lane, long from, long to);
+
+    /** So many more have come by themselves, and so many more have not. */
+    void observed(long arrived, long missed);
   }
 
   final int session;
@@ -135,10 +138,10 @@ final class OutboundSession {
     return symbols;
   }
 
-  void report(Frame.Report report, Redundancy redundancy, long now) {
+  void report(Frame.Report report, long now) {
     List<Ranges.Run> kept = Ranges.read(report.kept()).runs();
     if (arrived >= 0 && report.arrived() > arrived) {
-      redundancy.observe(report.arrived() - arrived, report.missed() - missed);
+      outcomes.observed(report.arrived() - arrived, report.missed() - missed);
     }
     arrived = report.arrived();
     missed = report.missed();
@@ -231,10 +234,14 @@ final class OutboundSession {
     return span.size() == 0 ? unconfirmed.size() : unconfirmed.count(0, span.start());
   }
 
-  /** The next of the {@link #uncoded} symbols in turn, or null if its packet need not go. */
-  Frame.@Nullable Spare repeat(Custody custody) {
+  /**
+   * The next symbol in turn, or null if its packet need not go.
+   *
+   * @param any whether all unconfirmed symbols take turns, or only the {@link #uncoded}
+   */
+  Frame.@Nullable Spare repeat(Custody custody, boolean any) {
     closeFlight();
-    long below = span.size() == 0 ? Ranges.LIMIT : span.start();
+    long below = any || span.size() == 0 ? Ranges.LIMIT : span.start();
     long next = unconfirmed.firstFrom(repeatAt);
     long sequence = next < below ? next : unconfirmed.first();
     repeatAt = sequence + 1;

@@ -25,6 +25,7 @@ class CatchUpTest {
     run.space.run(3 * LIGHT_TIME);
     assertThat(List.of(run.farBytes(), run.nearBytes())).allMatch(bytes -> bytes < 18_000_000);
     Space.Direction far = run.space.direction("earth", "orbiter");
+    assertThat(far.bytes + far.spareBytes).as("with spare repair").isLessThan(13 * 17_000_000);
     assertThat(far.refused).as("datagrams beyond the contact").isZero();
     assertThat(far.largest).isLessThanOrEqualTo(1452);
     assertThat(run.earth.status().neighbours().getFirst().resentPackets()).isZero();

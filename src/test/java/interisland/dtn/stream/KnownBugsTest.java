@@ -8,16 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
+import interisland.base.store.MemoryStore;
+import interisland.dtn.link.Arrival;
+import interisland.dtn.link.Custody;
+import interisland.dtn.link.Link;
+import interisland.dtn.link.Progress;
+import interisland.dtn.link.Topology;
 import interisland.dtn.stream.Transport.Channel;
-import interisland.node.admin.LinkHealth;
 import interisland.node.config.Scenario.Noise;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs on links. Each test asserts what is right. */
 class KnownBugsTest {
   private static final long LIGHT_MS = 20 * SECOND;
+  private static final long RATE = 2_000_000;
 
   @Test
   @KnownBug("K97")
@@ -50,27 +57,102 @@ class KnownBugsTest {
     return longest;
   }
 
+  /** Like one of 0.3, this relay turns packets away and still answers probes. */
   @Test
-  @KnownBug("K100")
-  void aLinkThatCarriesFarLessThanPlannedSlowsItsSenderOrRaisesAnAlarm() {
-    Space space = new Space(1, 1).islands("a", "b");
-    space.link("a", "b", ALWAYS, 2_000_000, 100, Noise.NONE).publish();
-    Space.Direction thin = space.direction("a", "b");
-    Space real = new Space(1, 1).link("a", "b", ALWAYS, 128_000, 100, Noise.NONE);
-    thin.contacts.set(0, real.direction("a", "b").contacts.getFirst());
+  @KnownBug("full-relay-of-0.3")
+  void aFullRelayThatStillAnswersIsGoneRound() {
+    Space space = new Space(1, 1).islands("a", "b").relays("near", "far");
+    space.link("a", "near", ALWAYS, RATE, LIGHT_MS, Noise.NONE);
+    space.link("near", "b", ALWAYS, RATE, 10, Noise.NONE);
+    space.link("a", "far", ALWAYS, RATE, LIGHT_MS + SECOND, Noise.NONE);
+    space.link("far", "b", ALWAYS, RATE, 10, Noise.NONE).publish();
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
-    a.write("b", Channel.DELTA, 200, 20_000);
-    long carried = 128_000 / 8 * 60;
-    space.run(MINUTE);
-    assertThat(b.status().neighbours().getFirst().receivedBytes()).isGreaterThan(carried / 2);
+    var _ = new Orbiter(space, "far");
+    refuseAll(space, "near");
+    a.write("b", Channel.DELTA, 1, 10_000);
+    space.run(10 * MINUTE);
+    assertThat(b.read("a", Channel.DELTA)).isOne();
 
-    List<Alarms.Alarm> alarms = new ArrayList<>(a.alarms.active());
-    alarms.addAll(b.alarms.active());
-    alarms.addAll(
-        LinkHealth.silent("a", a.status().neighbours(), space.routes.plan(), space.clock.now()));
-    if (alarms.isEmpty()) {
-      assertThat(thin.bytes + thin.spareBytes).as("K100").isLessThan(2 * carried);
+    a.write("b", Channel.DELTA, 1, 10_000);
+    space.run(2 * LIGHT_MS);
+
+    assertThat(b.read("a", Channel.DELTA)).as("full-relay-of-0.3").isEqualTo(2);
+  }
+
+  private static void refuseAll(Space space, String relay) {
+    Link.Keeper keeper =
+        new Link.Keeper() {
+          @Override
+          public boolean arrived(Arrival arrival) {
+            return false;
+          }
+
+          @Override
+          public boolean isFull() {
+            return false;
+          }
+
+          @Override
+          public void progressed(Progress progress) {}
+
+          @Override
+          public CompletableFuture<?> caughtUp() {
+            return CompletableFuture.completedFuture(null);
+          }
+        };
+    var host = space.scheduler.newHost();
+    Custody custody = new Custody(new MemoryStore(), Custody.MAX_PACKETS);
+    Link link =
+        new Link(
+            new Topology(space.federation, space.routes, space.keyring(relay)),
+            custody,
+            keeper,
+            new Link.Surroundings(
+                host, space.clock, space.random.split(), new Alarms(), space.wire(relay)));
+    link.lead(custody.snapshot());
+    space.listen(relay, datagram -> host.execute(() -> link.receive(datagram)), () -> {});
+  }
+
+  @Test
+  @KnownBug("replies-on-a-thin-link")
+  void aBacklogOfRepliesLeavesAThinWayForAWideOne() {
+    Space space = thinAndWide();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+
+    a.write("b", Channel.REPLY, 20, 100_000);
+    space.run(2 * MINUTE);
+
+    assertThat(b.read("a", Channel.REPLY)).as("replies-on-a-thin-link").isEqualTo(20);
+  }
+
+  @Test
+  @KnownBug("shared-messages-on-a-thin-link")
+  void aBacklogOfSharedMessagesLeavesAThinWayForAWideOne() {
+    Space space = thinAndWide();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var _ = new Island(space, "c");
+
+    IntStream.range(0, 20).forEach(number -> a.writeAlike(List.of("b", "c"), number, 100_000));
+    space.run(2 * MINUTE);
+
+    assertThat(b.read("a", Channel.DELTA)).as("shared-messages-on-a-thin-link").isEqualTo(20);
+  }
+
+  /** The islands b and c are behind two relays, of which the thin one is 50 ms nearer. */
+  private static Space thinAndWide() {
+    Space space = new Space(1, 1).islands("a", "b", "c").relays("thin", "wide");
+    space.link("a", "thin", ALWAYS, 8000, 1500, Noise.NONE);
+    space.link("a", "wide", ALWAYS, RATE, 1550, Noise.NONE);
+    for (String island : List.of("b", "c")) {
+      space.link("thin", island, ALWAYS, RATE, 10, Noise.NONE);
+      space.link("wide", island, ALWAYS, RATE, 10, Noise.NONE);
     }
+    space.publish();
+    var _ = new Orbiter(space, "thin");
+    var _ = new Orbiter(space, "wide");
+    return space;
   }
 }

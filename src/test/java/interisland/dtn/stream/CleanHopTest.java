@@ -1,0 +1,123 @@
+package interisland.dtn.stream;
+
+import static interisland.dtn.stream.Space.HOUR;
+import static interisland.dtn.stream.Space.Hours.ALWAYS;
+import static interisland.dtn.stream.Space.MINUTE;
+import static interisland.dtn.stream.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dtn.stream.Transport.Channel;
+import interisland.node.config.Scenario.Noise;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A long hop that has lost nothing so far. Every datagram counts, spare repair too. */
+class CleanHopTest {
+  private final Space space = new Space(1, 1).islands("a", "b");
+  private final Space.Direction there = space.direction("a", "b");
+  private final Space.Direction back = space.direction("b", "a");
+  private Island a;
+  private Island b;
+  private long lightMs;
+
+  @ParameterizedTest
+  @CsvSource({"5, 4, 40", "240, 120, 100"})
+  void aRequestAndItsReplyTakeFewDatagrams(long lightS, int heartbeats, int limit) {
+    open(lightS, heartbeats);
+    space.recording = true;
+
+    requestArrivesWithin(SECOND);
+    b.write("a", Channel.REPLY, 1, 150);
+    space.run(HOUR);
+
+    assertThat(a.read("b", Channel.REPLY)).isOne();
+    assertThat(space.recorded.size()).as("both ways, with acknowledgements").isLessThan(limit);
+  }
+
+  @Test
+  void aHeartbeatAMinuteTakesUnderFiveMegabytesADay() {
+    open(5, 4);
+    long before = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
+    beat(60);
+    long after = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
+    assertThat(24 * (after - before)).isLessThan(5_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 4, 3, 1",
+    "5, 4, 3, 3",
+    "240, 120, 3, 1",
+    "240, 120, 120, 1",
+    "240, 120, 120, 3",
+    "240, 120, 120, 8"
+  })
+  void itsFirstCutCostsNoRoundTrip(long lightS, int heartbeats, long cutS, int requests) {
+    open(lightS, heartbeats);
+    there.down = true;
+    for (int i = 0; i < requests; i++) {
+      a.write("b", Channel.REQUEST, 1, 60);
+      space.run(cutS * SECOND / requests);
+    }
+    there.down = false;
+    long within = lightMs + cutS * SECOND + 2 * SECOND;
+    assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == requests, within)).isTrue();
+  }
+
+  @Test
+  void itsFirstLossCostsNoRoundTripAndThenARequestOutlivesABurst() {
+    open(240, 120);
+    lose(there, 1);
+    requestArrivesWithin(2 * SECOND);
+    beat(20);
+
+    lose(there, 100);
+    requestArrivesWithin(2 * SECOND);
+  }
+
+  @Test
+  void aFewPacketsDoNotShowAVeryLongHopToBeClean() {
+    open(240, 20);
+    lose(there, 100);
+    requestArrivesWithin(2 * SECOND);
+  }
+
+  @Test
+  void aLostReportMakesNothingGoTwice() {
+    open(1320, 600);
+    long before = there.packets;
+    lose(back, 2);
+    requestArrivesWithin(SECOND);
+    space.run(2 * HOUR);
+    assertThat(there.packets).isEqualTo(before + 1);
+  }
+
+  private void open(long lightS, int heartbeats) {
+    lightMs = lightS * SECOND;
+    space.link("a", "b", ALWAYS, 2_000_000, lightMs, Noise.NONE).publish();
+    a = new Island(space, "a");
+    b = new Island(space, "b");
+    beat(heartbeats);
+  }
+
+  private void beat(int minutes) {
+    for (int minute = 0; minute < minutes; minute++) {
+      a.write("b", Channel.DELTA, 1, 100);
+      space.run(MINUTE);
+    }
+    space.run(4 * lightMs);
+  }
+
+  private static void lose(Space.Direction direction, int datagrams) {
+    int[] left = {datagrams};
+    direction.drop = () -> left[0]-- > 0;
+  }
+
+  private void requestArrivesWithin(long beyondLightMs) {
+    int read = b.read("a", Channel.REQUEST);
+    a.write("b", Channel.REQUEST, 1, 60);
+    assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) > read, lightMs + beyondLightMs))
+        .isTrue();
+  }
+}
