@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.cluster.state.Formats;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -190,6 +191,24 @@ class SilentHubTest {
 
   @Test
   void aHubIsKeptThroughItsDailyGaps() {
+    startWithDailyGaps();
+    for (int hour = 0; hour < 30; hour++) {
+      runHours(1);
+      assertThat(upstream()).isEqualTo("hub");
+    }
+  }
+
+  @Test
+  @KnownBug("daily-gap-of-a-hub")
+  void aChangeInAHubsDailyGapTakesTheWayThatIsOpen() {
+    startWithDailyGaps();
+    runHours(13);
+    add("first");
+    runHours(2);
+    assertThat(sequence("outpost")).as("daily-gap-of-a-hub").isEqualTo(1);
+  }
+
+  private void startWithDailyGaps() {
     // The spare way has the longer gaps, at other hours.
     Blueprint blueprint =
         blueprint(true, new Hours(0, 12 * World.HOUR, World.DAY, Contact.FOR_EVER));
@@ -198,10 +217,6 @@ class SilentHubTest {
     Hours nights = new Hours(13 * World.HOUR, 15 * World.HOUR, World.DAY, Contact.FOR_EVER);
     blueprint.link("earth", "outpost", nights, 64_000, 4 * World.MINUTE, Noise.NONE);
     world = new World(blueprint, 1).start();
-    for (int hour = 0; hour < 30; hour++) {
-      runHours(1);
-      assertThat(upstream()).isEqualTo("hub");
-    }
   }
 
   private void returnsToTheHubWithNoCopy() {

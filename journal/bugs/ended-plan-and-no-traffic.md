@@ -1,0 +1,9 @@
+# A party that falls back to an ended plan may never be sent the next
+
+**Open.** Left by the fix of `wiped_relay_with_old_plan_stays_mute`.
+
+**How it shows.** An island is restored to a plan that has ended. It has no contact in which to ask, and its neighbour, which sends it nothing, never finds it silent. The same holds behind a one-way link.
+
+**No fix was tried.** Neighbours would have to probe each other in every contact, even with nothing to say, and repeat the whole log over each one-way link. `plan replace --local` at that party ends it.
+
+**Test.** `KnownLinkBugsTest.anIslandThatFallsBackToAnEndedPlanLearnsTheNextThoughNothingIsSentToIt`. The one-way case has none.
