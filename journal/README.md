@@ -272,7 +272,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preloaded_alias_target_goes_first` | fixed | [notes](bugs/preloaded_alias_target_goes_first.md) |
 | `first_copy_past_512_mib_is_refused` | fixed | [notes](bugs/first_copy_past_512_mib_is_refused.md) |
 | `plan_within_limit_is_too_large` | open |  |
-| `update_command_drops_steady_stream` | fixed | [notes](bugs/update_command_drops_steady_stream.md) |
+| `update_command_drops_steady_stream` | open; a fix was undone | [notes](bugs/update_command_drops_steady_stream.md) |
 | `http2_upload_loses_its_error` | fixed | [notes](bugs/http2_upload_loses_its_error.md) |
 | `inbox_wait_of_30_s_is_cut` | open |  |
 | `cancelled_http2_lookups_end_other_calls` | open |  |
@@ -298,11 +298,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `ds_lookup_refuses_pending_ticket` | fixed | [notes](bugs/ds_lookup_refuses_pending_ticket.md) |
 | `expired_type_freezes_address` | fixed | [notes](bugs/failing_type_freezes_address.md) |
 | `failed_export_allows_removal` | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
-| `failed_form_cannot_be_repeated` | fixed |  |
+| `failed_form_cannot_be_repeated` | fixed | [notes](bugs/failed_form_cannot_be_repeated.md) |
 | `far_epoch_makes_inbox_call_loop` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
 | `fast_origin_clock_freshens_what_a_relay_held` | fixed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `forked_hub_gives_dead_history_as_fresh` | fixed | [notes](bugs/forked_hub_gives_dead_history_as_fresh.md) |
-| `forked_zone_published_again_stays_withheld` | fixed | [notes](bugs/hidden_forked_zone_stays_served.md) |
+| `forked_zone_published_again_stays_withheld` | fixed | [notes](bugs/forked_zone_published_again_stays_withheld.md) |
 | `formed_again_island_shows_older_replica` | fixed | [notes](bugs/formed_again_island_shows_older_replica.md) |
 | `formed_island_keeps_another_plan` | fixed | [notes](bugs/formed_island_keeps_another_plan.md) |
 | `full_resolver_refuses_ticket_for_alias` | fixed | [notes](bugs/full_resolver_refuses_ticket_for_alias.md) |
@@ -312,10 +312,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `hanging_names_keep_sound_ones_stale` | fixed | [notes](bugs/slow_misses_stop_refreshing.md) |
 | `held_signed_zone_acknowledges_older_serial` | fixed | [notes](bugs/held_signed_zone_acknowledges_older_serial.md) |
 | `hidden_forked_zone_stays_served` | fixed | [notes](bugs/hidden_forked_zone_stays_served.md) |
-| `hidden_zone_removed_before_move_is_published` | fixed | [notes](bugs/hidden-moved-without-export.md) |
+| `hidden_zone_removed_before_move_is_published` | fixed | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `idle_connections_cut_off_new_uploads` | fixed | [notes](bugs/refused_http2_calls_exhaust_heap.md) |
 | `ignored_catalog_member_is_never_taken` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
-| `large_names_in_one_shard_exhaust_heap` | open |  |
+| `large_names_in_one_shard_exhaust_heap` | fixed | [notes](bugs/large_names_in_one_shard_exhaust_heap.md) |
 | `large_transaction_outlasts_move` | fixed | [notes](bugs/zone_moved_alarm_while_updates_go_on.md) |
 | `last_of_many_removals_waits_for_retry` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `late_close_after_hub_restore_skips_serials` | fixed | [notes](bugs/late_close_after_hub_restore_skips_serials.md) |
@@ -329,11 +329,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `merged_zone_is_denied_in_a_drain` | fixed | [notes](bugs/merged_zone_is_denied_in_a_drain.md) |
 | `moved_zone_ages_only_from_the_news` | fixed | [notes](bugs/moved_zone_ages_only_from_the_news.md) |
 | `new_nsec3_salt_skips_serials` | fixed | [notes](bugs/new_nsec3_salt_skips_serials.md) |
-| `new_service_list_holds_up_other_zone` | fixed | [notes](bugs/new_service_list_holds_up_other_zone.md) |
+| `new_service_list_holds_up_other_zone` | open; a fix was undone | [notes](bugs/new_service_list_holds_up_other_zone.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `old_export_at_relay_revives_retired_key` | fixed |  |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |
-| `old_neighbour_sends_restored_serial_back` | fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
+| `old_neighbour_sends_restored_serial_back` | fixed | [notes](bugs/old_neighbour_sends_restored_serial_back.md) |
 | `old_note_hides_published_zone` | fixed | [notes](bugs/old_note_hides_published_zone.md) |
 | `old_origin_serves_moved_zone_as_fresh` | fixed | [notes](bugs/old_origin_serves_moved_zone_as_fresh.md) |
 | `older_island_shows_age_mark_as_record` | fixed | [notes](bugs/failing_outside_name_is_dropped.md) |
@@ -350,7 +350,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `refused_update_is_answered_noerror` | fixed | [notes](bugs/refused_update_is_answered_noerror.md) |
 | `relay_with_full_disk_is_not_gone_round` | fixed | [notes](bugs/relay_with_full_disk_is_not_gone_round.md) |
 | `reminder_holds_up_thin_link` | fixed |  |
-| `replace_by_a_member_only_removes` | fixed |  |
+| `replace_by_a_member_only_removes` | fixed | [notes](bugs/replace_by_a_member_only_removes.md) |
 | `replaced_member_spends_vouched_wait` | fixed | [notes](bugs/replaced_member_spends_vouched_wait.md) |
 | `restart_after_rotation_raises_bad_bundles` | fixed | [notes](bugs/restart_after_rotation_raises_bad_bundles.md) |
 | `restarted_relay_never_learns_new_plan` | fixed | [notes](bugs/restarted_relay_never_learns_new_plan.md) |
@@ -364,11 +364,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `revoked_update_says_nothing_was_saved` | fixed | [notes](bugs/revoked_token_keeps_updating.md) |
 | `rolled_back_origin_deletes_replica` | fixed | [notes](bugs/rolled_back_origin_deletes_replica.md) |
 | `salvage_is_silent_on_damaged_tickets` | fixed | [notes](bugs/salvage_is_silent_on_damaged_tickets.md) |
-| `salvage_preview_destroys_log` | fixed |  |
+| `salvage_preview_destroys_log` | fixed | [notes](bugs/salvage_preview_destroys_log.md) |
 | `second_restore_of_fast_backup_repeats_epoch` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
 | `second_suffix_is_denied_by_resolver` | fixed | [notes](bugs/second_suffix_is_denied_by_resolver.md) |
 | `second_suffix_loops_requests_to_older_origin` | fixed | [notes](bugs/second_suffix_loops_requests_to_older_origin.md) |
-| `secondary_mixes_two_lives_after_second_leap` | fixed | [notes](bugs/secondary_mixes_two_sides_of_a_fork.md) |
+| `secondary_mixes_two_lives_after_second_leap` | fixed | [notes](bugs/secondary_mixes_two_lives_after_second_leap.md) |
 | `secondary_mixes_two_origins_in_a_move` | fixed |  |
 | `secondary_mixes_two_sides_of_a_fork` | fixed | [notes](bugs/secondary_mixes_two_sides_of_a_fork.md) |
 | `serve_stale_splits_half_upgraded_island` | fixed | [notes](bugs/serve_stale_splits_half_upgraded_island.md) |
@@ -387,14 +387,31 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `update_command_swallows_stream_after_bad_line` | fixed |  |
 | `upgrade_during_opening_skips_serials` | fixed | [notes](bugs/upgrade_during_opening_skips_serials.md) |
 | `upgraded_bystander_holds_history` | fixed | [notes](bugs/upgraded_bystander_holds_history.md) |
-| `upgraded_island_is_formed_again_unrefused` | fixed | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
+| `upgraded_island_is_formed_again_unrefused` | fixed | [notes](bugs/upgraded_island_is_formed_again_unrefused.md) |
 | `vouched_node_spends_its_wait_alone` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `vouched_node_waits_for_removed_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `vouched_node_waits_for_replaced_members` | fixed | [notes](bugs/vouched_node_spends_its_wait_alone.md) |
 | `wks_login_is_stored_as_another_port` | fixed | [notes](bugs/wks_login_is_stored_as_another_port.md) |
 | `zone_above_denies_types_of_moving_zone` | fixed | [notes](bugs/zone_above_denies_types_of_moving_zone.md) |
-| `zone_added_after_restore_ignores_told_serial` | fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
+| `zone_added_after_restore_ignores_told_serial` | fixed | [notes](bugs/zone_added_after_restore_ignores_told_serial.md) |
 | `zone_merged_across_islands_is_denied` | fixed | [notes](bugs/zone_merged_across_islands_is_denied.md) |
+| `apex-dname-in-a-file` | fixed | [notes](bugs/apex-dname-in-a-file.md) |
+| `cut-export-over-http-1-0` | fixed | [notes](bugs/cut-export-over-http-1-0.md) |
+| `damaged-log-manifest` | fixed | [notes](bugs/damaged-log-manifest.md) |
+| `epoch-noted-after-the-founding` | fixed | [notes](bugs/epoch-noted-after-the-founding.md) |
+| `merged-zone-in-adoption` | fixed | [notes](bugs/merged-zone-in-adoption.md) |
+| `overtaken-reply-brings-hidden-zone-back` | fixed | [notes](bugs/overtaken-reply-brings-hidden-zone-back.md) |
+| `pending-listing-lost-at-restart` | fixed | [notes](bugs/pending-listing-lost-at-restart.md) |
+| `resolver-past-the-leaps` | fixed | [notes](bugs/resolver-past-the-leaps.md) |
+| `rollback-drops-partial` | fixed | [notes](bugs/rollback-drops-partial.md) |
+| `salvage-dry-run-drops-a-checkpoint` | fixed | [notes](bugs/salvage-dry-run-drops-a-checkpoint.md) |
+| `salvage-joins-two-histories` | fixed | [notes](bugs/salvage-joins-two-histories.md) |
+| `two-astray-members-leave-together` | fixed | [notes](bugs/two-astray-members-leave-together.md) |
+| `preload-in-forgotten-zone-is-dropped` | fixed | [notes](bugs/preload-in-forgotten-zone-is-dropped.md) |
+| `full-disk-test-assumed-equal-nodes` | fixed | [notes](bugs/full-disk-test-assumed-equal-nodes.md) |
+| `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
+| `merged-into-a-catch-all` | open | [notes](bugs/merged-into-a-catch-all.md) |
+| `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

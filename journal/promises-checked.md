@@ -67,7 +67,7 @@ Most of those lay between versions, or in what a fix newly kept or waited for. T
 | links and other DNS servers | five random runs on four islands and a relay, with loss, duplicates and reordering; 480 comparisons of signed zones through BIND, Knot and NSD | held; five scripts, two of them for secondaries that mixed two histories |
 | the core | a model of its own over 3,864 IXFR steps and 62,000 lookups; 73 faults; BIND as a reference | nothing lost; five lesser scripts |
 
-The fixes that followed went to seven more checks, and again each found something. Two records then seemed to lose or repeat updates; [both were the judge's fault](record-false-alarms.md) when they were reproduced.
+The fixes that followed went to seven more checks, one of which was cut short, and again each found something. Two records then seemed to lose or repeat updates; [both were the judge's fault](record-false-alarms.md) when they were reproduced.
 
 ## What the fixes cost
 

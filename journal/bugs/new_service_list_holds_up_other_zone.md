@@ -9,4 +9,4 @@ Script: `new_service_list_holds_up_other_zone`. Found by the independent check o
 **What was tried.** The cut also counted what the transaction itself gives to the names above. That ended the wait, but left about one piece for each child. The script's transaction had not ended after 40 s, where it took about 9.
 The check of that fix then showed that the many small pieces multiplied the bytes on the link, for such a list and for an ordinary large transaction that also edits the apex. That is worse than a wait of some seconds, so the fix was undone.
 
-**Left to try.** The cause is the copying: a new child should change its parent's count without copying the parent's records. Deleting names far below a large set is weighed too low in the same way.
+**Left to try.** The cause is the copying: a new child should change its parent's count without copying the parent's records. Raising the count in place would end one of the copies, but spelling a target and checking for a DNAME above read the parent whole too. Deleting names far below a large set is weighed too low in the same way.

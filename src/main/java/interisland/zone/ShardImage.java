@@ -2,6 +2,7 @@ package interisland.zone;
 
 import interisland.dns.Wire;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** The live entries of one version of a shard, on the heap, on their way into a new block. */
@@ -9,8 +10,11 @@ final class ShardImage {
   /** Bounds the pause of one repacking. */
   static final int SPLIT_BYTES = 192 << 10;
 
-  /** Fewer entries are left together, however large, since hashes would part them too slowly. */
+  /** Fewer entries are left together, since parting them deepens the layout of the whole table. */
   private static final int MIN_SPLIT_ENTRIES = 16;
+
+  /** Bounds what a shard holds beside its largest entry, as it passes through the heap whole. */
+  static final int HEAVY_BYTES = 4 << 20;
 
   /** Below the bits of a tag, so that its names share a shard. */
   private static final int MAX_DEPTH = 18;
@@ -53,35 +57,38 @@ final class ShardImage {
   private final byte[] entries;
   private final long[] hashes;
   private final int[] starts;
+  private final int[] lengths;
   private int count;
+  private int bytes;
+  private int largest;
 
   ShardImage(int depth, int prefix, int maxBytes, int maxEntries) {
+    this(depth, prefix, new byte[maxBytes], maxEntries);
+  }
+
+  private ShardImage(int depth, int prefix, byte[] entries, int maxEntries) {
     this.depth = depth;
     this.prefix = prefix;
-    entries = new byte[maxBytes];
+    this.entries = entries;
     hashes = new long[maxEntries];
-    starts = new int[maxEntries + 1];
+    starts = new int[maxEntries];
+    lengths = new int[maxEntries];
   }
 
-  void add(long hash, byte[] bytes, int from, int length) {
-    System.arraycopy(bytes, from, entries, starts[count], length);
-    hashes[count] = hash;
-    starts[count + 1] = starts[count] + length;
-    count++;
+  void add(long hash, byte[] entry, int from, int length) {
+    System.arraycopy(entry, from, entries, bytes, length);
+    list(hash, bytes, length);
   }
 
-  /** This image, or its two halves if it has grown too large. */
+  /** This image, or its parts if it has grown too large. They share its bytes. */
   List<ShardImage> split() {
-    if (starts[count] <= SPLIT_BYTES || count < MIN_SPLIT_ENTRIES || depth == MAX_DEPTH) {
+    if (bytes - largest > HEAVY_BYTES && canBeParted()) {
+      return halves().stream().flatMap(half -> half.split().stream()).toList();
+    }
+    if (bytes <= SPLIT_BYTES || count < MIN_SPLIT_ENTRIES || depth == MAX_DEPTH) {
       return List.of(this);
     }
-    List<ShardImage> halves =
-        List.of(
-            new ShardImage(depth + 1, prefix * 2, starts[count], count),
-            new ShardImage(depth + 1, prefix * 2 + 1, starts[count], count));
-    for (int i = 0; i < count; i++) {
-      halves.get(hashes[i] << depth < 0 ? 1 : 0).add(hashes[i], entries, starts[i], length(i));
-    }
+    List<ShardImage> halves = halves();
     // Names that were chosen to stay together would deepen the layout for nothing.
     return halves.stream().anyMatch(half -> half.count < count / LEAST_SHARE_DIVISOR)
         ? List.of(this)
@@ -92,9 +99,9 @@ final class ShardImage {
   byte[] pack(Room room, int nextEntryBytes, boolean secret) {
     int slots = (int) ((long) count * room.slotsPercent / 100) + MIN_SPARE_SLOTS;
     int at = Shard.HEADER_BYTES + slots * Integer.BYTES;
-    long length = (long) at + starts[count] + count;
+    long length = (long) at + bytes + count;
     for (int i = 0; i < count; i++) {
-      length += length(i) >= Shard.LONG_SIZE ? Integer.BYTES : 0;
+      length += lengths[i] >= Shard.LONG_SIZE ? Integer.BYTES : 0;
     }
     int capacity = room.capacity(length, prefix, depth, nextEntryBytes);
     byte[] block = new byte[(int) length];
@@ -118,7 +125,7 @@ final class ShardImage {
       }
       int word = Shard.fingerprint(hash, offsetMask) | at;
       Wire.putU32(block, Shard.HEADER_BYTES + slot * Integer.BYTES, word);
-      int size = length(i);
+      int size = lengths[i];
       block[at++] = (byte) Math.min(size, Shard.LONG_SIZE);
       if (size >= Shard.LONG_SIZE) {
         Wire.putU32(block, at, size);
@@ -140,7 +147,27 @@ final class ShardImage {
     return new Shard(pack(room, nextEntryBytes, true), block.length, true, place);
   }
 
-  private int length(int index) {
-    return starts[index + 1] - starts[index];
+  private void list(long hash, int start, int length) {
+    hashes[count] = hash;
+    starts[count] = start;
+    lengths[count++] = length;
+    bytes += length;
+    largest = Math.max(largest, length);
+  }
+
+  private boolean canBeParted() {
+    return Arrays.stream(hashes, 0, count)
+        .anyMatch(hash -> Long.numberOfLeadingZeros(hash ^ hashes[0]) < MAX_DEPTH);
+  }
+
+  private List<ShardImage> halves() {
+    List<ShardImage> halves =
+        List.of(
+            new ShardImage(depth + 1, prefix * 2, entries, count),
+            new ShardImage(depth + 1, prefix * 2 + 1, entries, count));
+    for (int i = 0; i < count; i++) {
+      halves.get(hashes[i] << depth < 0 ? 1 : 0).list(hashes[i], starts[i], lengths[i]);
+    }
+    return halves;
   }
 }

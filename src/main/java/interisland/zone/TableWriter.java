@@ -164,7 +164,7 @@ final class TableWriter {
 
   private void replace(Shard shard, List<Shard> parts) {
     ShardMap old = next.layout();
-    int depth = Math.max(old.depth(), parts.getFirst().depth);
+    int depth = parts.stream().mapToInt(part -> part.depth).reduce(old.depth(), Math::max);
     if (layoutShared || depth > old.depth()) {
       ShardMap layout = layoutShared ? old.copy(depth) : old.deepen(depth);
       next = new NameTable(next.apex(), layout, next.version());
