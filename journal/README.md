@@ -412,6 +412,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
 | `merged-into-a-catch-all` | open | [notes](bugs/merged-into-a-catch-all.md) |
 | `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
+| `hidden-fork-behind-older-hub` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
+| `hidden-moved-to-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
+| `replace-on-an-even-island` | open | [notes](bugs/replace_by_a_member_only_removes.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -469,7 +472,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K55. A hub can read, delay or withhold a feed, misreport acknowledgements, raise a false `forked-history`, and misstate what an adoption loses. A relay can delay, drop or divert messages. | documented, and breaks no promise |  |
 | K56. Updates by RFC 2136, zone transfers and queries passed between gateways are readable on the wire. A primary that is followed with no key is not authenticated, and the signatures in signed zones are not verified. | documented, and breaks no promise |  |
 | K57. Orders such as `zone remove`, `hide` and `refill` log nothing, so there is no record of who gave them or when. | a feature or speed, and left |  |
-| K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-http-key-does-not-match.md) |
+| K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-key-of-another-certificate.md) |
 | K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | [no fix is known](limits-without-a-fix.md) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
 | K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | open, with no test | [notes](bugs/k61-retry-storm.md) |

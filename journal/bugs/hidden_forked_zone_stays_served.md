@@ -12,7 +12,7 @@ It came with [the fix that keeps a rolled-back origin's zone](rolled_back_origin
 
 **Test.** `RollbackTest.aForkedZoneThatItsOriginHidesIsKeptButNotShown`, at a hub and behind it. Without the fix both go on showing the zone.
 
-**Cost.** A list cannot tell hidden from removed, so a forked zone that is removed is withheld too. Its names miss until the adoption, and are not answered from the zone above. Behind a hub of 0.3 the numbers are unknown, and the zone stays served.
+**Cost.** A list cannot tell hidden from removed, so a forked zone that is removed is withheld too. Its names miss until the adoption, and are not answered from the zone above. Behind a hub of 0.3 the numbers are unknown, and the zone stays served (`hidden-fork-behind-older-hub`, in `OlderIslandsTest`).
 
 **Rejected.** Dropping the zone, as 0.3 does, deletes the only copy of the forgotten changes.
 

@@ -12,7 +12,7 @@ K5. Found when the list of known bugs was tried.
 
 **Tests.** `LargeZoneFileTest.aLoneGatewayMendsItUnaided`. `DamagedFolderTest.eachFileInTurnGivesRightAnswersOrARefusalWithAnAlarm` no longer lets a lone gateway refuse for a table. `aLoneGatewayIsSalvagedWithoutItsDamagedHistory` now deletes the twins first, as it would otherwise need no salvage.
 
-**Cost.** On an island of one or two, the checkpoint takes twice the disk, and each new file of it is written twice, which a backup waits for. A disk that is short of room has no twins, and then the old limit holds.
+**Cost.** On an island of one or two, the checkpoint takes twice the disk, and each new file of it is written twice, which a backup waits for. A disk that is short of room has no twins, and then the old limit holds: `aLoneGatewayWithNoRoomForSecondCopiesKeepsASavedUpdate` is expected to fail. The damaged bytes then exist nowhere else.
 
 ## What the independent checks tried
 

@@ -1,9 +1,9 @@
 # Some work is done in one step that holds up updates
 
-**Open.** K73.
+K73, from the project's own records. **Partly fixed.** Updates are applied only between log entries, so any long entry holds them up.
 
-**How it shows.** A first copy of 100,000 names from a primary takes as few log entries as a copy of one name. Updates are applied only between entries.
+**Fixed.** A first copy from a primary [now comes in parts](first_copy_past_512_mib_is_refused.md).
 
-**Cause.** `UpstreamCommand.Install` carries the whole zone.
+**Open, and not tried.** Gathering a huge zone list, opening a session, an order about every zone, and an edit of a 16 MiB name. One name's edits stay in one piece because its rules are judged on the whole set.
 
-**Test.** `external.xfr.KnownBugsTest.aLargeFirstCopyIsSpreadOverMoreLogEntriesThanASmallOne`. The other such steps have no test: gathering a huge zone list, opening a session, an order about every zone, and an edit of a 16 MiB name.
+**Test.** `zone.journal.KnownBugsTest.anEditOfAHugeNameIsCutIntoPieces` is expected to fail. The other three steps have no test.

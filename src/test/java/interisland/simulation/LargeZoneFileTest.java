@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
@@ -61,6 +62,22 @@ class LargeZoneFileTest {
     world.run(1000);
     world.await(node.gateway().cluster().pinCheckpoint()).close();
     assertThat(node.disk.root().resolve("twins")).doesNotExist();
+  }
+
+  @Test
+  @KnownBug("K5")
+  void aLoneGatewayWithNoRoomForSecondCopiesKeepsASavedUpdate() throws IOException {
+    start(1);
+    Machine node = site.machines().getFirst();
+    save(node, "saved");
+    node.disk.setFreeBytes(200 << 20);
+    world.run(1000);
+    world.await(node.gateway().cluster().pinCheckpoint()).close();
+    node.kill();
+    damage(node);
+
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).as("K5").isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
@@ -414,6 +415,17 @@ class ClusterNodeTest {
     Node leader = two.leader();
     assertThat(refusalOf(two, leader.log.replace("nobody", two.newNode().member)))
         .hasMessageContaining("nobody is not a member");
+  }
+
+  @Test
+  @KnownBug("replace-on-an-even-island")
+  void anIslandOfFourRefusesAReplacementByAMember() {
+    SimulatedIsland four = new SimulatedIsland(1, 4);
+    Node leader = four.leader();
+    List<Node> followers = four.followers();
+    var _ = leader.log.replace(followers.getFirst().member.name(), followers.getLast().member);
+    four.run(10_000);
+    assertThat(four.voters()).as("replace-on-an-even-island").hasSize(4);
   }
 
   @Test
