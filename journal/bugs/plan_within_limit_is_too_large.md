@@ -1,6 +1,6 @@
 # A plan within the stated limit was refused as too large
 
-Script: `plan_within_limit_is_too_large`. Found by an independent check of the promises.
+Script: `plan_within_limit_is_too_large`. Found by the check of other checks' suspicions.
 
 **How it showed.** `plan replace` with 96,000 contacts was refused. The stated limit is 100,000.
 
