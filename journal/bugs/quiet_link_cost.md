@@ -9,7 +9,7 @@ Script: `quiet_link_cost` (K95, K135). Found by the independent check of an earl
 **Fix.** `LossRecord` counts the packets that have arrived in a row. With one for each 5 s of the round trip, and no loss, a long hop is clean. It then sends a lone packet no repairs, spare repair at the least rate that
 makes good a cut within half as long again, and each report once, with a second when spare repair asks. Up to four packets are repeated plainly, as the code needs a few repairs more than it restores. Any loss brings the old repair back for 4,096 packets. No frame changes.
 
-The script now finds 26 bundles out, 27 back and 4 MB a day. Those include acknowledgements, reports, and two heartbeats of the partial replica. `idle_link` is current after 91 s.
+The script now finds 27 bundles out, 28 back and 3 MB a day. Those include acknowledgements, reports, and two heartbeats of the partial replica. `idle_link` is current after 91 s, and eight cases of `bench/cuts` gave the same times and bytes as before, with two seeds each.
 
 **Tests.** `CleanHopTest` counts every datagram. A request, its reply and their acknowledgements take 34 at 5 light seconds, and 77 at 240; without the fix, 518 and 759. Its other cases guard cuts, a first loss and a lost report.
 For K135, `CatchUpTest.ordinaryLossCostsNoRoundTrip` now also bounds all bytes, spare repair included: 193 MB follow a backlog of 13 MB. The other tests' limits still leave spare repair out.
