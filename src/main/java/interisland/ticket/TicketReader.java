@@ -12,6 +12,7 @@ import interisland.zone.lookup.Lookup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Where tickets are collected. A read first passes the fence, so it sees every answer that any node
@@ -154,23 +155,33 @@ public final class TicketReader {
 
   /** The requester's answered tickets that follow a seq, waiting this long for the first. */
   public CompletableFuture<Collected> inbox(Requester requester, long after, long waitMs) {
-    long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    byte[] inbox = requester.inbox();
-    return catchUp().thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
+    return inbox(requester, after, waitMs, () -> true);
   }
 
-  private CompletableFuture<Collected> poll(byte[] inbox, long after, long deadline) {
+  /** The same, but the wait ends and gives up its place soon after it is no longer wanted. */
+  public CompletableFuture<Collected> inbox(
+      Requester requester, long after, long waitMs, BooleanSupplier wanted) {
+    long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    byte[] inbox = requester.inbox();
+    return catchUp().thenComposeAsync(_ -> poll(inbox, after, deadline, wanted), replica.loop());
+  }
+
+  private CompletableFuture<Collected> poll(
+      byte[] inbox, long after, long deadline, BooleanSupplier wanted) {
     Counts counts = book().counts;
     InboxNumbers.Start start = counts.numbers.start(inbox, counts.inboxSize(inbox), after);
     List<Ticket> page = book().inbox(inbox, start.after(), start.through(), MAX_PAGE);
     if (page.isEmpty() && start.resumes()) {
       return replica
           .propose(new TicketCommand.Resume(inbox, after))
-          .thenComposeAsync(_ -> poll(inbox, after, deadline), replica.loop());
+          .thenComposeAsync(_ -> poll(inbox, after, deadline, wanted), replica.loop());
     }
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
-    return page.isEmpty() && leftMs > 0
-        ? tickets.watchers.watch(inbox, leftMs).thenCompose(_ -> poll(inbox, after, deadline))
+    return page.isEmpty() && leftMs > 0 && wanted.getAsBoolean()
+        ? tickets
+            .watchers
+            .watch(inbox, leftMs, wanted)
+            .thenCompose(_ -> poll(inbox, after, deadline, wanted))
         : collect(page);
   }
 
@@ -192,7 +203,7 @@ public final class TicketReader {
         ? CompletableFuture.completedFuture(true)
         : tickets
             .watchers
-            .watch(inbox, NAME_POLL_MS)
+            .watch(inbox, NAME_POLL_MS, () -> true)
             .thenCompose(_ -> pollName(inbox, slip, deadline));
   }
 

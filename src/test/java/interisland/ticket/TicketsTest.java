@@ -11,6 +11,7 @@ import interisland.zone.Claim;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -388,6 +389,22 @@ class TicketsTest {
     assertThat(answered.resultNow().slips()).hasSize(1);
     assertThat(silent).isNotDone();
     assertThat(mars.replica.await(silent).slips()).isEmpty();
+  }
+
+  @Test
+  void longPollsThatNobodyWaitsForGiveUpTheirPlaces() {
+    AtomicBoolean wanted = new AtomicBoolean(true);
+    var kept = mars.counter.inbox(host(1), 0, 300_000);
+    for (int i = 1; i < InboxWatchers.MAX_PER_INBOX; i++) {
+      var _ = mars.counter.inbox(host(1), 0, 300_000, wanted::get);
+    }
+    assertThatThrownBy(() -> mars.replica.await(mars.counter.inbox(host(1), 0, 1)))
+        .hasMessageContaining("too many calls are waiting");
+
+    wanted.set(false);
+    mars.replica.await(mars.counter.inbox(host(2), 0, 2000));
+    assertThat(mars.replica.await(mars.counter.inbox(host(1), 0, 1)).slips()).isEmpty();
+    assertThat(kept).isNotDone();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MetaData;
+import org.eclipse.jetty.http2.frames.ResetFrame;
 import org.eclipse.jetty.http2.server.AbstractHTTP2ServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
@@ -23,6 +24,7 @@ import org.eclipse.jetty.http2.server.internal.HTTP2ServerConnection;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.RateControl;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.Handler;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's HTTP port: HTTP/1.1 and HTTP/2 on Jetty, with a virtual thread for each call. */
+/** A node's HTTP port: HTTP/1.1 and HTTP/2 on Jetty, with a thread for each call. */
 public final class ApiServer implements AutoCloseable {
   public static final int MAX_HEADER_BYTES = 16 << 10;
 
@@ -59,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
   private final Router router;
   private final Traffic traffic = new Traffic();
   private final Budget budget;
+  private final CallThreads callThreads = new CallThreads();
 
   /** Starts to serve. */
   public ApiServer(
@@ -80,7 +83,7 @@ public final class ApiServer implements AutoCloseable {
     QueuedThreadPool threads = new QueuedThreadPool(8, 2);
     threads.setName("http");
     threads.setReservedThreads(0);
-    threads.setVirtualThreadsExecutor(Thread.ofVirtual().name("http")::start);
+    threads.setVirtualThreadsExecutor(CallThreads::startVirtual);
     server =
         new Server(
             threads, null, new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
@@ -124,6 +127,16 @@ public final class ApiServer implements AutoCloseable {
     http2.setInitialSessionRecvWindow(WINDOW_BYTES);
     http2.setInitialStreamRecvWindow(WINDOW_BYTES);
     http2.setFlowControlStrategyFactory(() -> new UnreadFrames(config.getInputBufferSize()));
+    // Jetty ends a connection that has many resets. A cancelled call is charged like any other.
+    RateControl.Factory usual = http2.getRateControlFactory();
+    http2.setRateControlFactory(
+        new RateControl.Factory() {
+          @Override
+          public RateControl newRateControl(EndPoint socket) {
+            RateControl limit = usual.newRateControl(socket);
+            return event -> event instanceof ResetFrame || limit.onEvent(event);
+          }
+        });
     http2.addEventListener(
         new Connection.Listener() {
           @Override
@@ -186,13 +199,12 @@ public final class ApiServer implements AutoCloseable {
     }
     int calls = admitted;
     connector.count(connection, calls);
-    Thread.ofVirtual()
-        .name("http")
-        .start(
-            () -> {
-              serve(call, Callback.from(() -> connector.count(connection, -calls), done));
-              connection.charge();
-            });
+    callThreads.start(
+        call,
+        () -> {
+          serve(call, Callback.from(() -> connector.count(connection, -calls), done));
+          connection.charge();
+        });
   }
 
   private void serve(Call call, Callback done) {
@@ -236,5 +248,6 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     LifeCycle.stop(server);
+    callThreads.close();
   }
 }

@@ -35,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -52,6 +54,9 @@ public final class Call implements AutoCloseable {
 
   /** A client that sends or reads nothing for this long, while it is waited for, is cut off. */
   static final Duration SILENCE = Duration.ofSeconds(30);
+
+  /** How often a long wait looks whether its client is still there. */
+  private static final Duration LOOK = Duration.ofSeconds(1);
 
   /** What any call is taken to hold: its thread, its headers, its buffers and a small reply. */
   private static final int CALL_BYTES = 32 << 10;
@@ -78,6 +83,7 @@ public final class Call implements AutoCloseable {
   private final Traffic traffic;
   private final Optional<Grant> grant;
   private final Budget.Share share;
+  private final Presence presence;
   private @Nullable InputStream body;
   private @Nullable OutputStream stream;
   private @Nullable Map<String, String> query;
@@ -92,6 +98,7 @@ public final class Call implements AutoCloseable {
     this.request = request;
     this.response = response;
     this.access = access;
+    presence = new Presence(request);
     grant = mayShowToken() ? token().flatMap(access::token) : Optional.empty();
     share = budget.share(client(), hasToken() ? Standing.KEYED : Standing.of(client(), access));
   }
@@ -391,6 +398,28 @@ public final class Call implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Refusal(Refusal.Reason.UNAVAILABLE, "the call was cut off");
+    }
+  }
+
+  /** Waits for long. The wait is told whether the client is still there, and should end if not. */
+  <T> T attend(Function<BooleanSupplier, CompletableFuture<T>> wait, Duration patience) {
+    CompletableFuture<T> future = wait.apply(presence::isThere);
+    CompletableFuture<Boolean> ended = future.handle((_, _) -> true);
+    long deadline = System.nanoTime() + patience.minus(LOOK).toNanos();
+    while (System.nanoTime() - deadline < 0 && !endsWithin(ended, LOOK)) {
+      presence.look();
+    }
+    return await(future, LOOK);
+  }
+
+  private static boolean endsWithin(CompletableFuture<Boolean> ended, Duration time) {
+    try {
+      return ended.get(time.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException | ExecutionException _) {
+      return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return true;
     }
   }
 

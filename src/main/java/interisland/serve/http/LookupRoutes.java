@@ -124,8 +124,8 @@ public final class LookupRoutes implements RouteGroup {
 
   private Page page(Call call, Duration wait) {
     TicketReader.Collected collected =
-        Call.await(
-            counter.inbox(requester(call), call.count("after"), wait.toMillis()),
+        call.attend(
+            wanted -> counter.inbox(requester(call), call.count("after"), wait.toMillis(), wanted),
             wait.plus(Call.PATIENCE));
     // The lookup networks may have changed during the wait.
     call.requireNetwork();

@@ -16,6 +16,7 @@ import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
@@ -31,7 +32,13 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   /** The smallest headers and frames take this many times their size once they are parsed. */
   private static final int HELD_A_BYTE = 24;
 
+  /** Room for the alerts with which TLS closes. */
+  private static final int AHEAD_BYTES = 256;
+
   final ConnectionBudget.Account account;
+
+  /** What {@link #hasInputEnded} has read and Jetty has not. It guards itself and the reading. */
+  private final ByteBuffer ahead = BufferUtil.allocate(AHEAD_BYTES);
 
   private volatile boolean hadItsTurn;
 
@@ -96,11 +103,11 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   public int fill(ByteBuffer buffer) throws IOException {
     charge();
     // Jetty reads until nothing comes, on the one thread that all connections share.
-    if (hadItsTurn && !Thread.currentThread().isVirtual()) {
+    if (hadItsTurn && CallThreads.isShared()) {
       hadItsTurn = false;
       return 0;
     }
-    int read = super.fill(buffer);
+    int read = read(buffer);
     hadItsTurn = read > 0;
     if (read > 0) {
       synchronized (lock) {
@@ -110,6 +117,38 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
       }
     }
     return read;
+  }
+
+  private int read(ByteBuffer buffer) throws IOException {
+    synchronized (ahead) {
+      return ahead.hasRemaining() ? BufferUtil.append(buffer, ahead) : super.fill(buffer);
+    }
+  }
+
+  /** Reads ahead for the end. Jetty does not read an HTTP/1.1 connection while its call waits. */
+  boolean hasInputEnded() {
+    synchronized (ahead) {
+      ahead.compact();
+      try {
+        return getChannel().read(ahead) < 0;
+      } catch (IOException reset) {
+        return true;
+      } finally {
+        ahead.flip();
+      }
+    }
+  }
+
+  /** The selector knows nothing of what was read ahead. */
+  @Override
+  protected void needsFillInterest() {
+    synchronized (ahead) {
+      if (ahead.hasRemaining()) {
+        CallThreads.startVirtual(getFillInterest()::fillable);
+        return;
+      }
+    }
+    super.needsFillInterest();
   }
 
   @Override

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 /** Finds a call's handler. It is filled before the server starts, and only read afterwards. */
 public final class Router {
   /**
-   * Serves one call on its own virtual thread, so it may block. It replies, or throws a {@link
+   * Serves one call on its own thread, so it may block. It replies, or throws a {@link
    * interisland.base.health.Refusal}. It must itself check who calls: see {@link
    * Call#requireNetwork} and {@link Call#grant}.
    */
@@ -23,7 +23,7 @@ public final class Router {
   public record Route(String method, String path, List<String> parameters, Handler handler) {}
 
   /** Under this path an unknown parameter is refused: a misspelt one would change the order. */
-  private static final String ORDERS = "/v1/admin/";
+  static final String ORDERS = "/v1/admin/";
 
   private final Map<String, Map<String, Route>> paths = new HashMap<>();
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Updates as JSON Lines. */
 public final class UpdateRoutes implements RouteGroup {
+  static final String PATH = "/v1/updates";
+
   /** About how many records are handed over at once. */
   private static final int BATCH_EDITS = 10_000;
 
@@ -40,7 +42,7 @@ public final class UpdateRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post("/v1/updates", call -> new Upload(call).run());
+    router.post(PATH, call -> new Upload(call).run());
   }
 
   /**

@@ -2,9 +2,11 @@ package interisland.tools.cli;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
 import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,6 +26,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code interisland update}. */
 @Command(name = "update", description = "Change an island's own zones.")
 final class SendUpdatesCommand implements Callable<Integer> {
+  private static final String PATH = "/v1/updates";
+
   @Parameters(
       arity = "0..1",
       paramLabel = "FILE",
@@ -54,7 +58,11 @@ final class SendUpdatesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (InputStream transactions = transactions()) {
-      JsonNode result = target.authorized().post("/v1/updates", transactions::transferTo).body();
+      ApiClient client = target.authorized();
+      JsonNode result =
+          file == null || (!file.equals("-") && Files.isRegularFile(Path.of(file)))
+              ? client.post(PATH, transactions::transferTo).body()
+              : sendInParts(client, new UpdateStream(transactions));
       output.result(result, () -> describe(result));
       return 0;
     } catch (ApiException refused) {
@@ -64,13 +72,43 @@ final class SendUpdatesCommand implements Callable<Integer> {
     }
   }
 
+  /** A call begins only once the one before has succeeded, so nothing after a bad line is saved. */
+  private JsonNode sendInParts(ApiClient client, UpdateStream stream) throws IOException {
+    UpdateTally tally = new UpdateTally();
+    try {
+      JsonNode result;
+      // An empty input makes one call too.
+      var _ = stream.awaitMore();
+      do {
+        result = tally.add(client.post(PATH, stream).body(), stream.linesBefore());
+      } while (stream.awaitMore());
+      return result;
+    } catch (ApiException refused) {
+      throw refused.withBody(tally.add(refused.body(), stream.linesBefore()));
+    } catch (IOException e) {
+      if (tally.applied() > 0) {
+        output.note(
+            "interisland: at least "
+                + Wording.count(tally.applied(), "transaction")
+                + " had been saved");
+      }
+      throw e;
+    }
+  }
+
   private InputStream transactions() throws IOException {
     boolean hasRecords = !adds.isEmpty() || !deletes.isEmpty();
     if (file != null && zone == null && !hasRecords) {
       if (Files.isDirectory(Path.of(file))) {
         throw new Refusal(Refusal.Reason.INVALID, file + " is a folder");
       }
-      return file.equals("-") ? System.in : Files.newInputStream(Path.of(file));
+      if (file.equals("-")) {
+        return System.in;
+      }
+      // Only the older class can tell how much waits in a named pipe.
+      return Files.isReadable(Path.of(file))
+          ? new FileInputStream(file)
+          : Files.newInputStream(Path.of(file));
     }
     if (file == null && zone != null && hasRecords) {
       return new ByteArrayInputStream(

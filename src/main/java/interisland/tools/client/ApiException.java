@@ -6,6 +6,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A server's reply that is an error. */
 public final class ApiException extends IOException {
+  private final URI server;
   private final int status;
   private final transient JsonNode body;
 
@@ -13,8 +14,14 @@ public final class ApiException extends IOException {
     super(
         "%s (HTTP %d from %s)"
             .formatted(body.path("error").asString(body.toString()), status, server));
+    this.server = server;
     this.status = status;
     this.body = body;
+  }
+
+  /** The same error, in other words. */
+  public ApiException withBody(JsonNode other) {
+    return new ApiException(server, status, other);
   }
 
   public int status() {

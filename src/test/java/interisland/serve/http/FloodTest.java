@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import static interisland.tools.lab.RunningLab.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,11 +20,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,7 @@ class FloodTest {
   private static final int END_HEADERS = 4;
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private final CompletableFuture<BooleanSupplier> waiting = new CompletableFuture<>();
   private final List<Socket> sockets = new ArrayList<>();
   private final ApiServer server =
       new ApiServer(
@@ -60,6 +64,7 @@ class FloodTest {
                       .get("/healthz", call -> call.json(200, Map.of()))
                       .get("/open", call -> call.json(200, Map.of()))
                       .get("/endless", FloodTest::endless)
+                      .get("/attend", this::attend)
                       .post("/wait", _ -> ended.join())),
           HEAP_BYTES);
 
@@ -69,6 +74,16 @@ class FloodTest {
     for (var out = call.stream("text/plain"); ; ) {
       out.write(new byte[1 << 16]);
     }
+  }
+
+  private void attend(Call call) throws IOException {
+    call.attend(
+        wanted -> {
+          waiting.complete(wanted);
+          return ended;
+        },
+        Duration.ofMinutes(5));
+    call.json(200, Map.of());
   }
 
   @AfterEach
@@ -191,6 +206,43 @@ class FloodTest {
         socket.getOutputStream().write(frame(DATA, 0, 1, new byte[10_000]));
       }
     }
+  }
+
+  private void awaitUnwanted() {
+    eventually(() -> assertThat(waiting.join().getAsBoolean()).isFalse());
+  }
+
+  @Test
+  void aWaitLearnsThatItsClientHasHungUpAfterSomeLastBytes() throws IOException {
+    Socket socket = connect(INSIDER);
+    socket.getOutputStream().write("GET /attend HTTP/1.1\r\nHost: h\r\n\r\n".getBytes(US_ASCII));
+    assertThat(waiting.join().getAsBoolean()).isTrue();
+    socket.getOutputStream().write(new byte[24]);
+    socket.close();
+    awaitUnwanted();
+  }
+
+  @Test
+  void aWaitLearnsThatItsStreamWasCancelled() throws IOException {
+    Socket socket = connect(INSIDER);
+    assertThat(survives(socket, preface(65_535).raw(call(1, "GET", "/attend")).toBytes())).isTrue();
+    assertThat(waiting.join().getAsBoolean()).isTrue();
+    assertThat(survives(socket, cancel(1))).isTrue();
+    awaitUnwanted();
+  }
+
+  private static byte[] cancel(int stream) {
+    return frame(RESET, 0, stream, new ByteWriter().u32(8).finish());
+  }
+
+  @Test
+  void cancelledCallsDoNotEndTheirConnection() throws IOException {
+    Socket socket = connect(INSIDER);
+    ByteWriter frames = preface(65_535);
+    for (int stream = 1; stream < 2000; stream += 2) {
+      frames.raw(call(stream, "GET", "/open")).raw(cancel(stream));
+    }
+    assertThat(survives(socket, frames.toBytes())).isTrue();
   }
 
   @Test

@@ -1,0 +1,38 @@
+package interisland.serve.http;
+
+import org.eclipse.jetty.http2.HTTP2Connection;
+import org.eclipse.jetty.http2.HTTP2Stream;
+import org.eclipse.jetty.server.Request;
+
+/** Whether the client of a call is still there. Only the call's thread may {@link #look}. */
+final class Presence {
+  private final Request request;
+  private volatile boolean there = true;
+
+  Presence(Request request) {
+    this.request = request;
+  }
+
+  /** As of the last look. */
+  boolean isThere() {
+    return there;
+  }
+
+  /**
+   * For a call that keeps its client waiting. That time is not the client's silence, so the count
+   * starts again: were it to run out just as the reply is written, Jetty would cut the reply.
+   */
+  void look() {
+    MeteredEndPoint socket = MeteredEndPoint.of(request);
+    socket.notIdle();
+    if (!(request.getConnectionMetaData().getConnection() instanceof HTTP2Connection http2)) {
+      there = !socket.hasInputEnded();
+      return;
+    }
+    HTTP2Stream stream = http2.getSession().getStream(Integer.parseInt(request.getId()));
+    if (stream != null) {
+      stream.notIdle();
+    }
+    there = socket.isOpen() && stream != null && !stream.isResetOrFailed();
+  }
+}
