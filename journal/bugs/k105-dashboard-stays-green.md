@@ -1,9 +1,13 @@
-# The dashboard stays green for a gateway that has stopped answering
+# The dashboard stayed green for a gateway that had stopped answering
 
-**Open.** K105.
+K105. Found by a check of the dashboard.
 
-**How it shows.** Three refreshes take half a second each, and then the gateway freezes. The page passes for current for 14 s. After quick refreshes it is under 5 s.
+**How it showed.** Three refreshes took half a second each, and then the gateway froze. The page passed for current for 14 s. A healthy Mars was "unknown until the next heartbeat", and the contacts were "Open" while Earth was nine days away.
 
-**Cause.** The page pauses for 20 times the cost of a refresh, up to 10 s, and counts as out of date only after that pause and a grace.
+**Cause.** The page pauses for 20 times the cost of a refresh, and counted as out of date only after that pause. A heartbeat's age was judged without its light time. The tile looked only at the island's own links.
 
-**Test.** `serve.http.KnownBugsIT.aGatewayThatFreezesAfterSlowRepliesIsShownAsUnknownWithinSeconds` runs the page's loop in Chromium on a virtual clock. The misleading labels for a healthy Mars and for the orbiter have no test.
+**Fix.** After 1.5 s without a reply the page asks `/healthz`, and after 4 s it turns grey. A heartbeat is overdue only after the plan's light time too. The tile says "Partly open", and when the furthest party's way opens.
+
+**Test.** `DashboardScriptsIT`. `DashboardIT` had asserted "Open" in the middle of Earth's blackout, and now asserts the new words.
+
+**Left.** The page knows the routes to the first eight islands only, and takes no light time for the others.

@@ -6,5 +6,11 @@ Script: `update_command_drops_steady_stream`. Found by the check of clients and 
 
 **Cause.** The command kept its input until it had a chunk of 64 KiB, so the gateway heard only silence.
 
-**Open.** A fix that sent whatever each read gave was undone. With it, a stream with a bad line went on for ever: the gateway discards all that follows, and the command reads the reply only when its input ends (`update_command_swallows_stream_after_bad_line`).
-Lines that vanish in silence are worse than a call that fails. The way left is to read the reply while sending, which `HttpURLConnection` cannot do, or to send a slow stream as many calls.
+**A failed attempt.** A fix that sent whatever each read gave was undone. With it, a stream with a bad line went on for ever: the gateway discards all that follows, and `HttpURLConnection` reads the reply only when the body has ended.
+
+**Fix.** Input from a pipe goes in one call after another (`UpdateStream`). A call ends between two transactions, once no whole line has come for 50 ms or the call is 2 s old. The next begins only if it succeeded, and only when there is a line to send.
+The command parses the JSON to find those places, and ends the call at a fault in it; counting braces would wait for ever after a line that is never closed. `UpdateTally` makes an error's line and count those of the whole input.
+
+**Test.** `UpdateStreamTest`.
+
+**Cost.** A fast pipe waits for a commit every 2 s. A transaction that spans several lines is known to have ended only when the next begins, so a pause of 30 s after one still fails the call, with an error.

@@ -61,7 +61,7 @@ export async function call(path) {
   const reply = await fetch(path, { signal: AbortSignal.timeout(15000) });
   const body = await reply.json();
   if (body.error) {
-    throw Object.assign(new Error(body.error), { final: reply.status === 404 });
+    throw Object.assign(new Error(body.error), { refused: true, final: reply.status === 404 });
   }
   return body;
 }

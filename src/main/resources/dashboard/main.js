@@ -12,9 +12,14 @@ const PAUSE_FACTOR = 20;
 /** How late a refresh may be before what is shown counts as out of date. */
 const GRACE_MS = 2500;
 
+/** A node that has been quiet for this long is asked for a sign of life, which costs it little. */
+const QUIET_MS = 1500;
+
 /** The quickest of these is what a refresh costs. One slow reply says nothing of the next. */
 let recentMs = [0, 0];
 let freshUntil = Date.now() + 2 * GRACE_MS;
+let heardAt = Date.now();
+let probing = false;
 let shown = null;
 
 async function refresh() {
@@ -30,6 +35,7 @@ async function refresh() {
     panel(status, plan);
   }
   document.querySelector("main").classList.remove("outdated");
+  heardAt = Date.now();
   recentMs = [...recentMs.slice(-2), Date.now() - started];
   const usual = Math.min(...recentMs);
   const wait = Math.min(MAX_PAUSE_MS, Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usual));
@@ -52,9 +58,23 @@ function outdate(why) {
 
 /** A paused node fails no call, and a hidden or sleeping page makes none. */
 function checkAge() {
-  if (Date.now() > freshUntil && !document.querySelector("main.outdated")) {
-    outdate("this node has not answered lately");
+  if (document.querySelector("main.outdated")) {
+    return;
   }
+  if (Date.now() > Math.min(freshUntil, heardAt + QUIET_MS + GRACE_MS)) {
+    outdate("this node has not answered lately");
+  } else if (Date.now() > heardAt + QUIET_MS && !probing && !document.hidden) {
+    probe();
+  }
+}
+
+/** Refreshes may be far apart. A refusal is a sign of life too. */
+async function probe() {
+  probing = true;
+  if (await call("healthz").catch((error) => error.refused)) {
+    heardAt = Date.now();
+  }
+  probing = false;
 }
 
 document.getElementById("span").onchange = () => shown && drawPlan(shown);

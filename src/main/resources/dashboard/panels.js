@@ -1,6 +1,6 @@
 // The panels that show a node's status.
 import { bar, count, duration, element, metric, note, show, table, text } from "./format.js";
-import { isSilent } from "./timeline.js";
+import { isSilent, ways } from "./timeline.js";
 
 const MAX_ROWS = 25;
 
@@ -87,8 +87,13 @@ function contact(status, plan) {
     return ["Contacts", "bad", "Silent", names(silent)];
   }
   const wait = (first.next.start_ms - plan.now_ms) / 1000;
-  return wait > 0
-    ? ["Next contact", "warn", `in ${duration(wait)}`, names(first)]
+  if (wait > 0) {
+    return ["Next contact", "warn", `in ${duration(wait)}`, names(first)];
+  }
+  const waits = ways(plan, status.island, (ms, next) => Math.max(ms, next.start_ms - plan.now_ms));
+  const [far, ms] = [...waits].reduce((a, b) => (b[1] > a[1] ? b : a));
+  return ms > 0
+    ? ["Contacts", "warn", "Partly open", `${names(first)}; ${far} in ${duration(ms / 1000)}`]
     : ["Contacts", "", "Open", `${names(first)}, by the plan`];
 }
 
@@ -125,7 +130,7 @@ export function showZones(status) {
   );
 }
 
-export function showBacklog(status) {
+export function showBacklog(status, plan) {
   if (!status.feeds || !status.answering) {
     show("backlog", note("Unknown: this node is not current, or too busy to say."));
     return;
@@ -133,13 +138,20 @@ export function showBacklog(status) {
   const now = Date.parse(status.time);
   const heard = (time) => (time ? `${duration((now - time) / 1000)} ago` : "never");
   const { origins, subscribers } = status.feeds;
+  const lightTimes = ways(plan, status.island, (ms, next) => ms + next.delay_ms);
+  const isOverdue = (origin) =>
+    now - origin.last_heartbeat > HEARTBEAT_MS + (lightTimes.get(origin.origin) ?? 0);
   const work = (origin) => origin.transactions_behind + origin.staged_bytes;
   show(
     "backlog",
     ...limited(
       ["From", "Last heartbeat", "Still to come"],
       origins.toSorted((a, b) => work(b) - work(a)),
-      (origin) => [origin.origin, heard(origin.last_heartbeat), progress(origin, status, now)],
+      (origin) => [
+        origin.origin,
+        heard(origin.last_heartbeat),
+        progress(origin, status, now, isOverdue(origin)),
+      ],
     ),
     ...limited(
       ["To", "Last heard", "Not yet acknowledged"],
@@ -155,8 +167,11 @@ export function showBacklog(status) {
   );
 }
 
-/** The estimate is from the rate seen since this page first saw the drain. */
-function progress(origin, status, now) {
+/**
+ * A heartbeat tells only of what was written before it, and newer ones may wait at a relay. The
+ * estimate is from the rate seen since this page first saw the drain.
+ */
+function progress(origin, status, now, overdue) {
   const arriving = isArriving(origin, status);
   const left = origin.transactions_behind;
   if (!left) {
@@ -167,9 +182,13 @@ function progress(origin, status, now) {
     if (arriving) {
       return text("warn", "arriving; how much is not announced yet");
     }
-    return now - origin.last_heartbeat > HEARTBEAT_MS
+    return overdue
       ? text("warn", "unknown until the next heartbeat")
       : text("faint", "nothing as of that heartbeat");
+  }
+  if (overdue) {
+    drains.delete(origin.origin);
+    return text("warn", `at least ${count(left)} serials; what followed is not announced yet`);
   }
   if (left > (drains.get(origin.origin)?.size ?? 0)) {
     drains.set(origin.origin, { time: now, size: left });
@@ -177,7 +196,7 @@ function progress(origin, status, now) {
   const first = drains.get(origin.origin);
   const done = first.size - left;
   const estimate = done ? `, about ${duration((((now - first.time) / 1000) * left) / done)}` : "";
-  return text("", `${count(left)} serials${estimate}`, bar("good", done / first.size));
+  return text("", `at least ${count(left)} serials${estimate}`, bar("good", done / first.size));
 }
 
 /** After a cut, the heartbeat that announces a backlog can be behind that backlog. */

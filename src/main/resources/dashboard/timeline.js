@@ -37,6 +37,21 @@ export function isSilent(link, status) {
   return status.alarms.some((alarm) => alarm.kind.endsWith("-silent") && alarm.subject === other);
 }
 
+/**
+ * For each party that the shown links join to this island, the least cost of a way from there.
+ * `add` gives the cost of a way that has a link's next window too.
+ */
+export function ways(plan, island, add) {
+  const costs = new Map([[island, 0]]);
+  const links = plan?.links.filter((link) => link.next) ?? [];
+  for (let round = 0; round < links.length; round++) {
+    for (const { from, to, next } of links.filter((link) => costs.has(link.to))) {
+      costs.set(from, Math.min(costs.get(from) ?? Infinity, add(costs.get(to), next)));
+    }
+  }
+  return costs;
+}
+
 const nextChange = (window, now) => (window.start_ms > now ? window.start_ms : window.end_ms);
 
 function placed(node, percent) {

@@ -87,7 +87,8 @@ public final class GatewayProcess {
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
     gateway.start();
-    SettingsWatch settings = new SettingsWatch(gateway.island(), config);
+    SettingsWatch settings =
+        new SettingsWatch(gateway.island(), () -> gateway.cluster().status().voters(), config);
     var _ =
         gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
     HidingRecord hiding = new HidingRecord(gateway.island(), config.data());

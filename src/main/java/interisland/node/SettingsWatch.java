@@ -4,9 +4,11 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
+import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.dns.ZonePattern;
 import interisland.external.xfr.Source;
+import interisland.federation.Federation;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.Setting;
@@ -16,10 +18,15 @@ import interisland.replication.feed.FeedCommand;
 import interisland.replication.feed.FeedStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +46,17 @@ final class SettingsWatch {
   private final Island island;
   private final Path folder;
   private final Conditions alarms;
+  private final Supplier<List<Member>> voters;
+  private NodeConfig config;
   private Set<Setting> configured;
+
+  /** What the files of the edited {@code zones} hold, once they are being read. */
+  private @Nullable CompletableFuture<ZoneEdits> zoneEdits;
+
+  /** The directory as it was last compared with the federation file, and what differed. */
+  private @Nullable Federation compared;
+
+  private Set<String> federationDiffers = Set.of();
 
   /** Null while the folder has no record, so that every difference may be an edit. */
   private @Nullable Set<Setting> settled;
@@ -47,12 +64,20 @@ final class SettingsWatch {
   /** The patterns that were ordered hidden, or refused, since the config was read. */
   private final Set<Setting> ordered = new HashSet<>();
 
-  SettingsWatch(Island island, NodeConfig config) {
+  SettingsWatch(Island island, Supplier<List<Member>> voters, NodeConfig config) {
+    this.voters = voters;
+    this.config = config;
     this.island = island;
     folder = config.data();
     alarms = new Conditions(island.state().alarms(), 1);
     configured = Setting.allOf(config);
     settled = SettingsFile.read(folder);
+    if (settled != null && settled.stream().anyMatch(Setting::isWholeFederation)) {
+      settled = new HashSet<>(settled);
+      settled.removeIf(Setting::isWholeFederation);
+      settled.addAll(withKey(configured, Setting.FEDERATION));
+      SettingsFile.save(folder, settled);
+    }
   }
 
   /** Call it on the state loop, once the gateway has joined its island. */
@@ -67,14 +92,17 @@ final class SettingsWatch {
   }
 
   /** Any thread may call. */
-  void use(NodeConfig config) {
-    Set<Setting> next = Setting.allOf(config);
+  void use(NodeConfig edited) {
+    Set<Setting> next = Setting.allOf(edited);
     island
         .state()
         .loop()
         .execute(
             () -> {
+              config = edited;
               configured = next;
+              zoneEdits = null;
+              compared = null;
               ordered.clear();
               look();
             });
@@ -89,33 +117,90 @@ final class SettingsWatch {
   }
 
   private void judge(Set<Setting> before) {
+    Set<Setting> edited = new LinkedHashSet<>(configured);
+    edited.addAll(before);
+    edited.removeIf(
+        setting ->
+            configured.contains(setting) == before.contains(setting)
+                || (settled == null && setting.mayLag()));
+    Set<String> zonesDiffer = zonesDiffer(edited, before);
     Set<Setting> inForce = inForce();
-    Set<Setting> all = new LinkedHashSet<>(configured);
-    all.addAll(before);
     Set<Setting> next = new LinkedHashSet<>(configured);
     List<Alarm> found = new ArrayList<>();
-    for (Setting setting : all) {
+    for (Setting setting : edited) {
       boolean wanted = configured.contains(setting);
-      if (wanted == before.contains(setting)) {
-        continue;
-      }
-      if (!setting.leavesTrace()) {
-        if (settled != null) {
-          LOG.warn("an edit is ignored: {}", setting.ignored());
-        }
-      } else if (wanted != inForce.contains(setting)) {
+      boolean differs =
+          switch (setting.key()) {
+            case Setting.ZONES -> zonesDiffer.contains(setting.subject());
+            case Setting.FEDERATION -> federationDiffers().contains(setting.subject());
+            default -> wanted != inForce.contains(setting);
+          };
+      if (differs) {
         var _ = wanted ? next.remove(setting) : next.add(setting);
         if (!(wanted && hide(setting))) {
-          found.add(
-              ConfigWatch.ignored(setting.key() + " " + setting.subject(), setting.ignored()));
+          // Another federation file may differ in thousands of items.
+          String subject = setting.key().equals(Setting.FEDERATION) ? "file" : setting.subject();
+          found.add(ConfigWatch.ignored(setting.key() + " " + subject, setting.ignored()));
         }
       }
     }
-    alarms.set(found);
+    Set<String> told = new HashSet<>();
+    alarms.set(found.stream().filter(alarm -> told.add(alarm.subject())).toList());
     if ((settled != null || found.isEmpty()) && !next.equals(settled)) {
       settled = next;
       SettingsFile.save(folder, next);
     }
+  }
+
+  private static List<Setting> withKey(Set<Setting> settings, String key) {
+    return settings.stream().filter(setting -> setting.key().equals(key)).toList();
+  }
+
+  private static Set<String> zonePaths(Set<Setting> settings) {
+    return withKey(settings, Setting.ZONES).stream()
+        .map(Setting::subject)
+        .collect(Collectors.toSet());
+  }
+
+  /** An edited path counts as differing until its files have been read. */
+  private Set<String> zonesDiffer(Set<Setting> edited, Set<Setting> before) {
+    Set<String> paths = zonePaths(edited);
+    if (paths.isEmpty()) {
+      return Set.of();
+    }
+    if (zoneEdits == null) {
+      Set<String> read = new HashSet<>(paths);
+      if (!zonePaths(configured).containsAll(paths)) {
+        // The zones of a path that has gone may now be named by any other.
+        read.addAll(zonePaths(configured));
+      }
+      zoneEdits = CompletableFuture.supplyAsync(() -> ZoneEdits.read(read));
+      var _ = zoneEdits.thenRunAsync(this::look, island.state().loop());
+      return paths;
+    }
+    if (zoneEdits.state() != Future.State.SUCCESS) {
+      return paths;
+    }
+    ZoneEdits edits = zoneEdits.resultNow();
+    if (!Collections.disjoint(edits.unreadable(), paths)) {
+      // The next look reads them again.
+      zoneEdits = null;
+    }
+    return edits.differing(
+        config.gateway().orElseThrow().zones(),
+        zonePaths(before),
+        island.state().island(),
+        island.state().zones().snapshot());
+  }
+
+  private Set<String> federationDiffers() {
+    Federation held = island.directory().federation();
+    if (!held.equals(compared)) {
+      compared = held;
+      federationDiffers =
+          FederationEdits.differing(config.federation(), held, island.state().clock().now());
+    }
+    return federationDiffers;
   }
 
   /**
@@ -159,6 +244,8 @@ final class SettingsWatch {
     }
     island.upstream().secondaries().forEach(each -> all.add(Setting.secondary(each)));
     island.outside().standings().forEach(each -> all.add(Setting.resolver(each.way())));
+    voters.get().forEach(member -> all.add(Setting.member(member)));
+    island.directory().status().keys().forEach(key -> all.add(Setting.partyKey(key)));
     return all;
   }
 }

@@ -2,6 +2,7 @@ package interisland.node.config;
 
 import interisland.base.codec.Cbor;
 import interisland.base.codec.Sha256;
+import interisland.cluster.raft.Member;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
@@ -9,12 +10,18 @@ import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Secondary;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.federation.Federation;
+import interisland.federation.plan.Contact;
 import interisland.replication.feed.FeedCommand;
 import interisland.ticket.Tickets;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * One item of a config that is read when an island is formed, and is the island's own from then on.
@@ -25,10 +32,11 @@ import java.util.Set;
  */
 public record Setting(String key, String subject, String digest) {
   public static final String HIDE = "hide";
+  public static final String ZONES = "zones";
+  public static final String FEDERATION = "federation";
 
-  /** The keys whose items leave no trace that could be compared with the island's state. */
-  private static final Set<String> UNTRACED =
-      Set.of("zones", "members", "federation", "party_keys");
+  /** The keys whose lines are rightly left as they are when orders change the island. */
+  private static final Set<String> MAY_LAG = Set.of(ZONES, "members", FEDERATION, "party_keys");
 
   /** One that is read from a damaged file may lack a field. */
   public Setting {
@@ -56,16 +64,39 @@ public record Setting(String key, String subject, String digest) {
         default -> throw new IllegalStateException("no setting stands for " + order);
       }
     }
-    gateway
-        .zones()
-        .forEach(
-            zone ->
-                all.add(
-                    of("zones", zone.path().toAbsolutePath().normalize(), zone.staleAfterMs())));
-    gateway.members().forEach(member -> all.add(of("members", member.name(), member)));
-    all.add(of("federation", "file", config.federation()));
-    config.partyKeys().forEach(key -> all.add(of("party_keys", key.publicKey().text(), "")));
+    gateway.zones().forEach(zone -> all.add(of(ZONES, zone.subject(), zone.staleAfterMs())));
+    gateway.members().forEach(member -> all.add(member(member)));
+    itemsOf(config.federation()).forEach((subject, item) -> all.add(of(FEDERATION, subject, item)));
+    config.partyKeys().forEach(key -> all.add(partyKey(key.publicKey().text())));
     return all;
+  }
+
+  /** By subject, each party's entry and each link's contacts, whatever their order in the file. */
+  public static Map<String, ?> itemsOf(Federation federation) {
+    Map<String, Object> items = new TreeMap<>();
+    federation
+        .withAuthority()
+        .parties()
+        .forEach(party -> items.put("party " + party.name(), party));
+    items.putAll(
+        federation.contacts().stream()
+            .distinct()
+            .sorted(
+                Comparator.comparingLong(Contact::startMs)
+                    .thenComparingLong(Contact::endMs)
+                    .thenComparing(Contact::toString))
+            .collect(
+                Collectors.groupingBy(
+                    each -> "contacts from " + each.from() + " to " + each.to())));
+    return items;
+  }
+
+  public static Setting member(Member member) {
+    return of("members", member.name(), member);
+  }
+
+  public static Setting partyKey(String publicKey) {
+    return of("party_keys", publicKey, "");
   }
 
   public static Setting hide(ZonePattern pattern) {
@@ -97,9 +128,14 @@ public record Setting(String key, String subject, String digest) {
         key, subject.toString(), HexFormat.of().formatHex(Sha256.of(Cbor.encode(details))));
   }
 
-  /** Whether the island's state shows if this setting is in force. */
-  public boolean leavesTrace() {
-    return !UNTRACED.contains(key);
+  /** Whether a difference from the island is usual, so that only a record can show an edit. */
+  public boolean mayLag() {
+    return MAY_LAG.contains(key);
+  }
+
+  /** Version 0.3 noted the federation file as one item, which does not show what was edited. */
+  public boolean isWholeFederation() {
+    return key.equals(FEDERATION) && subject.equals("file");
   }
 
   /** Says that an edit of it has no effect, and which orders have. */
@@ -112,9 +148,9 @@ public record Setting(String key, String subject, String digest) {
           case "primaries" -> "primary";
           case "secondaries" -> "secondary";
           case "resolvers" -> "resolver";
-          case "zones" -> "zone";
+          case ZONES -> "zone";
           case "members" -> "member";
-          case "federation" -> "party` or `plan replace";
+          case FEDERATION -> "party` or `plan replace`, or write the file anew with `party export";
           default -> "keys";
         };
     return "%s (%s) counts only when the island is formed; use `interisland %s`"

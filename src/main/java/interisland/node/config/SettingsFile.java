@@ -37,9 +37,7 @@ public final class SettingsFile {
   public static void restored(NodeConfig config) {
     save(
         config.data(),
-        Setting.allOf(config).stream()
-            .filter(setting -> !setting.leavesTrace())
-            .collect(Collectors.toSet()));
+        Setting.allOf(config).stream().filter(Setting::mayLag).collect(Collectors.toSet()));
   }
 
   public static void save(Path folder, Set<Setting> settings) {

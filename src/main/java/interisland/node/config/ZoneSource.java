@@ -12,6 +12,11 @@ import java.util.List;
 public record ZoneSource(Path path, long staleAfterMs) {
   public static final long DEFAULT_STALE_AFTER_MS = 172_800_000;
 
+  /** What its {@link Setting} is called. */
+  public String subject() {
+    return path.toAbsolutePath().normalize().toString();
+  }
+
   /** Reads the keys {@code zones} and {@code stale_after_s}. */
   static List<ZoneSource> readAll(Section section) {
     long usual = staleAfter(section, DEFAULT_STALE_AFTER_MS);

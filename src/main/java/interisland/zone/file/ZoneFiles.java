@@ -75,6 +75,33 @@ public final class ZoneFiles {
     return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn);
   }
 
+  /** The zone that a file holds. It is read only as far as its SOA record. */
+  public static Name apexOf(Path file) {
+    final class Found extends RuntimeException {
+      final transient Name apex;
+
+      Found(Name apex) {
+        this.apex = apex;
+      }
+    }
+    ZoneReader.Sink untilSoa =
+        (record, _, _) -> {
+          if (record.type() == Type.SOA) {
+            throw new Found(record.owner());
+          }
+        };
+    try {
+      new ZoneReader(untilSoa, null).read(file);
+    } catch (Found found) {
+      return found.apex;
+    }
+    throw noSoa(file.toString());
+  }
+
+  private static Refusal noSoa(String label) {
+    return new Refusal(Refusal.Reason.INVALID, label + ": there is no SOA record");
+  }
+
   /** A file itself, or a folder's {@code *.zone} files in order, hidden ones aside. */
   public static List<Path> list(Path fileOrFolder) {
     if (!Files.isDirectory(fileOrFolder)) {
@@ -130,7 +157,7 @@ public final class ZoneFiles {
     reading.accept(collector);
     ZoneBuilder builder = collector.builder;
     if (builder == null) {
-      throw new Refusal(Refusal.Reason.INVALID, label + ": there is no SOA record");
+      throw noSoa(label);
     }
     collector.strays.warning().ifPresent(warnings);
     try {

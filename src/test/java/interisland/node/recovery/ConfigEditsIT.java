@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,47 @@ class ConfigEditsIT {
           () ->
               assertThat(drill.client(NODE).get("/v1/status").body().at("/feeds/hidden").toString())
                   .contains("library.earth."));
+    }
+  }
+
+  @Test
+  void editsOfWhatTheIslandWasFormedFromRaiseAnAlarmUntilItAgrees(@TempDir Path folder)
+      throws Exception {
+    try (Drill drill = Drill.up("config-founding", 1, 1)) {
+      Path zone =
+          Files.writeString(
+              folder.resolve("new.zone"),
+              "$ORIGIN new.earth.\n@ 60 SOA ns.earth. a.earth. 1 60 60 60 60\n@ 60 NS ns.earth.\n");
+      edit(drill, "(?m)^zones = \\[", "zones = ['" + zone + "', ");
+      drill.awaitAlarm(NODE, "zones (" + zone + ")");
+      drill.lab().command("zone", "add", zone.toString(), "--island=earth").ok();
+      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+
+      edit(drill, "'" + zone + "', ", "");
+      edit(drill, "\\[members]\n", "[members]\nearth-2 = '127.0.0.2:7053'\n");
+      drill.awaitAlarm(NODE, "members (earth-2)");
+      drill.kill(NODE);
+      drill.lab().restart(NODE);
+      drill.awaitAlarm(NODE, "members (earth-2)");
+      drill.awaitAlarm(NODE, "zones (" + zone + ")");
+      edit(drill, "earth-2 = .*\n", "");
+      edit(
+          drill,
+          "(?m)^zones = \\[",
+          "zones = ['" + Files.copy(zone, folder.resolve("moved")) + "', ");
+      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+
+      Path federation = NodeConfig.read(drill.config(NODE)).sources().get(1);
+      String plan = Files.readString(federation);
+      Files.writeString(federation, plan.replaceAll("bits_per_s = ", "bits_per_s = 1"));
+      drill.awaitAlarm(NODE, "federation (contacts from");
+      drill.lab().command("plan", "replace", federation.toString(), "--island=earth").ok();
+      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+
+      Files.writeString(federation, plan);
+      drill.awaitAlarm(NODE, "federation (contacts from");
+      Files.writeString(federation, drill.lab().command("party", "export", "--island=earth").ok());
+      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
     }
   }
 

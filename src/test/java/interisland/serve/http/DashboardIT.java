@@ -97,7 +97,7 @@ class DashboardIT {
     lookUp("films.library.earth");
     shows("answer", "Pending.", "The reply is expected at");
     shows("tiles", "Answering", "1 of 3 zones stale", "Open tickets\n1");
-    shows("tiles", "Open\n", "orbiter");
+    shows("tiles", "Partly open\n", "orbiter", "earth in");
     assertThat(text("tiles")).doesNotContain("earth →");
     screenshot("blackout");
 

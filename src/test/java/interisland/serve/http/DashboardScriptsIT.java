@@ -2,20 +2,21 @@ package interisland.serve.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.tools.lab.Shell;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
-/** Open bugs of the dashboard, in Chromium. Each test asserts what is right. */
-class KnownBugsIT {
+/** The dashboard's scripts in Chromium, with stand-ins for a gateway. */
+class DashboardScriptsIT {
   /**
    * Runs the page's refresh loop on a virtual clock, with stand-ins for its imports. Three replies
    * take the given time, and then none comes. Gives how long the page then passes for current.
@@ -51,11 +52,72 @@ class KnownBugsIT {
         ...Object.values(parts));
       """;
 
+  /**
+   * Draws the panels of Mars, 20 minutes from Earth, whose link to the orbiter opens after a wait.
+   * Gives their text.
+   */
+  private static final String PANELS =
+      """
+      const [source, waitMs, heartbeatAgeMs, behind] = arguments;
+      document.body.innerHTML = '<p id="tiles"><p id="backlog">';
+      const now = Date.parse("2040-01-01T00:00:00Z");
+      const link = (from, to, start_ms, delay_ms) => ({ from, to, next: { start_ms, delay_ms } });
+      const plan = {
+        now_ms: now,
+        links: [link("orbiter", "mars", 0, 10), link("earth", "orbiter", now + waitMs, 1200000)],
+      };
+      const origin =
+        { origin: "earth", last_heartbeat: now - heartbeatAgeMs, transactions_behind: behind };
+      const status = {
+        island: "mars", answering: true, time: new Date(now).toISOString(), alarms: [],
+        post: { destinations: [] }, feeds: { origins: [origin], subscribers: [] },
+      };
+      const code = source.replace(/^import .*|^export /gm, "");
+      const [contact, showBacklog] = new Function(code + "; return [contact, showBacklog];")();
+      showBacklog(status, plan);
+      return contact(status, plan) + document.body.textContent;
+      """;
+
+  private static ChromeDriver browser;
+
+  private static String script(String name) throws IOException {
+    return Files.readString(Path.of("src/main/resources/dashboard", name));
+  }
+
   @Test
-  @KnownBug("K105")
   void aGatewayThatFreezesAfterSlowRepliesIsShownAsUnknownWithinSeconds() throws IOException {
+    String source = script("main.js");
+    assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 10)).isLessThan(5000);
+    assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 500)).isLessThan(5000);
+  }
+
+  private static String panels(int waitMinutes, int heartbeatAgeMinutes, int behind)
+      throws IOException {
+    String source = script("format.js") + script("timeline.js") + script("panels.js");
+    return (String)
+        browser.executeScript(
+            PANELS, source, waitMinutes * 60_000, heartbeatAgeMinutes * 60_000, behind);
+  }
+
+  @Test
+  void aHeartbeatIsNotOverdueForItsLightTime() throws IOException {
+    assertThat(panels(0, 21, 0)).contains(",Open,", "nothing as of that heartbeat");
+    assertThat(panels(0, 26, 0)).contains("unknown until the next heartbeat");
+  }
+
+  @Test
+  void aBacklogByAnOldHeartbeatDoesNotPassForAllOfIt() throws IOException {
+    assertThat(panels(0, 90, 124)).contains("at least 124 serials", "not announced yet");
+  }
+
+  @Test
+  void anOpenLinkToARelayDoesNotPassForAWayToEarth() throws IOException {
+    assertThat(panels(9 * 24 * 60, 21, 0)).contains("Partly open", "earth in 9 d");
+  }
+
+  @BeforeAll
+  static void open() {
     List.of("chromium", "chromedriver").forEach(Shell::require);
-    String source = Files.readString(Path.of("src/main/resources/dashboard/main.js"));
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(where("chromium"))
@@ -71,16 +133,15 @@ class KnownBugsIT {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    ChromeDriver browser =
+    browser =
         new ChromeDriver(
             new ChromeDriverService.Builder().usingDriverExecutable(where("chromedriver")).build(),
             options);
-    try {
-      assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 10)).isLessThan(5000);
-      assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 500))
-          .as("K105")
-          .isLessThan(5000);
-    } finally {
+  }
+
+  @AfterAll
+  static void close() {
+    if (browser != null) {
       browser.quit();
     }
   }

@@ -1,0 +1,24 @@
+# Some edits of a config had no effect and raised no alarm
+
+Script: `config_edits_raise_no_alarm` (K109). Found when the list of known bugs was tried.
+
+**How it showed.** An edit of `zones`, `stale_after_s`, `[members]`, `party_keys` or the federation file was only logged.
+
+**Cause.** These were not compared with the island's state, so an alarm could not have cleared when the matching order was given.
+
+**Fix.** Each edited item is now compared, and raises `config-ignored` until the island agrees or the edit is undone.
+
+| item | agrees when |
+|---|---|
+| a member | the voters have it, or no longer have it |
+| a party key | the directory lists it for this island, or no longer does |
+| a party, or a link's contacts | the directory has the same, contacts that are over aside |
+| a path in `zones` | the island has its files' zones with that bound; or, for one taken out, has none that no other path names |
+
+The federation file is noted party by party and link by link. As one item, any edit would have raised the alarm for good once a key had been rotated anywhere.
+A record of version 0.3 has only the one item, so the file as it is at the upgrade counts as settled.
+Zone files are read only after an edit, as far as their SOA, and not on the state loop.
+
+**Test.** `ConfigEditsIT.editsOfWhatTheIslandWasFormedFromRaiseAnAlarmUntilItAgrees`.
+
+**Left.** If a path is taken out of `zones` and its files are deleted too, nothing says which zones it meant. An ION or HDTN plan that the federation file names is read again only at the next edit or start.

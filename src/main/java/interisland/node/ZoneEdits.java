@@ -1,0 +1,80 @@
+package interisland.node;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.node.config.ZoneSource;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.file.ZoneFiles;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares edited items of a config's {@code zones} with the island's own zones.
+ *
+ * @param apexes for each path that was read, the zones that its files hold
+ * @param unreadable the paths of which some file could not be read
+ */
+record ZoneEdits(Map<String, List<Name>> apexes, Set<String> unreadable) {
+  /** Reads the start of each file, so it is not for the state loop. */
+  static ZoneEdits read(Collection<String> paths) {
+    ZoneEdits edits = new ZoneEdits(new HashMap<>(), new HashSet<>());
+    for (String path : paths) {
+      List<Name> found = new ArrayList<>();
+      edits.apexes.put(path, found);
+      try {
+        ZoneFiles.list(Path.of(path)).forEach(file -> found.add(ZoneFiles.apexOf(file)));
+      } catch (Refusal | InvalidPathException _) {
+        edits.unreadable.add(path);
+      }
+    }
+    return edits;
+  }
+
+  /**
+   * The paths, of those read, of which the island has not taken on what the config now says.
+   *
+   * @param before the paths that were in the config before the edits
+   */
+  Set<String> differing(List<ZoneSource> sources, Set<String> before, String island, Zones zones) {
+    Set<String> differing = new HashSet<>();
+    Set<String> removed = new HashSet<>(apexes.keySet());
+    Set<Name> named = new HashSet<>();
+    for (ZoneSource source : sources) {
+      String path = source.subject();
+      removed.remove(path);
+      // If only the bound is new, a zone that an order has removed need not come back.
+      boolean isNew = !before.contains(path);
+      if (unreadable.contains(path)) {
+        differing.add(path);
+      }
+      for (Name apex : apexes.getOrDefault(path, List.of())) {
+        named.add(apex);
+        Zone zone = own(apex, island, zones);
+        if (zone == null ? isNew : zone.info().staleAfterMs() != source.staleAfterMs()) {
+          differing.add(path);
+        }
+      }
+    }
+    for (String path : removed) {
+      if (apexes.getOrDefault(path, List.of()).stream()
+          .anyMatch(apex -> !named.contains(apex) && own(apex, island, zones) != null)) {
+        differing.add(path);
+      }
+    }
+    return differing;
+  }
+
+  private static @Nullable Zone own(Name apex, String island, Zones zones) {
+    Zone zone = zones.get(apex);
+    return zone != null && zone.info().origin().equals(island) ? zone : null;
+  }
+}
