@@ -8,6 +8,6 @@ K105. Found by a check of the dashboard.
 
 **Fix.** After 1.5 s without a reply the page asks `/healthz`, and after 4 s it turns grey. A heartbeat is overdue only after the plan's light time too. The tile says "Partly open", and when the furthest party's way opens.
 
-**Test.** `DashboardScriptsIT`. `DashboardIT` had asserted "Open" in the middle of Earth's blackout, and now asserts the new words.
+**Test.** `DashboardScriptsIT`. Its virtual clock used to skip the page's timer during a pause, which no browser does, and now runs it. `DashboardIT` had asserted "Open" in the middle of Earth's blackout, and now asserts the new words.
 
 **Left.** The page knows the routes to the first eight islands only, and takes no light time for the others.

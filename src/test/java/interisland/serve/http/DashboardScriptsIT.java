@@ -30,7 +30,11 @@ class DashboardScriptsIT {
       const parts = {
         Date: { now: () => now },
         setInterval: (task) => { tick = task; },
-        pause: async (millis) => { now += millis; },
+        pause: async (millis) => {
+          for (const end = now + millis; now < end; await tick()) {
+            now = Math.min(end, now + 250);
+          }
+        },
         refreshTimeline: async () => null,
         call: async () => {
           if (replies++ < 3) {
@@ -88,7 +92,8 @@ class DashboardScriptsIT {
   void aGatewayThatFreezesAfterSlowRepliesIsShownAsUnknownWithinSeconds() throws IOException {
     String source = script("main.js");
     assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 10)).isLessThan(5000);
-    assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 500)).isLessThan(5000);
+    assertThat((Long) browser.executeAsyncScript(UNTIL_OUTDATED, source, 500))
+        .isBetween(3000L, 4999L);
   }
 
   private static String panels(int waitMinutes, int heartbeatAgeMinutes, int behind)
