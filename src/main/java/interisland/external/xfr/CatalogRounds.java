@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * It is not replicated. The state loop owns it.
  */
 final class CatalogRounds {
-  private record Wait(long since, Set<Name> unread, CompletableFuture<Boolean> over) {}
+  private record Wait(
+      long since, Set<Name> unread, Set<Name> replied, CompletableFuture<Set<Name>> over) {}
 
   private final Consumer<Name> makeDue;
 
@@ -43,18 +45,25 @@ final class CatalogRounds {
     queued.add(catalog);
   }
 
-  /** Ends once each of these has had a check that began after now. No other wait may be on. */
-  CompletableFuture<?> afterChecksOf(List<Name> others) {
-    Wait next = new Wait(nextTurn(), new HashSet<>(others), new CompletableFuture<>());
+  /**
+   * Ends once each of these has had a check that began after now, and gives those that were read.
+   * No other wait may be on.
+   */
+  CompletableFuture<Set<Name>> afterChecksOf(List<Name> others) {
+    Wait next =
+        new Wait(nextTurn(), new HashSet<>(others), new TreeSet<>(), new CompletableFuture<>());
     wait = next;
     others.forEach(makeDue);
     return next.over;
   }
 
   /** A failure of its primary counts too, so that a silent one holds up no other's catalog. */
-  void checked(Name catalog, long beganAt) {
+  void checked(Name catalog, long beganAt, boolean replied) {
     if (wait != null && beganAt > wait.since) {
       wait.unread.remove(catalog);
+      if (replied) {
+        wait.replied.add(catalog);
+      }
     }
   }
 
@@ -63,7 +72,7 @@ final class CatalogRounds {
     Wait present = wait;
     if (present != null && present.unread.stream().noneMatch(isCatalog)) {
       wait = null;
-      present.over.complete(true);
+      present.over.complete(present.replied);
       queued.forEach(makeDue);
       queued.clear();
     }

@@ -23,7 +23,6 @@ import interisland.zone.journal.Weigher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +73,8 @@ final class Check {
   /** Whether it has asked for the whole zone. */
   boolean copied;
 
+  private boolean doubted;
+
   Check(
       Replica replica,
       Upstream upstream,
@@ -101,6 +102,7 @@ final class Check {
    * @param audited whether to compare the zone whole though nothing is in doubt
    */
   CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted, boolean audited) {
+    this.doubted = doubted;
     if (held == null) {
       return takeWhole();
     }
@@ -154,7 +156,7 @@ final class Check {
     if (source.catalog() || !Serials.isNewer(serial, Serials.of(held))) {
       return completedFuture(false);
     }
-    return transfer(SoaQueries.ixfr(client, held), OptionalInt.of(Serials.of(held)))
+    return transfer(source, SoaQueries.ixfr(client, held), OptionalInt.of(Serials.of(held)))
         .thenComposeAsync(
             result -> {
               List<Delta> all = result instanceof Deltas deltas ? deltas.deltas() : List.of();
@@ -177,7 +179,7 @@ final class Check {
 
   private CompletableFuture<Boolean> takeChanges(Rr held) {
     int ours = Serials.of(held);
-    return transfer(SoaQueries.ixfr(client, held), OptionalInt.of(ours))
+    return transfer(source, SoaQueries.ixfr(client, held), OptionalInt.of(ours))
         .thenComposeAsync(
             result ->
                 switch (result) {
@@ -208,14 +210,18 @@ final class Check {
 
   private CompletableFuture<Zone> copy() {
     copied = true;
-    return transfer(client.newQuery(apex, Type.AXFR), OptionalInt.empty())
+    return copyOf(source);
+  }
+
+  private CompletableFuture<Zone> copyOf(Source zone) {
+    return transfer(zone, client.newQuery(zone.apex(), Type.AXFR), OptionalInt.empty())
         .thenApply(result -> ((Whole) result).zone());
   }
 
-  private CompletableFuture<Result> transfer(Message query, OptionalInt from) {
+  private CompletableFuture<Result> transfer(Source zone, Message query, OptionalInt from) {
     heap.release();
-    TransferReader reader = new TransferReader(apex, from, heap);
-    return client.stream(source.primary(), query, reader::read).thenApply(_ -> reader.result());
+    TransferReader reader = new TransferReader(zone.apex(), from, heap);
+    return client.stream(zone.primary(), query, reader::read).thenApply(_ -> reader.result());
   }
 
   /** If an audit finds no difference, it needs no command of its own. */
@@ -285,8 +291,8 @@ final class Check {
     boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
     heap.release();
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, false, heap);
-    if (same && audit && delta.isPresent() && isSpelling(delta.get(), soa, theirs)) {
-      return List.of();
+    if (same && !doubted) {
+      delta = delta.filter(difference -> !isSpelling(difference, soa, theirs));
     }
     if (same && delta.isPresent()) {
       throw new Behind(RefreshFailure.DIFFERENT);
@@ -370,31 +376,21 @@ final class Check {
       return proposeInTurn(commands);
     }
     if (!rounds.isTaken()) {
+      SecondLook look =
+          new SecondLook(replica, upstream, soas, this::copyOf, source, enrolment.leaving);
       return rounds
           .afterChecksOf(enrolment.possibleHeirs)
-          .thenCompose(_ -> requireStillGone(enrolment.leaving))
+          .thenCompose(replied -> look.requireStillGone(soa, replied))
           .thenCompose(_ -> proposeInTurn(commands));
     }
     rounds.queue(apex);
     return proposeInTurn(commands)
         .thenComposeAsync(
             _ -> {
-              rounds.checked(apex, turn);
+              rounds.checked(apex, turn, true);
               return CompletableFuture.failedFuture(FollowedZones.overtaken());
             },
             replica.loop());
-  }
-
-  /** A member may have moved away and back while the other catalogs were checked. */
-  private CompletableFuture<?> requireStillGone(List<Name> leaving) {
-    return copy()
-        .thenAcceptAsync(
-            latest -> {
-              if (!Collections.disjoint(CatalogZone.members(latest, source).keySet(), leaving)) {
-                throw FollowedZones.overtaken();
-              }
-            },
-            replica.background());
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

@@ -8,7 +8,6 @@ import interisland.dns.Rr;
 import interisland.zone.Admission;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +30,12 @@ final class IxfrAdmission {
   private final Set<Name> owners = new HashSet<>();
   private final Set<Name> dnames = new HashSet<>();
 
+  /**
+   * The names that gained an NSEC3PARAM. BIND has the old and the new for a serial or two, so only
+   * the last serial is held to one.
+   */
+  private final Set<Name> salted = new HashSet<>();
+
   IxfrAdmission(Name apex, @Nullable Zone ours) {
     this.apex = apex;
     this.ours = ours;
@@ -40,6 +45,10 @@ final class IxfrAdmission {
     for (Delta delta : deltas) {
       delta.deletes().forEach(record -> at(record.owner()).remove(record));
       delta.adds().stream().collect(groupingBy(Rr::owner)).forEach(this::add);
+    }
+    for (Name owner : salted) {
+      List<Rr> salts = at(owner).stream().filter(IxfrAdmission::isSalt).toList();
+      Admission.check(apex, owner, salts, salts);
     }
     for (Name owner : dnames.isEmpty() ? Set.<Name>of() : owners) {
       for (Name above = owner; !above.equals(apex); ) {
@@ -66,7 +75,15 @@ final class IxfrAdmission {
       dnames.add(owner);
     }
     at(owner).addAll(records);
-    Admission.check(apex, owner, records, new ArrayList<>(at(owner)));
+    if (Admission.has(records, Type.NSEC3PARAM)) {
+      salted.add(owner);
+    }
+    Admission.check(
+        apex, owner, records, at(owner).stream().filter(each -> !isSalt(each)).toList());
+  }
+
+  private static boolean isSalt(Rr record) {
+    return record.type() == Type.NSEC3PARAM;
   }
 
   private Set<Rr> at(Name owner) {

@@ -224,8 +224,8 @@ public final class Refresher implements Notifications {
               if (!source.equals(upstream.source(apex))) {
                 return Agenda.Next.NEVER;
               }
-              if (failure == null || !Check.isOurs(failure)) {
-                rounds.checked(apex, check.turn);
+              if (source.catalog() && (failure == null || !Check.isOurs(failure))) {
+                rounds.checked(apex, check.turn, failure == null);
               }
               if (failure != null) {
                 note(source, failure, check.beganAt);

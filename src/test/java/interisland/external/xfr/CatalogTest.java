@@ -366,6 +366,42 @@ class CatalogTest {
     assertThat(one().head()).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberThatMovesTwiceDuringTheWaitStays(boolean firstMoveWasRead) {
+    for (String catalog : List.of("slow.", "silent.")) {
+      rig.serve(catalog, 1, "version." + catalog + " 0 IN TXT 2");
+      rig.follow(catalog, true);
+    }
+    publishOther(1);
+    Head before = one().head();
+    rig.dialer.hangs = request -> request.getQuestion().getName().toString().equals("silent.");
+    if (firstMoveWasRead) {
+      publishOther(2, "one");
+    }
+    publish(2, VERSION, TWO);
+    rig.serve("slow.", 2, "version.slow. 0 IN TXT 2", "a.zones.slow. 0 IN PTR one.earth.");
+    publishOther(3);
+    rig.dialer.hangs = _ -> false;
+    rig.dialer.timeOut(Integer.MAX_VALUE);
+    rig.scheduler.runFor(10_000);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+    assertThat(one().head()).isEqualTo(before);
+    assertThat(rig.upstream.source(one().apex()).isMemberOf(Name.of("slow."))).isTrue();
+  }
+
+  @Test
+  void aCatalogThatNeverRestsHoldsUpNoRemovalOfAnother() {
+    publishOther(1);
+    rig.dialer.script =
+        request -> {
+          rig.serve("other.", rig.dialer.requests.size(), "version.other. 0 IN TXT 2");
+          return rig.answer(request);
+        };
+    publish(2, VERSION, TWO);
+    assertThat(zones()).containsExactly("earth.", "two.earth.");
+  }
+
   private long requestsFor(String zone) {
     return rig.dialer.requests.stream()
         .filter(request -> request.getQuestion().getName().toString().equals(zone))

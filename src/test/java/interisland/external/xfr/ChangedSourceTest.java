@@ -195,4 +195,14 @@ class ChangedSourceTest {
     assertThat(sound.dialer.count(Type.AXFR)).isEqualTo(2);
     assertThat(sound.alarms()).isEmpty();
   }
+
+  @Test
+  void norDoesItWhenThePrimaryHasANewAddress() {
+    rig.serve("earth.", 4, OLD.replace(" 60 ", " 300 "));
+    Server moved = new Server("192.0.2.2", 53, null);
+    rig.order(new UpstreamCommand.Follow(new Source(EARTH, moved, Rig.BOUND_MS, false, null)));
+    rig.scheduler.runFor(3 * Rig.REFRESH_MS);
+    assertThat(rig.alarms()).isEmpty();
+    assertThat(rig.ageMs()).isLessThan(2 * Rig.REFRESH_MS);
+  }
 }

@@ -29,6 +29,14 @@ class IxfrAdmissionTest {
     assertThat(rig.dialer.count(Type.AXFR)).isOne();
   }
 
+  @Test
+  void twoSaltsAtASerialOnTheWayKeepEachSerial() {
+    long sequence = rig.earth().head().sequence();
+    offer(3, 1, 2, NEW_SALT, 2, SALT, 3, 3);
+    assertThat(rig.earth().head().sequence()).isEqualTo(sequence + 2);
+    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {NEW_SALT, "lab.earth. 60 IN DNAME new.earth.", "a.old.earth. 60 IN A 10.0.0.2"})
