@@ -30,6 +30,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -348,6 +349,16 @@ class EarlierLifeTest {
 
     assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
     assertThat(isReused(reached + 1)).isFalse();
+  }
+
+  @Test
+  void serialsAfterAChosenOneMayHaveBeenShownBefore() {
+    start(Neighbour.WHOLE);
+    Site earth = world.site("earth");
+    earth.restore(backUp(), earth.machines(), 1000, Map.of(EARTH, 300));
+    world.run(40_000);
+    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), EARTH, 305))
+        .isEqualTo(ReusedSerials.Reuse.POSSIBLE);
   }
 
   @Test

@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.Formats;
 import interisland.dns.Name;
@@ -158,15 +157,26 @@ class ZoneAboveTest {
     assertThat(lookUp("mars", CHILD, Type.A).status()).isEqualTo(Status.REFUSED);
   }
 
-  @Test
-  @KnownBug("merged-into-a-catch-all")
-  void aSuffixDoesNotHideTheNamesThatARootZoneHas() {
+  @ParameterizedTest
+  @ValueSource(strings = {".", "mars."})
+  void aSuffixDoesNotHideTheNamesThatARootZoneHas(String heldWholeAtMars) {
     start(
         island("earth", List.of(Name.ROOT, EARTH), List.of(zone(Name.ROOT, ADDRESS + "\n"))),
+        island("mars", List.of(Name.of("mars.")), List.of(), heldWholeAtMars));
+    assertThat(lookUp("earth", WWW, Type.A).records()).containsExactly(ADDRESS);
+    assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
+  }
+
+  @Test
+  void norIsItDeniedAtAnIslandThatFetchesTheRootZonesNames() {
+    start(
+        island("earth", List.of(Name.ROOT, EARTH), List.of(zone(Name.ROOT, ""), zone(CHILD, ""))),
         island("mars", List.of(Name.of("mars.")), List.of()));
-    assertThat(lookUp("earth", WWW, Type.A).records())
-        .as("merged-into-a-catch-all")
-        .containsExactly(ADDRESS);
+    var _ = fetch("mars", Name.of("absent."), Type.A);
+    world.await(
+        gateway("mars").desk().issue(TicketHolders.REQUESTERS.getFirst(), EARTH, Type.A, false));
+    world.run(20_000);
+    assertThat(lookUp("mars", EARTH, Type.A).status()).isIn(Status.REFUSED, Status.MISS);
   }
 
   private void start(Blueprint.Island earth, Blueprint.Island mars) {

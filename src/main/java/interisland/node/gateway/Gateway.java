@@ -124,7 +124,7 @@ public final class Gateway {
         new Transfers(
             fence,
             island.ledger(),
-            (apex, serial) -> ReusedSerials.has(island.state().store(), apex, serial),
+            (apex, serial) -> ReusedSerials.of(island.state().store(), apex, serial),
             around.state(),
             ports.background());
     refresher = new Refresher(state, island.upstream());

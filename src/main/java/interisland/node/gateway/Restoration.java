@@ -14,6 +14,7 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
 import interisland.origin.serial.RestoredSerials;
+import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.Endings;
@@ -179,6 +180,8 @@ public record Restoration(
     if (SerialGuard.isNumberedBy(island, zone) && Admission.isSigned(zone)) {
       SignerWaits.begin(made.state().store(), zone.apex());
       waits = true;
+    } else if (serials.containsKey(zone.apex())) {
+      ReusedSerials.suspect(made.state(), zone.apex(), next);
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
     RestoredSerials.note(made.state(), zone.apex(), serial(zone), next);

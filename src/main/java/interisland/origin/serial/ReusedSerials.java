@@ -3,6 +3,7 @@ package interisland.origin.serial;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
+import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import org.jspecify.annotations.Nullable;
@@ -12,31 +13,60 @@ import org.jspecify.annotations.Nullable;
  * secondary that has one of them needs the whole zone.
  */
 public record ReusedSerials(int from, int to) {
+  private static final int KNOWN = 2;
+  private static final int POSSIBLE = 4;
+
+  /** Whether a serial stood for other records. */
+  public enum Reuse {
+    NONE,
+    /** The island has lost its record of how far the zone got. */
+    POSSIBLE,
+    KNOWN
+  }
+
   /** On the state loop. */
+  public static Reuse of(Store store, Name apex, int serial) {
+    if (has(store, apex, serial)) {
+      return Reuse.KNOWN;
+    }
+    return covers(read(store, POSSIBLE, apex), serial) ? Reuse.POSSIBLE : Reuse.NONE;
+  }
+
   public static boolean has(Store store, Name apex, int serial) {
-    ReusedSerials reused = read(store, apex);
+    return covers(read(store, KNOWN, apex), serial);
+  }
+
+  private static boolean covers(@Nullable ReusedSerials reused, int serial) {
     return reused != null
         && Integer.compareUnsigned(serial - reused.from, reused.to - reused.from) <= 0;
   }
 
+  /** An operator has an own zone go on from this serial with no leap. It is noted from format 4. */
+  public static void suspect(Replica replica, Name apex, int first) {
+    if (replica.format() > 3) {
+      ReusedSerials range = new ReusedSerials(first, first + Serials.MAX_LEAP);
+      replica.store().put(key(POSSIBLE, apex), Cbor.encode(range));
+    }
+  }
+
   /** A history begins at this serial, and another was last shown at that one. */
   public static void note(Store store, Name apex, int first, int shown) {
-    ReusedSerials earlier = read(store, apex);
+    ReusedSerials earlier = read(store, KNOWN, apex);
     int last =
         earlier != null && Serials.isNewer(earlier.to, shown) && has(store, apex, shown)
             ? earlier.to
             : shown;
     if (Serials.isAtLeast(last, first)) {
-      store.put(key(apex), Cbor.encode(new ReusedSerials(first, last)));
+      store.put(key(KNOWN, apex), Cbor.encode(new ReusedSerials(first, last)));
     }
   }
 
-  private static @Nullable ReusedSerials read(Store store, Name apex) {
-    byte[] row = store.get(key(apex));
+  private static @Nullable ReusedSerials read(Store store, int table, Name apex) {
+    byte[] row = store.get(key(table, apex));
     return row == null ? null : Cbor.decode(row, ReusedSerials.class);
   }
 
-  private static byte[] key(Name apex) {
-    return Keyspace.SHOWN.key(2).raw(apex.wire()).toBytes();
+  private static byte[] key(int table, Name apex) {
+    return Keyspace.SHOWN.key(table).raw(apex.wire()).toBytes();
   }
 }

@@ -116,6 +116,7 @@ public final class SerialGuard implements StateModule<Rewind> {
       Zone zone = replica.zones().snapshot().get(apex);
       if (zone != null && isHeldBack(replica.island(), zone)) {
         replica.zones().setInfo(apex, zone.info().withWithheld(false));
+        ReusedSerials.suspect(replica, apex, Serials.of(requireNonNull(zone.soa())));
       }
     }
     changed.addAll(freed);

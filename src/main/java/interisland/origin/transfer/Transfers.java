@@ -10,6 +10,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
@@ -22,7 +23,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiPredicate;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
@@ -38,10 +39,11 @@ public final class Transfers {
 
   private final Views views;
   private final Ledger ledger;
-  private final BiPredicate<Name, Integer> reused;
+  private final BiFunction<Name, Integer, Reuse> reused;
   private final Executor stateLoop;
   private final Executor background;
   private final TransferPlaces places;
+  private final ServedClients clients = new ServedClients();
 
   /**
    * @param reused whether a zone's serial may have stood for other records. It runs on the state
@@ -50,7 +52,7 @@ public final class Transfers {
   public Transfers(
       Views views,
       Ledger ledger,
-      BiPredicate<Name, Integer> reused,
+      BiFunction<Name, Integer, Reuse> reused,
       Loop stateLoop,
       Executor background) {
     this.reused = reused;
@@ -97,7 +99,7 @@ public final class Transfers {
     if (theirs == Serials.of(soa(zone)) || !request.replies().streams()) {
       return sendSoa(request, zone);
     }
-    return CompletableFuture.supplyAsync(() -> sequenceOf(zone, theirs), stateLoop)
+    return CompletableFuture.supplyAsync(() -> sequenceOf(request, zone, theirs), stateLoop)
         .thenComposeAsync(from -> catchUp(request, zone, theirs, from), background);
   }
 
@@ -169,8 +171,8 @@ public final class Transfers {
   }
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
-  private OptionalLong sequenceOf(Zone zone, int serial) {
-    if (!isInHistory(zone) || reused.test(zone.apex(), serial)) {
+  private OptionalLong sequenceOf(KeyedRequest request, Zone zone, int serial) {
+    if (!isInHistory(zone) || !isOfThisHistory(request, zone, serial)) {
       return OptionalLong.empty();
     }
     OptionalLong found = ledger.sequenceOf(zone.apex(), serial);
@@ -179,6 +181,14 @@ public final class Transfers {
             && found.getAsLong() >= ledger.oldestSequence(zone.apex())
             && found.getAsLong() < zone.head().sequence();
     return usable ? found : OptionalLong.empty();
+  }
+
+  private boolean isOfThisHistory(KeyedRequest request, Zone zone, int serial) {
+    return switch (reused.apply(zone.apex(), serial)) {
+      case NONE -> true;
+      case POSSIBLE -> clients.vouchFor(request, serial, Serials.of(soa(zone)));
+      case KNOWN -> false;
+    };
   }
 
   /**

@@ -204,6 +204,7 @@ final class BulletinReceiver {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
       if (context.replica().format() > 3) {
         state.nextZoneId = list.bulletin.nextZoneId();
+        compare(feed, list.bulletin.numberings(), sameEpoch);
       }
       return beat;
     } else {
@@ -222,8 +223,19 @@ final class BulletinReceiver {
     return null;
   }
 
+  private static void compare(Feed feed, Numberings told, boolean sameEpoch) {
+    if (!sameEpoch) {
+      feed.state.numberings = null;
+    }
+    feed.state.reusedFrom = told.reusedFrom(feed.numberings());
+    if (!told.equals(Numberings.NONE)) {
+      feed.state.numberings = told;
+    }
+  }
+
   private static void taken(Feed feed) {
     Feed.State state = feed.state;
+    state.reusedFrom = null;
     state.beating = true;
     state.rejection = null;
     if (state.offeredEpoch <= feed.epoch()) {

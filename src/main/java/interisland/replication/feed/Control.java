@@ -31,13 +31,15 @@ record Control(String origin, long session, Body body) {
   private static final int NOTE = 11;
   private static final int HIDDEN = 12;
   private static final int SHOWN = 13;
+  private static final int GAINED = 14;
+  private static final int CEDED = 15;
 
   /** What is said. */
   sealed interface Body {
     /** The first format that has this message. */
     default int format() {
       return switch (this) {
-        case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _ -> 4;
+        case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _, Gained _, Ceded _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -98,6 +100,12 @@ record Control(String origin, long session, Body body) {
 
   /** From a zone's old origin to its new one, in no session: these zones were hidden. */
   record Hidden(List<ZonePattern> apexes) implements Body {}
+
+  /** To the old island of these suffixes, in no session: asks which zones it hid under them. */
+  record Gained(List<ZonePattern> suffixes) implements Body {}
+
+  /** From their old island, in no session: it has named every zone that it hid under them. */
+  record Ceded(List<ZonePattern> suffixes) implements Body {}
 
   /**
    * To an origin that has begun this epoch, in no session: the serials that are held from before.
@@ -194,6 +202,8 @@ record Control(String origin, long session, Body body) {
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
       case Note note -> table.u8(NOTE).varint(note.time()).sized(note.sealed());
       case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
+      case Gained gained -> write(table.u8(GAINED), gained.suffixes());
+      case Ceded ceded -> write(table.u8(CEDED), ceded.suffixes());
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
         shown.serials().forEach((apex, serial) -> table.sized(apex.wire()).u32(serial));
@@ -242,6 +252,8 @@ record Control(String origin, long session, Body body) {
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
       case NOTE -> new Note(in.varint(), in.sized());
       case HIDDEN -> new Hidden(patterns(in));
+      case GAINED -> new Gained(patterns(in));
+      case CEDED -> new Ceded(patterns(in));
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, Integer> serials = new TreeMap<>();

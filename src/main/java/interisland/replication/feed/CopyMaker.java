@@ -3,7 +3,6 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
@@ -119,7 +118,7 @@ final class CopyMaker {
   private @Nullable Encoding begin(Feed own, long id) {
     Zone zone = own.held(id);
     if (zone == null
-        || SerialGuard.isHeldBack(own.origin, zone)
+        || own.holdsBack(zone)
         || own.served().stream()
             .noneMatch(
                 subscriber -> Serving.lacksCopy(own, zone, id, subscriber.cursors.get(id)))) {

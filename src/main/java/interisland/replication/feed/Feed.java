@@ -8,9 +8,11 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.origin.serial.SerialGuard;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -152,6 +154,10 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean inDoubt;
 
+    /** Our zones whose records {@link Vetting} keeps from leaving. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<Name> unvetted = new TreeSet<>();
+
     /** The islands whose word is awaited for that. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> witnesses = new TreeSet<>();
@@ -163,6 +169,14 @@ final class Feed {
     /** The first zone number that the origin had not given out at the last heartbeat, or else 0. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long nextZoneId;
+
+    /** As the origin last stated them. Null if it has not, as before format 4. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable Numberings numberings;
+
+    /** While a list is taken: the first zone number that it shows to have been given out twice. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable Long reusedFrom;
 
     /** The forked zones that the origin has hidden or removed. They are kept, and not shown. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -248,6 +262,20 @@ final class Feed {
 
   boolean listed() {
     return epoch() != SignedHeartbeat.NO_EPOCH;
+  }
+
+  Numberings numberings() {
+    return state.numberings == null ? Numberings.NONE : state.numberings;
+  }
+
+  /** Whether the origin has gone back to a time before it gave out this zone number. */
+  boolean hasForgotten(long id) {
+    return (state.nextZoneId != 0 && id >= state.nextZoneId)
+        || (state.reusedFrom != null && id >= state.reusedFrom);
+  }
+
+  boolean holdsBack(Zone zone) {
+    return own && (SerialGuard.isHeldBack(origin, zone) || state.unvetted.contains(zone.apex()));
   }
 
   boolean wants(Name apex) {

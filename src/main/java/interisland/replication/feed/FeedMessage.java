@@ -48,18 +48,20 @@ sealed interface FeedMessage {
    * itself is not sent.
    *
    * @param complete whether the entries are the whole list
-   * @param nextZoneId see {@link Feed.State#nextZoneId}. It ends the table, where formats before 4
-   *     do not look
+   * @param nextZoneId see {@link Feed.State#nextZoneId}. It follows the rest of the table, where
+   *     formats before 4 do not look
+   * @param numberings they end the table, unless no zone has come or gone
    */
   record Bulletin(
       SignedHeartbeat beat,
       boolean complete,
       List<Entry> entries,
       List<Long> delisted,
-      long nextZoneId)
+      long nextZoneId,
+      Numberings numberings)
       implements FeedMessage {
     Bulletin(SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
-      this(beat, complete, entries, delisted, 0);
+      this(beat, complete, entries, delisted, 0, Numberings.NONE);
     }
 
     @Override
@@ -80,6 +82,9 @@ sealed interface FeedMessage {
       delisted.forEach(id -> ids.write(table, id));
       if (nextZoneId != 0) {
         table.varint(nextZoneId);
+        if (!numberings.equals(Numberings.NONE)) {
+          numberings.write(table);
+        }
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -121,7 +126,12 @@ sealed interface FeedMessage {
               });
       List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
       return new Bulletin(
-          beat, complete, entries, delisted, table.remaining() > 0 ? table.varint() : 0);
+          beat,
+          complete,
+          entries,
+          delisted,
+          table.remaining() > 0 ? table.varint() : 0,
+          table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE);
     }
   }
 

@@ -172,6 +172,8 @@ final class FeedSender {
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     long nextZoneId = feed.state.nextZoneId;
+    Numberings numberings =
+        complete || feed.catalog.isReshapedAfter(listSent) ? feed.numberings() : Numberings.NONE;
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -186,7 +188,8 @@ final class FeedSender {
               complete,
               entries,
               delisted,
-              nextZoneId);
+              nextZoneId,
+              numberings);
         });
   }
 

@@ -110,7 +110,8 @@ public final class Feeds implements StateModule<FeedCommand> {
             this::registry,
             publisher,
             secret,
-            apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
+            apex -> listeners.forEach(listener -> listener.hidingChanged(apex)),
+            this::released);
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
@@ -137,6 +138,7 @@ public final class Feeds implements StateModule<FeedCommand> {
           @Override
           public void replaced(Name apex) {
             registry().moves.replaced(apex);
+            registry().vetting.replaced(apex);
             publisher.replaced(registry().own(), apex);
           }
         });
@@ -298,10 +300,13 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().isHidden(apex);
   }
 
-  /** Whether no own zone may leave yet, as a restore may have lost an order to hide it. */
-  public boolean isHidingInDoubt() {
+  /**
+   * Whether an own zone may not leave yet, as a restore or a move may have lost an order to hide
+   * it.
+   */
+  public boolean isHidingInDoubt(Name apex) {
     Feed own = registry().feeds.get(context.island());
-    return own != null && own.state.inDoubt;
+    return own != null && (own.state.inDoubt || own.state.unvetted.contains(apex));
   }
 
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
@@ -427,7 +432,8 @@ public final class Feeds implements StateModule<FeedCommand> {
         return hiding.announce(orders.hide(patterns));
       }
       case FeedCommand.Publish(var patterns) -> {
-        return hiding.announce(orders.publish(patterns));
+        boolean shown = hiding.announce(orders.publish(patterns));
+        return hiding.vouchFor(patterns) || shown;
       }
       case FeedCommand.Recall(byte[] note) -> {
         return hiding.recall(note);

@@ -170,7 +170,7 @@ final class Heartbeats {
     }
     List<FeedSubscriber> served = feed.served();
     for (Listing old : sorted.gone) {
-      if (keepsForks && feed.state.nextZoneId != 0 && old.id() >= feed.state.nextZoneId) {
+      if (keepsForks && feed.hasForgotten(old.id())) {
         sorted.forgotten.add(old);
       }
       boolean forked = feed.state.forked.contains(old.id());

@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
@@ -13,8 +14,10 @@ import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a zone hidden when its suffix changes hands. The old origin names its hidden zones to the
@@ -33,6 +36,10 @@ record HiddenMoves(Context context, Registry registry) {
 
     /** By their old origin, the hidden zones that wait until we hear of their move. */
     SortedMap<String, NavigableSet<Name>> foretold = new TreeMap<>();
+
+    /** By their new origin, the suffixes of which it is still to hear that all has been told. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<String, NavigableSet<Name>> ceded = new TreeMap<>();
 
     List<Gain> gains = new ArrayList<>();
   }
@@ -59,27 +66,68 @@ record HiddenMoves(Context context, Registry registry) {
       if (old != null && !old.equals(self) && isOurs(suffix)) {
         state().gains.removeIf(gain -> gain.suffix.equals(suffix));
         state().gains.add(new Gain(suffix, old, context.replica().time()));
+        List<Name> apart =
+            suffixes.stream()
+                .filter(each -> each.isWithin(suffix) && !each.equals(suffix))
+                .toList();
+        registry.vetting.gained(suffix, apart, old);
+      } else if (self.equals(old)) {
+        cede(registry.topology().owner(suffix), suffix);
       }
     }
     NavigableSet<Name> apexes = new TreeSet<>(registry.moves.ceded);
-    // A zone may have been removed before its suffix moved, or not have been added yet.
-    Stream.concat(
-            new Endings(context.replica(), context.ledger()).removed().stream(),
-            registry.settings.hidden.stream().map(ZonePattern::name))
-        .filter(apex -> !apex.isWildcard() && self.equals(FeedTopology.owner(owners, apex)))
-        .forEach(apexes::add);
+    absent().filter(apex -> self.equals(FeedTopology.owner(owners, apex))).forEach(apexes::add);
     for (Name apex : apexes) {
       String heir = registry.topology().owner(apex);
       if (heir != null
           && registry.isHidden(apex)
           && !heir.equals(FeedTopology.owner(owners, apex))) {
-        if (!state().untold.containsKey(heir) && context.post().format(heir) == 1) {
-          // Every version passes over this, and its acknowledgement shows the format.
-          context.send(heir, new Control(self, 0, new Control.Unknown()));
-        }
-        state().untold.computeIfAbsent(heir, _ -> new TreeSet<>()).add(apex);
+        untold(heir).add(apex);
       }
     }
+  }
+
+  private NavigableSet<Name> untold(String heir) {
+    if (!state().untold.containsKey(heir)) {
+      learnFormat(heir);
+    }
+    return state().untold.computeIfAbsent(heir, _ -> new TreeSet<>());
+  }
+
+  void learnFormat(String island) {
+    if (context.post().format(island) == 1) {
+      // Every version passes over this, and its acknowledgement shows the format.
+      context.send(island, new Control(context.island(), 0, new Control.Unknown()));
+    }
+  }
+
+  private void cede(@Nullable String heir, Name suffix) {
+    if (heir != null && !heir.equals(context.island())) {
+      var _ = untold(heir);
+      state().ceded.computeIfAbsent(heir, _ -> new TreeSet<>()).add(suffix);
+    }
+  }
+
+  /** Tells an island again what we hid under those of these suffixes that are its own here. */
+  void asked(String island, List<ZonePattern> suffixes) {
+    for (ZonePattern pattern : suffixes) {
+      Name suffix = pattern.name();
+      if (island.equals(registry.topology().owner(suffix))) {
+        cede(island, suffix);
+        Stream.concat(registry.moves.ceded.stream(), absent())
+            .filter(apex -> apex.isWithin(suffix) && registry.isHidden(apex))
+            .filter(apex -> island.equals(registry.topology().owner(apex)))
+            .forEach(untold(island)::add);
+      }
+    }
+  }
+
+  /** A zone may have been removed before its suffix moved, or not have been added yet. */
+  private Stream<Name> absent() {
+    return Stream.concat(
+            new Endings(context.replica(), context.ledger()).removed().stream(),
+            registry.settings.hidden.stream().map(ZonePattern::name))
+        .filter(apex -> !apex.isWildcard());
   }
 
   void hear(String island, List<ZonePattern> apexes) {
@@ -118,16 +166,23 @@ record HiddenMoves(Context context, Registry registry) {
   /** Returns whether nothing is left to wait for. An island before format 4 cannot be told. */
   private boolean tell(String heir, NavigableSet<Name> apexes) {
     int format = context.post().format(heir);
-    if (format > 3) {
-      apexes.stream()
-          .filter(registry::isHidden)
-          .map(ZonePattern::new)
-          .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
-          .forEach(
-              some ->
-                  context.send(heir, new Control(context.island(), 0, new Control.Hidden(some))));
+    if (format == 1 && registry.topology().isIsland(heir)) {
+      return false;
     }
-    return format > 1 || !registry.topology().isIsland(heir);
+    NavigableSet<Name> suffixes = state().ceded.remove(heir);
+    if (format > 3) {
+      send(heir, apexes.stream().filter(registry::isHidden), Control.Hidden::new);
+      send(heir, suffixes == null ? Stream.empty() : suffixes.stream(), Control.Ceded::new);
+    }
+    return true;
+  }
+
+  private void send(
+      String heir, Stream<Name> names, Function<List<ZonePattern>, Control.Body> body) {
+    names
+        .map(ZonePattern::new)
+        .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
+        .forEach(some -> context.send(heir, new Control(context.island(), 0, body.apply(some))));
   }
 
   private Stream<Gain> gains(String island, Name apex) {

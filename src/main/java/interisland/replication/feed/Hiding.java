@@ -23,17 +23,21 @@ final class Hiding {
   private final Publisher publisher;
   private final Supplier<byte[]> secret;
   private final Consumer<Name> changed;
+  private final Consumer<Name> released;
 
   /**
    * @param secret one that all the island's backups have
    * @param changed hears of each own zone that is hidden or published
+   * @param released hears of each that {@link Vetting} no longer holds back
    */
   Hiding(
       Context context,
       Supplier<Registry> registry,
       Publisher publisher,
       Supplier<byte[]> secret,
-      Consumer<Name> changed) {
+      Consumer<Name> changed,
+      Consumer<Name> released) {
+    this.released = released;
     this.context = context;
     this.registry = registry;
     this.publisher = publisher;
@@ -54,6 +58,7 @@ final class Hiding {
       }
     }
     publisher.finishEntry(own);
+    registry.get().vetting.settle().forEach(released);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs && context.replica().format() > 3) {
       note(before);
@@ -125,6 +130,20 @@ final class Hiding {
           .hide(Stream.concat(before.stream(), added).limit(Choice.MAX_PATTERNS).toList());
       var _ = announce(before);
     }
+    registry.get().vetting.finishEntry().forEach(released);
+  }
+
+  /** An old origin has named all that it hid under these suffixes. */
+  void ceded(String island, List<ZonePattern> suffixes) {
+    followMoves();
+    registry.get().vetting.answered(island, suffixes).forEach(released);
+  }
+
+  /** On an order to publish: lets out the zones that await their old island. Says if any did. */
+  boolean vouchFor(List<ZonePattern> patterns) {
+    List<Name> freed = registry.get().vetting.release(new Choice(patterns)::matches);
+    freed.forEach(released);
+    return !freed.isEmpty();
   }
 
   /** At a restore. The backup may be older than an order to hide, of which these islands know. */

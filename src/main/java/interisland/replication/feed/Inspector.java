@@ -239,6 +239,13 @@ final class Inspector {
                 + state.witnesses
                 + " what it hid after the backup. To go on without them, repeat any later `interisland hide`, and `interisland dismiss` each");
       }
+      if (!state.unvetted.isEmpty()) {
+        now.put(
+            new Key("hiding-unheard", feed.origin),
+            ("%d zone(s), among them %s, miss at other islands until the island that had their suffix says whether it hid them."
+                    + " To go on without it, run `interisland publish %2$s` or `interisland hide %2$s`")
+                .formatted(state.unvetted.size(), state.unvetted.first()));
+      }
       if (!feed.own
           && (state.unconfirmed || state.recovering)
           && feed.listed()

@@ -91,6 +91,7 @@ final class Publisher {
         }
       }
     }
+    int kept = listed.size();
     for (Name apex : replaced) {
       Listing old = own.catalog.get(apex);
       if (old != null) {
@@ -105,6 +106,10 @@ final class Publisher {
     }
     if (context.replica().format() > 3) {
       own.state.nextZoneId = own.state.lastZoneId + 1;
+      if (listed.size() > kept) {
+        own.state.numberings =
+            own.numberings().with(Numberings.Batch.of(listed.subList(kept, listed.size())));
+      }
     }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);

@@ -66,6 +66,9 @@ final class Registry {
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     HiddenMoves.@Nullable State hiddenMoves;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<Vetting.Doubt> doubts = new ArrayList<>();
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */
@@ -75,6 +78,7 @@ final class Registry {
   final Moves moves;
   final Successions successions;
   final HiddenMoves hiddenMoves;
+  final Vetting vetting;
 
   /**
    * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
@@ -120,6 +124,7 @@ final class Registry {
     moves = new Moves(context, this, listener);
     successions = new Successions(context, this, listener);
     hiddenMoves = new HiddenMoves(context, this);
+    vetting = new Vetting(context, this);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.ArrayList;
@@ -401,8 +400,7 @@ final class Serving {
 
   /** The kept copy, if it will do for a subscriber at this spot. */
   static Copies.@Nullable Kept copyFor(Feed feed, Zone zone, long id, Cursor.Spot spot) {
-    Copies.Kept kept =
-        feed.own && SerialGuard.isHeldBack(feed.origin, zone) ? null : feed.copies.kept(id);
+    Copies.Kept kept = feed.holdsBack(zone) ? null : feed.copies.kept(id);
     long least = feed.own ? Math.min(spot.copyFrom(), zone.head().sequence()) : spot.copyFrom();
     return kept != null && kept.head().sequence() >= least ? kept : null;
   }

@@ -185,6 +185,8 @@ final class Sessions implements Transport.Reader {
         }
       }
       case Control.Hidden hidden -> registry.get().hiddenMoves.hear(from, hidden.apexes());
+      case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained.suffixes());
+      case Control.Ceded ceded -> hiding.ceded(from, ceded.suffixes());
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());

@@ -53,7 +53,7 @@ final class Subscriptions implements Ledger.Listener {
 
   final Watches watches;
   final Ledger ledger;
-  private final Replica replica;
+  final Replica replica;
   private final Store store;
   final ZoneLists lists;
 
@@ -237,10 +237,10 @@ final class Subscriptions implements Ledger.Listener {
         : zone.verdict(name);
   }
 
-  /** Whether requests for its names must wait, because the island was formed again or restored. */
+  /** Whether requests for its names must wait, after a restore, a new founding or a move. */
   boolean isHeldBack(Zone zone) {
     return SerialGuard.isHeldBack(replica.island(), zone)
-        || (zone.whole() && lists.isHidingInDoubt());
+        || (zone.whole() && lists.isHidingInDoubt(zone.apex()));
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */

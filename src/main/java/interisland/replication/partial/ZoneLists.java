@@ -26,8 +26,8 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether requests for own zones must wait, as a restore may have lost an order to hide one. */
-  default boolean isHidingInDoubt() {
+  /** Whether requests for an own zone must wait, as it is not known yet whether it is hidden. */
+  default boolean isHidingInDoubt(Name apex) {
     return false;
   }
 
@@ -107,8 +107,8 @@ public interface ZoneLists {
       }
 
       @Override
-      public boolean isHidingInDoubt() {
-        return feeds.isHidingInDoubt();
+      public boolean isHidingInDoubt(Name apex) {
+        return feeds.isHidingInDoubt(apex);
       }
 
       @Override

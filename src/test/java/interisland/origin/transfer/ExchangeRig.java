@@ -55,7 +55,7 @@ final class ExchangeRig {
       new Transfers(
           replica,
           ledger,
-          (apex, serial) -> ReusedSerials.has(replica.state.store(), apex, serial),
+          (apex, serial) -> ReusedSerials.of(replica.state.store(), apex, serial),
           replica.state.loop(),
           replica.state.background());
   final KeyedExchange exchange =

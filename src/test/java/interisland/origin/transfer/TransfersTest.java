@@ -8,16 +8,21 @@ import static interisland.origin.transfer.ExchangeRig.record;
 import static interisland.origin.transfer.ExchangeRig.soa;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Refusal;
 import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.TsigKey;
+import interisland.origin.serial.ReusedSerials.Reuse;
+import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import java.io.IOException;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -164,6 +169,40 @@ class TransfersTest {
   }
 
   @Test
+  void afterARewindASecondaryTakesTheWholeZoneOnceAndThenTheSteps() throws IOException {
+    rewindAndReach3();
+    assertThat(rig.transfer(ixfr(4))).containsExactly(soa(3));
+    // The first transfer may have been cut.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(rig.transfer(ixfr(2))).containsExactlyInAnyOrder(soa(3), NS, B, soa(3));
+    }
+    rig.change(4, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(3))).containsExactly(soa(4), soa(3), soa(4), soa(4));
+  }
+
+  /** The second has serial 4 of the earlier life. */
+  @Test
+  @KnownBug("secondaries-share-an-address")
+  void soDoesASecondWithTheSameAddressAndKey() throws IOException {
+    rewindAndReach3();
+    var _ = rig.transfer(ixfr(2));
+    rig.change(4, List.of(), List.of());
+    rig.change(5, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(4))).as("secondaries-share-an-address").contains(NS, B);
+  }
+
+  private void rewindAndReach3() {
+    var state = rig.replica.state;
+    state.add(new SerialGuard(state, rig.ledger, _ -> {}));
+    rig.create(1, List.of());
+    ZoneInfo heldBack = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, true);
+    rig.replica.entry(() -> state.zones().setInfo(EARTH, heldBack));
+    assertThat(rig.replica.await(state.propose(new Rewind(List.of(ZonePattern.ALL))))).hasSize(1);
+    rig.change(2, List.of(), List.of(B));
+    rig.change(3, List.of(), List.of());
+  }
+
+  @Test
   void historyThatGoesDuringATransferEndsItWithAnError() throws IOException {
     rig.create(0, List.of());
     rig.change(1, List.of(), texts("t", 200));
@@ -228,7 +267,8 @@ class TransfersTest {
     var state = rig.replica.state;
 
     rig.replica.await(
-        new Transfers(rig.replica, rig.ledger, (_, _) -> false, state.loop(), state.background())
+        new Transfers(
+                rig.replica, rig.ledger, (_, _) -> Reuse.NONE, state.loop(), state.background())
             .serve(new KeyedRequest(envelope.message(), signer, client, () -> {})));
 
     assertThat(client.received).hasSize(2);

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -216,6 +217,42 @@ class RollbackTest {
     sea.run(70_000);
     assertThat(luna.zone("late.earth")).isNull();
     assertThat(luna.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenZoneStaysThoughItsNumberWasGivenOutAgainAndHasGone(boolean whole) {
+    Island luna = forgetAndReuse(whole, 1);
+    assertThat(luna.zone("late.earth").size()).isPositive();
+    assertThat(luna.alarms()).singleElement().asString().contains("forked-history", "late.earth");
+  }
+
+  @Test
+  @KnownBug("many-zones-after-a-rollback")
+  void soItDoesAfterManyZonesHaveComeAndGone() {
+    assertThat(forgetAndReuse(true, 17).zone("late.earth"))
+        .as("many-zones-after-a-rollback")
+        .isNotNull();
+  }
+
+  private static Island forgetAndReuse(boolean whole, int zones) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = whole ? sea.found("luna", "*.earth.") : sea.found("luna");
+    var _ = earth.addPartials();
+    Partials partials = luna.addPartials();
+    earth.add("late.earth", 3);
+    luna.replica.entry(() -> partials.want(Name.of("host1.late.earth"), Type.A, false));
+    sea.run(70_000);
+
+    Island back = sea.rollBack("earth");
+    var _ = back.addPartials();
+    for (int i = 0; i < zones; i++) {
+      back.add("other.earth", 3);
+      back.replica.entry(() -> back.remove(Name.of("other.earth")));
+    }
+    sea.run(260_000);
+    return luna;
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
+import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.ticket.Requester;
@@ -75,7 +76,8 @@ final class SocketIsland implements AutoCloseable {
       voters.add(new Member(name, "127.0.0.1:" + port.address().getPort()));
       fence = new Fence(name, loop, port, new SecureRandom());
       port.start(fence);
-      Transfers transfers = new Transfers(fence, ledger, (_, _) -> false, stateLoop, stateLoop);
+      Transfers transfers =
+          new Transfers(fence, ledger, (_, _) -> Reuse.NONE, stateLoop, stateLoop);
       SignedRequests exchange =
           new KeyedExchange(
               access,
