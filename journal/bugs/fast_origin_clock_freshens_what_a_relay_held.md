@@ -15,6 +15,9 @@ A right clock passes the first probe, and its time stands. So does any time if t
 
 **What is open.** If the link is down against the plan, the age is understated by as much as the origin's clock is ahead. To the receiver, a message from a right clock that left just now looks the same.
 Only the time that each hop held it could tell them apart, which messages do not carry; that was not tried. Remembering an origin's earlier error would not help where the clock steps during the cut.
+No rule at the receiver can mend it. Take a clock that steps an hour ahead and a message that then waits an hour, and a right clock whose message leaves an hour later and does not wait. The same bytes arrive at the same time.
+Distrusting a time that lies in the future would catch only an error that is longer than the wait. Counting from the last word of ours that the origin has confirmed would make every zone look two weeks old for a round trip after a blackout.
+A fix needs each custodian to add its holding time to a packet, across its own restarts, as BPv7's bundle age block does. That changes every hop's packets and store, and was not built.
 `ClockTest.anAnswerIsAsOldAsItsUnplannedWaitAtARelay` shows `fast-clock-in-unplanned-cut`.
 
 ## What the independent checks tried

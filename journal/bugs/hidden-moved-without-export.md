@@ -12,7 +12,7 @@
 
 **Cost.** A new message. The new origin learns the names of the hidden zones under its suffix, and each takes one of its 1,000 patterns.
 
-**Still open.** A zone that is added before the old origin has been heard is published until it is: `hidden-moved-unheard`, in `replication.feed.KnownBugsTest`. Until then the new origin sees the same as for a zone that is new. Holding back every zone under a gained suffix would have other islands deny a new zone's names for as long as the old owner is silent. That was not tried.
+A zone that was added before the old origin had been heard was [mended later](hidden-moved-unheard.md).
 
 ## What the independent checks tried
 

@@ -12,4 +12,4 @@ Script: `member_that_moves_back_vanishes`. Found by the independent check of [th
 
 **Cost.** With several catalogs, a removal takes a second transfer again.
 
-**What is left.** A member that moves twice during one wait, the second time to a catalog that has been checked already, is still removed (`member_that_moves_twice_vanishes`, open). It takes a silent primary to make the wait long. A way to try is to ask each catalog that replied for its SOA once more, and to wait again if any has changed.
+A member that moved twice during one wait was [mended later](member_that_moves_twice_vanishes.md).

@@ -12,7 +12,7 @@ Script: `new_nsec3_salt_skips_serials`. Found by the independent check of the li
 
 **Cost.** The touched names' records are on the heap while they are judged.
 
-**What is left.** A DNAME at a name that existed without one, or a name below a DNAME that the same IXFR removes, still leads to an AXFR. So does a serial of BIND that has the old and the new NSEC3PARAM at once (`bind_new_salt_skips_serials`, open). The records end right.
+**What is left.** A DNAME at a name that existed without one, or a name below a DNAME that the same IXFR removes, still leads to an AXFR. The records end right. Two salts at one serial were [mended later](bind_new_salt_skips_serials.md).
 
 ## What the independent checks tried
 

@@ -1,6 +1,6 @@
 # A ticket that was pending in a backup reaches its reader again after the restore
 
-Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the independent check of the operator's tools. **Open, and it has no fix.**
+Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the independent check of the operator's tools. **Open, and it has no fix from a backup alone.**
 
 **How it shows.** In a blackout a host at Tharsis gets five tickets, and Tharsis is backed up. The link returns, and the host collects the five answers from its inbox. Tharsis is restored from the backup, and the host goes on reading from its last seq. The same five tickets come again, under new numbers. Read from 0, the inbox then has no numbers 1 to 5.
 
@@ -14,6 +14,10 @@ Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the indepen
 In both, the island is restored from that backup, the five are answered, and the host calls with `after=5`. The island's state and the call are the same. In the first history it must give nothing (T3), and in the second all five (R5, B17).
 The origin cannot tell the histories apart either, since it does not know whether its reply was read. So the island can only choose between a repeat and a loss. It repeats, because the ticket's ID is the same and a reader can see that. The manual now says so.
 A folder that survived does know, and `salvage` starts from that.
+
+**The folder that `restore --replace` sets aside.** It knows which tickets were answered, but not which were read, so leaving those out would lose the unread ones. Their old numbers would have to be compared with the reader's place.
+Every node must also make the same first checkpoint from the backup, and their old folders differ or are gone. So the numbers could only enter the log after the start, and the inboxes would have to wait for a node that may never bring any.
+That was not built. It would help only where a folder can be replayed to its end, and `salvage` then gives each answer once already.
 
 ## What the independent checks tried
 

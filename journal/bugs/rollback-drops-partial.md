@@ -14,7 +14,7 @@
 
 **Cost.** A byte or two in each heartbeat. Version 0.3 reads past it.
 
-**Not covered.** If the origin gives the number to another zone and removes that, all before the replica hears a list, the list looks just like a removal.
+A number that was given to another zone, which then went too, has [a fix of its own](zone-number-given-out-twice.md).
 
 ## What the independent checks tried
 

@@ -12,7 +12,7 @@ Script: `rolled_back_origin_deletes_replica`. Found by the independent check of 
 
 **Cost.** A fork takes one more round trip before the other zones go on. A zone that had forked stayed served even if its origin hid it, until [that was mended](hidden_forked_zone_stays_served.md).
 
-**Not covered.** A partial replica was [mended later](rollback-drops-partial.md). A whole one is dropped whose number the origin has given out again and then removed, all before the subscriber is heard.
+**Not covered.** A partial replica was [mended later](rollback-drops-partial.md). So was [a number that the origin gave out again and then removed](zone-number-given-out-twice.md).
 
 ## What the independent checks tried
 

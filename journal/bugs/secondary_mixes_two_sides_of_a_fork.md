@@ -12,7 +12,7 @@ Script: `secondary_mixes_two_sides_of_a_fork`. Found by the check of links, feed
 
 **Cost.** One row for such a zone, and a whole transfer also for a secondary that has such a serial from the new side.
 
-**Not covered.** A restored island does not know what it showed after its backup. If `--serial` or `rewind` then has a zone count through those serials again, nothing bounds them. A secondary at the very serial that the island now has sees no reason to ask, and is set right at the next change.
+**Not covered.** A restored island does not know what it showed after its backup. Serials that `--serial` or `rewind` then repeats have [a fix of their own](secondary-after-a-chosen-serial.md). A secondary at the very serial that the island now has sees no reason to ask, and is set right at the next change.
 
 ## What the independent checks tried
 

@@ -12,4 +12,4 @@ Script: `sound_primary_is_called_behind`. Found by the independent check of [the
 
 **Cost.** A primary that went back unseen, and differs only in a TTL, is not noticed.
 
-**What is left.** The difference stays, so a later exact comparison, as after a change of address, raises the false alarm (`readdressed_primary_is_called_behind`, open).
+A change of address still raised the false alarm, and was [mended later](readdressed_primary_is_called_behind.md).

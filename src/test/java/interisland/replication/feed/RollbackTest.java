@@ -235,6 +235,42 @@ class RollbackTest {
         .isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain(boolean askedMeanwhile) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna");
+    var _ = earth.addPartials();
+    Partials partials = luna.addPartials();
+    Name apex = Name.of("earth");
+    Runnable ask = () -> luna.replica.entry(() -> partials.want(apex, Type.SOA, false));
+    earth.edit("earth");
+    ask.run();
+    sea.run(70_000);
+    Island back = sea.rollBack("earth");
+    var _ = back.addPartials();
+    sea.run(260_000);
+    assertThat(luna.feeds.isForked(apex)).isTrue();
+
+    back.order(new FeedCommand.Hide(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    if (askedMeanwhile) {
+      ask.run();
+      sea.run(5000);
+    }
+    back.order(new FeedCommand.Publish(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    ask.run();
+    sea.run(130_000);
+    assertThat(luna.alarms()).singleElement().asString().startsWith("older-serial");
+    back.edit("earth");
+    back.edit("earth");
+    sea.run(130_000);
+    assertThat(Lookup.answer(luna.zones(), apex, Type.SOA, sea.now()).status())
+        .isEqualTo(Status.OK);
+  }
+
   private static Island forgetAndReuse(boolean whole, int zones) {
     Archipelago sea = new Archipelago("earth-luna");
     Island earth = sea.found("earth");

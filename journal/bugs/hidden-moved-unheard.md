@@ -1,0 +1,17 @@
+# A hidden zone leaked at its new island until the old one was heard
+
+`hidden-moved-unheard`. It was left over from [the message that names hidden zones](hidden-moved-without-export.md).
+
+**How it showed.** Earth hid a zone and was cut off. Its suffix went to Luna, which added it from a file of its own. Mars could read it.
+
+**Cause.** Until it heard Earth, Luna could not tell the zone from a new one, and published it.
+
+**Fix.** `Vetting`. From format 4, a zone that is added under a gained suffix is listed, but no copy or reply is made of it. So its names miss elsewhere, and are not denied. The old island says when it has named all its hidden zones.
+The new one also asks, and asks again if it hears that island for an hour with no answer, as a restore may lose either message. The wait also ends if the old island's list has the zone, if that island is removed or is below format 4, or on `publish`.
+
+**Test.** `VettingTest`, for whole and partial replicas. The test that was expected to fail got the record at Mars.
+
+**Cost.** Two small messages. A new zone under a moved suffix misses at other islands until the old island is heard, under the alarm `hiding-unheard`.
+
+**Limits.** Other islands learn the zone's apex during the wait. Leaving it out of the list would have them deny the names of a zone that is merely new.
+An island that is formed with the suffix knows of no old island, and does not wait. Nor does a zone that is added in the very log entry that brings the suffix. Both were found by reading.
