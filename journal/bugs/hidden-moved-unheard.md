@@ -14,4 +14,7 @@ The new one also asks, and asks again if it hears that island for an hour with n
 **Cost.** Two small messages. A new zone under a moved suffix misses at other islands until the old island is heard, under the alarm `hiding-unheard`.
 
 **Limits.** Other islands learn the zone's apex during the wait. Leaving it out of the list would have them deny the names of a zone that is merely new.
-An island that is formed with the suffix knows of no old island, and does not wait. Nor does a zone that is added in the very log entry that brings the suffix. Both were found by reading.
+By reading, a zone that is added in the very log entry that brings the suffix does not wait.
+
+**Still open.** An island that is formed with the suffix knows of no old island, so it neither waits nor takes that island's word (`hidden-moved-to-a-new-island`, in `replication.feed.KnownBugsTest`).
+Taking the owner of the suffix above for the old island would let it hide the zones of every island below it, and hold them all back at each founding. That was not built.
