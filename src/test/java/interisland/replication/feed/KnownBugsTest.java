@@ -71,23 +71,21 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("hidden-moved-unheard")
-  void aHiddenZoneStaysHiddenThoughItsNewIslandAddsItBeforeItHearsTheOld() {
+  @KnownBug("hidden-moved-to-a-new-island")
+  void aHiddenZoneStaysHiddenAtAnIslandThatIsFormedWithItsSuffix() {
     Archipelago sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
     Island earth = sea.found("earth");
-    Island luna = sea.found("luna");
     Island mars = sea.found("mars", "*.earth.");
     earth.order(new FeedCommand.Hide(Archipelago.patterns("medical.earth.")));
     earth.add("medical.earth", 3);
     sea.run(70_000);
 
-    sea.network.lost = sent -> sent.from().equals("earth");
     sea.replan(sea.giving("medical.earth", "luna"));
-    luna.add("medical.earth", 3);
-    sea.run(130_000);
+    sea.found("luna").add("medical.earth", 3);
+    sea.run(260_000);
     Name host = Name.of("host1.medical.earth");
     assertThat(Lookup.answer(mars.zones(), host, Type.A, sea.now()).status())
-        .as("hidden-moved-unheard")
+        .as("hidden-moved-to-a-new-island")
         .isNotEqualTo(Status.OK);
   }
 

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -216,6 +217,78 @@ class RollbackTest {
     sea.run(70_000);
     assertThat(luna.zone("late.earth")).isNull();
     assertThat(luna.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenZoneStaysThoughItsNumberWasGivenOutAgainAndHasGone(boolean whole) {
+    Island luna = forgetAndReuse(whole, 1);
+    assertThat(luna.zone("late.earth").size()).isPositive();
+    assertThat(luna.alarms()).singleElement().asString().contains("forked-history", "late.earth");
+  }
+
+  @Test
+  @KnownBug("many-zones-after-a-rollback")
+  void soItDoesAfterManyZonesHaveComeAndGone() {
+    assertThat(forgetAndReuse(true, 17).zone("late.earth"))
+        .as("many-zones-after-a-rollback")
+        .isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain(boolean askedMeanwhile) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna");
+    var _ = earth.addPartials();
+    Partials partials = luna.addPartials();
+    Name apex = Name.of("earth");
+    Runnable ask = () -> luna.replica.entry(() -> partials.want(apex, Type.SOA, false));
+    earth.edit("earth");
+    ask.run();
+    sea.run(70_000);
+    Island back = sea.rollBack("earth");
+    var _ = back.addPartials();
+    sea.run(260_000);
+    assertThat(luna.feeds.isForked(apex)).isTrue();
+
+    back.order(new FeedCommand.Hide(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    if (askedMeanwhile) {
+      ask.run();
+      sea.run(5000);
+    }
+    back.order(new FeedCommand.Publish(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    ask.run();
+    sea.run(130_000);
+    assertThat(luna.alarms()).singleElement().asString().startsWith("older-serial");
+    back.edit("earth");
+    back.edit("earth");
+    sea.run(130_000);
+    assertThat(Lookup.answer(luna.zones(), apex, Type.SOA, sea.now()).status())
+        .isEqualTo(Status.OK);
+  }
+
+  private static Island forgetAndReuse(boolean whole, int zones) {
+    Archipelago sea = new Archipelago("earth-luna");
+    Island earth = sea.found("earth");
+    Island luna = whole ? sea.found("luna", "*.earth.") : sea.found("luna");
+    var _ = earth.addPartials();
+    Partials partials = luna.addPartials();
+    earth.add("late.earth", 3);
+    luna.replica.entry(() -> partials.want(Name.of("host1.late.earth"), Type.A, false));
+    sea.run(70_000);
+
+    Island back = sea.rollBack("earth");
+    var _ = back.addPartials();
+    for (int i = 0; i < zones; i++) {
+      back.add("other.earth", 3);
+      back.replica.entry(() -> back.remove(Name.of("other.earth")));
+    }
+    sea.run(260_000);
+    return luna;
   }
 
   @ParameterizedTest
