@@ -18,9 +18,18 @@ That can be two members at once, a wrong leader and its copy. So a member that i
 `AstrayTest.aWrongRowThatVotesCannotSettleIsFoundByApplyingTheLogAgain` shows it. `aCopyOfTheLeadersStoreOutvotesNobodyEvenAfterARestart` now checkpoints the right member's rows, which came by no command.
 The first try also replayed while three or five different stores were being made equal in turn, and broke the test of that; it now leaves that case to the tie-break.
 
-**Still open.** A wrong row that a checkpoint already holds, a partial replica, or a bug that changes a zone and its head alike. Then each side can repeat its own state, and a wrong member beside a right leader and its copy looks exactly like a right member beside a wrong leader and its copy. Only refusing at all three would silence the wrong one. We did not do that: the zones are known to be equal, and stores that earlier versions left a little different would then stop a whole island at its next restart.
+**What nothing can settle.** A wrong row that a checkpoint already holds, a partial replica, or a bug that changes a zone and its head alike. Then each side can repeat its own state, and a wrong member beside a right leader and its copy looks exactly like a right member beside a wrong leader and its copy. So no rule can refill the wrong one, and the operator decides.
 
-**Test of what is open.** `simulation.KnownBugsTest.aMemberWhoseCheckpointHasAWrongRowIsRefilledWhileAnotherIsStillACopy` shows K28.
+At first all went on answering there, because refusing at all three would let one odd row stop a whole island. Now each member refuses only what it would answer from the parts that differ (`Dissent`): everything for the zones, tickets and inboxes for the tickets' tables, and history for the ledger, where an IXFR gets the whole zone.
+It begins with the alarm, 4 s after the digests, and only in format 4, since versions that run side by side may differ without a fault. It lasts while the other member is silent, or stopping the right one would let the wrong ones answer.
+Two members who differ in their zones while the third is down now check their own hashes too. The wrong one is `astray`, and the right one, which hears that, goes on answering.
+
+**Its tests.** In `AstrayTest`: `nobodyAnswersFromTicketsThatDifferInACheckpointWhileAnotherIsStillACopy`, `twoWhoDifferShowNoWrongRecordWhileTheyWaitForAThird`, `aMemberThatFallsSilentHasNotBeenRefuted` and `aCopyOfTheLeadersZonesOutvotesNobodyEvenAfterARestart`.
+The first replaces a test that asked for the wrong member to be refilled, which its mirror image, `aCopyOfTheLeadersStoreOutvotesNobodyEvenAfterARestart`, forbids. The second and the last used to expect every member to go on answering, the wrong one too.
+
+**Its cost.** The right members refuse as well, until a third member or the operator settles it. With one of three down, the right one refuses from the alarm until the other has checked its zones.
+
+**Limits.** A member answers from a difference until it is found. The doubt is kept in memory, so a restarted member finds it anew, which needs the other member to be running. Tables that no client reads, such as those of links and feeds, are used as before. A checksum of the store that each write keeps up was not tried: it needs a read before each write, and a bug that writes a wrong row would keep it up too.
 
 ## What the independent checks tried
 

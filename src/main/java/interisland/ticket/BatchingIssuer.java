@@ -86,6 +86,9 @@ public final class BatchingIssuer implements TicketIssuer {
   @Override
   public CompletableFuture<Pending> issue(
       Requester requester, Name name, int type, boolean confirm) {
+    if (tickets.areInDoubt()) {
+      return CompletableFuture.failedFuture(Tickets.inDoubt());
+    }
     Question question = new Question(name, type, confirm);
     TicketRequest application =
         new TicketRequest(requester.inbox(), requester.address().getAddress(), question);

@@ -121,6 +121,9 @@ public final class TicketReader {
    * fence lets reads pass while the store is still being brought up to them.
    */
   private TicketStore book() {
+    if (tickets.areInDoubt()) {
+      throw Tickets.inDoubt();
+    }
     if (replica.position() < views.latest().position()) {
       throw new Refusal(
           Refusal.Reason.UNAVAILABLE, "this gateway is rebuilding its tickets from its log");

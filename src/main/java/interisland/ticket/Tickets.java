@@ -191,6 +191,17 @@ public final class Tickets implements StateModule<TicketCommand> {
     return nameLimit;
   }
 
+  /** Whether members differ in their tickets, so that no client may be told of one. */
+  boolean areInDoubt() {
+    return replica.log().isInDoubt(Keyspace.TICKET);
+  }
+
+  static Refusal inDoubt() {
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE,
+        "the gateways differ in their tickets; see the alarm members-differ");
+  }
+
   TicketStore book() {
     return loaded().book;
   }

@@ -3,11 +3,14 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.zone.Head;
@@ -16,6 +19,7 @@ import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.xbill.DNS.Type;
 
 /** A gateway's state is changed behind the log's back, as a bug or bad memory would change it. */
 class AstrayTest {
@@ -78,19 +83,31 @@ class AstrayTest {
     assertThat(state(odd).store().get(ROW)).isNull();
   }
 
-  @Test
-  void twoWhoDifferRaiseAnAlarmAndWaitForAThird() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void twoWhoDifferShowNoWrongRecordWhileTheyWaitForAThird(boolean fitsItsHead) {
     start(3);
     Machine odd = follower();
     Machine down = nodes.stream().filter(node -> !node.equals(odd)).findFirst().orElseThrow();
+    Machine right = third(odd, down);
     down.kill();
     changeRecord(odd);
-    List<Machine> up = nodes.stream().filter(Machine::isUp).toList();
-    await(() -> up.stream().allMatch(node -> alarms(node).equals(List.of("members-differ"))));
-    assertThat(up).allMatch(Machine::serves);
+    if (fitsItsHead) {
+      fitHeadToRecords(odd);
+    }
+    List<Machine> up = List.of(odd, right);
+    await(() -> up.stream().allMatch(node -> alarms(node).contains("members-differ")));
+    world.run(2000);
+    for (int ms = 0; ms < PATIENCE_MS; ms += 200) {
+      world.run(200);
+      assertThat(shown(odd)).isEmpty();
+      assertThat(shown(right)).isEqualTo(fitsItsHead ? List.of() : List.of(RIGHT));
+    }
+    assertThat(alarms(right)).containsExactly("members-differ");
     down.start();
     await(() -> alarms(odd).contains("astray"));
     assertAllRight();
+    assertThat(alarms(right)).doesNotContain("astray");
     assertThat(nodes).noneMatch(node -> alarms(node).contains("members-differ"));
   }
 
@@ -176,11 +193,89 @@ class AstrayTest {
       copy.start();
       world.run(2 * PATIENCE_MS);
       assertThat(stored(copy).at(WRONG.owner())).containsExactly(WRONG);
-      assertThat(shown(right)).containsExactly(RIGHT);
+      assertThat(stored(right).at(RIGHT.owner())).containsExactly(RIGHT);
+      assertThat(nodes).allMatch(node -> shown(node).isEmpty());
       assertThat(nodes).allMatch(node -> alarms(node).equals(List.of("members-differ")));
       assertThat(right.disk.root().resolve("set-aside")).doesNotExist();
       copy.kill();
     }
+  }
+
+  @Test
+  void aMemberThatFallsSilentHasNotBeenRefuted() {
+    start(3);
+    Machine odd = site.leader().orElseThrow();
+    Machine copy = follower();
+    Machine right = third(odd, copy);
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    copy.start();
+    world.run(PATIENCE_MS);
+
+    right.kill();
+    world.run(2 * PATIENCE_MS);
+    assertThat(List.of(odd, copy))
+        .allMatch(node -> shown(node).isEmpty() && alarms(node).contains("members-differ"));
+  }
+
+  /** No member can tell this from a wrong leader beside its copy, so the operator decides. */
+  @Test
+  void nobodyAnswersFromTicketsThatDifferInACheckpointWhileAnotherIsStillACopy() {
+    Machine odd = disputeRow(ROW);
+    for (Machine node : nodes) {
+      assertThat(alarms(node)).containsExactly("members-differ");
+      assertThat(shown(node)).containsExactly(RIGHT);
+      update(node);
+      assertThat(ticketCalls(node)).containsOnly(Refusal.Reason.UNAVAILABLE);
+    }
+
+    odd.kill();
+    odd.disk = new MemoryDisk();
+    odd.start();
+    world.run(PATIENCE_MS);
+    assertAllRight();
+    for (Machine node : nodes) {
+      assertThat(alarms(node)).isEmpty();
+      assertThat(state(node).store().get(ROW)).isNull();
+      assertThat(ticketCalls(node)).doesNotContain(Refusal.Reason.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void aDifferenceInOtherRowsLeavesTicketsAlone() {
+    disputeRow(Keyspace.LEDGER.key(200).toBytes());
+    for (Machine node : nodes) {
+      assertThat(node.gateway().cluster().isInDoubt(Keyspace.LEDGER)).isTrue();
+      assertThat(ticketCalls(node)).doesNotContain(Refusal.Reason.UNAVAILABLE);
+    }
+  }
+
+  /** Gives the follower whose checkpoint has the row. The other follower copies the leader. */
+  private Machine disputeRow(byte[] row) {
+    start(3);
+    Machine copy = follower();
+    Machine odd = third(site.leader().orElseThrow(), copy);
+    copy.kill();
+    copy.disk = new MemoryDisk();
+    state(odd).store().put(row, new byte[1]);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
+    copy.start();
+    world.run(5 * PATIENCE_MS);
+    return odd;
+  }
+
+  /** Why a ticket, an inbox and a miss are refused; null for each that is not. */
+  private List<Refusal.Reason> ticketCalls(Machine node) {
+    Gateway gateway = node.gateway();
+    return Stream.of(
+            gateway.counter().ticket("none"),
+            gateway.counter().inbox(SideZones.HOST, 0, 0),
+            gateway.desk().issue(SideZones.HOST, Name.of("www.mars."), Type.A, false))
+        .map(call -> world.await(call.handle((_, failure) -> Optional.ofNullable(failure))))
+        .map(failure -> failure.map(why -> ((Refusal) Failures.cause(why)).reason()).orElse(null))
+        .toList();
   }
 
   /** A large table's wrong row is compared only after the zones have been confirmed. */

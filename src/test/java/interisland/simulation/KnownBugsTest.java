@@ -3,8 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.base.health.Alarms;
-import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -31,7 +29,6 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,30 +132,6 @@ class KnownBugsTest {
     assertThat(status("luna", secret.adds().getFirst().owner()))
         .as("hide-unheard-after-restore")
         .isNotEqualTo(Answer.Status.OK);
-  }
-
-  @Test
-  @KnownBug("K28")
-  void aMemberWhoseCheckpointHasAWrongRowIsRefilledWhileAnotherIsStillACopy() {
-    world = new World(new Blueprint().island(island("earth", 3)), 1).start();
-    world.run(2000);
-    Machine copy = follower("earth");
-    List<Machine> others = new ArrayList<>(world.site("earth").machines());
-    others.removeAll(List.of(copy, world.site("earth").leader().orElseThrow()));
-    Machine odd = others.getFirst();
-    byte[] row = Keyspace.TICKET.key(200).toBytes();
-    copy.kill();
-    copy.disk = new MemoryDisk();
-    odd.gateway().island().state().store().put(row, new byte[1]);
-    world.await(odd.gateway().cluster().pinCheckpoint()).close();
-    copy.start();
-
-    world.run(200_000);
-    assertThat(world.site("earth").machines()).allMatch(Machine::serves);
-    assertThat(odd.alarms().active())
-        .extracting(Alarms.Alarm::kind)
-        .containsAnyOf("members-differ", "astray");
-    assertThat(odd.gateway().island().state().store().get(row)).as("K28").isNull();
   }
 
   /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
@@ -288,12 +261,6 @@ class KnownBugsTest {
 
   private Applied apply(Transaction transaction) {
     return world.await(gateway("earth").updater().apply(List.of(transaction)));
-  }
-
-  private Machine follower(String island) {
-    Site site = world.site(island);
-    Machine leader = site.leader().orElseThrow();
-    return site.machines().stream().filter(each -> !each.equals(leader)).findFirst().orElseThrow();
   }
 
   private Machine machine(String island) {

@@ -43,6 +43,11 @@ public enum Keyspace {
     return (key[0] & 0xff) << Byte.SIZE | (key.length < TABLE_BYTES ? 0 : key[1] & 0xff);
   }
 
+  /** Whether {@link #nameOf} gave this for one of the owner's tables. */
+  public boolean hasTable(String name) {
+    return name.startsWith(name() + "/");
+  }
+
   /** Names what {@link #tableOf} gave, as in "TICKET/3". */
   public static String nameOf(int table) {
     int code = table >> Byte.SIZE;

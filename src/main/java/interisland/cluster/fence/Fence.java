@@ -164,6 +164,11 @@ public final class Fence implements Views {
     loop.execute(() -> passing.pass(queries));
   }
 
+  /** No view is on its way, so the reads that wait for a later one are refused. */
+  public void strand() {
+    loop.execute(() -> reads.expire(true));
+  }
+
   /** Sets what answers the queries that peers pass here. It is called on the loop. */
   public void answerPassed(Consumer<List<PassedQuery>> answerer) {
     this.answerer = answerer;
@@ -260,7 +265,7 @@ public final class Fence implements Views {
     if (offer.quorum().spansChange()) {
       read(); // seals the change while the old members are still there
     }
-    reads.expire();
+    reads.expire(false);
     passing.expire(loop.nanos());
   }
 

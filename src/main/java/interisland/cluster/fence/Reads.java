@@ -112,8 +112,12 @@ final class Reads {
     }
   }
 
-  /** Refuses the reads that have waited too long. */
-  void expire() {
+  /**
+   * Refuses the reads that have waited too long.
+   *
+   * @param stranded whether no further view is on its way
+   */
+  void expire(boolean stranded) {
     long now = loop.nanos();
     boolean cutOff = !register.mayAnswer();
     early.removeIf(read -> (cutOff || now - read.since() > OFFER_NANOS) && refuse(read));
@@ -122,7 +126,9 @@ final class Reads {
           reads ->
               reads.removeIf(
                   read ->
-                      now - read.since() > (read.position() == 0 ? CATCH_UP_NANOS : OFFER_NANOS)
+                      (stranded
+                              || now - read.since()
+                                  > (read.position() == 0 ? CATCH_UP_NANOS : OFFER_NANOS))
                           && refuse(read)));
       if (begun.stream().allMatch(List::isEmpty)) {
         begun.clear();

@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import interisland.cluster.raft.Operation.Item;
@@ -30,6 +31,7 @@ public final class ClusterNode implements ReplicatedLog {
   private volatile @Nullable Participant participant;
   private SideJournal sideJournal = SideJournal.NONE;
   private LongConsumer withholder = _ -> {};
+  private Runnable stranded = () -> {};
 
   /**
    * Builds a node that is not yet started.
@@ -111,6 +113,7 @@ public final class ClusterNode implements ReplicatedLog {
             shownVoters,
             sideJournal,
             withholder,
+            stranded,
             machine::format,
             seed);
     participant = created;
@@ -131,11 +134,20 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   /**
-   * Call it before the start. Once this node's state is found to be wrong, the listener hears on
-   * the state loop through which position its views must not be shown. Each call replaces the last.
+   * Call it before the start. Once this node's state is found to be wrong, or its zones are in
+   * doubt, the listener hears on the state loop through which position its views must not be shown.
+   * Each call replaces the last.
    */
   public void onAstray(LongConsumer listener) {
     withholder = listener;
+  }
+
+  /**
+   * Call it before the start. The listener runs on the state loop, again and again, while this node
+   * has applied all that it has and the island goes on under a leader whom it cannot hear.
+   */
+  public void onCutOff(Runnable listener) {
+    stranded = listener;
   }
 
   @Override
@@ -195,6 +207,12 @@ public final class ClusterNode implements ReplicatedLog {
             .allMatch(peer -> peer.reachable() && peer.reads() >= format)
         ? now.voters()
         : List.of();
+  }
+
+  @Override
+  public boolean isInDoubt(Keyspace rows) {
+    Participant part = participant;
+    return part != null && part.dissent().covers(rows);
   }
 
   @Override

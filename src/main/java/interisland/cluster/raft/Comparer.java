@@ -2,12 +2,15 @@ package interisland.cluster.raft;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +54,8 @@ final class Comparer {
   private final Environment around;
   private final Peers peers;
   private final Provenance provenance;
+  private final Dissent dissent;
+  private final IntSupplier format;
   private final Consumer<String> astray;
   private final Runnable reapply;
   private final NavigableMap<Long, Comparison> comparisons = new TreeMap<>();
@@ -82,6 +87,8 @@ final class Comparer {
       Environment around,
       Peers peers,
       Provenance provenance,
+      Dissent dissent,
+      IntSupplier format,
       Consumer<String> astray,
       Runnable reapply) {
     this.reapply = reapply;
@@ -89,6 +96,8 @@ final class Comparer {
     this.around = around;
     this.peers = peers;
     this.provenance = provenance;
+    this.dissent = dissent;
+    this.format = format;
     this.astray = astray;
     comparedNanos = around.raft().nanos();
     nextCheckNanos = comparedNanos;
@@ -104,6 +113,17 @@ final class Comparer {
   /** Whether a peer differs from this node, and nothing has said yet who is right. */
   boolean isDisputed() {
     return disputed;
+  }
+
+  /** A member that knows its own state to be wrong, or has lost it, puts no other in doubt. */
+  void tick() {
+    dissent.drop(this::hasYielded);
+  }
+
+  private boolean hasYielded(Member member) {
+    PeerMessage.Hello hello = peers.current(member);
+    return hello != null
+        && (hello.leaving() || hello.condition() == ClusterStatus.Condition.RECOVERING);
   }
 
   /** For the leader: the entry that is to follow the last one now, if any. */
@@ -193,9 +213,10 @@ final class Comparer {
     }
     Comparison.Finding finding = comparison.judge(self, own.at().voters());
     String differences = String.join(", ", comparison.differences());
+    weigh(comparison, finding, own.at().voters(), late);
     // A slice is compared again until those who differ in it have mended.
     nextSlice =
-        finding == Comparison.Finding.AGREES && differences.isEmpty()
+        finding == Comparison.Finding.AGREES && differences.isEmpty() && dissent.isEmpty()
             ? own.digest().next()
             : own.slice();
     String detail = differences + " at log entry " + position;
@@ -204,22 +225,22 @@ final class Comparer {
         if (finding == Comparison.Finding.LOST_TIE) {
           provenance.lostTie();
         }
-        own = null;
+        goAstray("differs from the other members' in " + detail);
         endDispute();
-        astray.accept("differs from the other members' in " + detail);
       }
       case AGREES -> {
         boolean confirmed = comparison.confirms(self, own.at().voters());
         if (confirmed) {
           provenance.confirm(own.slice(), own.digest().next(), own.turns());
         }
-        if (confirmed || late) {
+        if (confirmed || (late && dissent.isEmpty())) {
           endDispute();
         }
       }
       case DISPUTED, COPIES_DECIDE -> {
         disputed = true;
-        if (finding == Comparison.Finding.COPIES_DECIDE
+        boolean lacksVotes = late && !comparison.hasAllOfSeveral(own.at().voters());
+        if ((finding == Comparison.Finding.COPIES_DECIDE || lacksVotes)
             && comparison.differences().contains(StateDigest.MACHINE)) {
           checkSelf(position);
         }
@@ -233,6 +254,23 @@ final class Comparer {
         }
       }
       case NONE -> {}
+    }
+  }
+
+  /** Versions that run side by side may differ without a fault, so doubt begins in format 4. */
+  private void weigh(
+      Comparison comparison, Comparison.Finding finding, List<Member> voters, boolean late) {
+    Map<Member, Set<String>> differing = comparison.dissentFrom(self);
+    boolean outvoted = finding == Comparison.Finding.AGREES && late;
+    dissent.drop(
+        member ->
+            !voters.contains(member)
+                || (comparison.hasSpoken(member) && (outvoted || !differing.containsKey(member))));
+    boolean open =
+        finding == Comparison.Finding.DISPUTED || finding == Comparison.Finding.COPIES_DECIDE;
+    if (open && late && format.getAsInt() > 3) {
+      differing.keySet().removeIf(this::hasYielded);
+      dissent.add(differing);
     }
   }
 
@@ -253,9 +291,7 @@ final class Comparer {
                   checking = false;
                   nextCheckNanos = now + (now - start) * REST_PER_CHECK;
                   if (Boolean.FALSE.equals(sound) && position > ignoredThrough) {
-                    own = null;
-                    endDispute();
-                    astray.accept("does not fit its zones' own hashes after log entry " + position);
+                    goAstray("does not fit its zones' own hashes after log entry " + position);
                   }
                 },
                 around.raft());
@@ -269,9 +305,15 @@ final class Comparer {
     }
   }
 
-  private void endDispute() {
+  private void goAstray(String why) {
+    own = null;
+    astray.accept(why);
+  }
+
+  void endDispute() {
     doubted = null;
     disputed = false;
+    dissent.drop(_ -> true);
     NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
   }
 }

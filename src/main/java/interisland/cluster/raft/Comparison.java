@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -107,9 +108,27 @@ final class Comparison {
   }
 
   boolean canBreakTie(List<Member> voters) {
-    return voters.size() > 2
-        && digests.size() == voters.size()
-        && !differences().contains(StateDigest.MACHINE);
+    return hasAllOfSeveral(voters) && !differences().contains(StateDigest.MACHINE);
+  }
+
+  /** Whether there are three voters or more, and all have spoken. */
+  boolean hasAllOfSeveral(List<Member> voters) {
+    return voters.size() > 2 && digests.size() == voters.size();
+  }
+
+  boolean hasSpoken(Member member) {
+    return digests.containsKey(member);
+  }
+
+  /** The others who have spoken and differ from a member, each with the parts in which it does. */
+  Map<Member, Set<String>> dissentFrom(Member member) {
+    Map<Member, Set<String>> dissent = new HashMap<>();
+    Map<String, Long> own = digests.get(member);
+    if (own != null) {
+      digests.forEach((other, digest) -> dissent.put(other, differences(List.of(own, digest))));
+    }
+    dissent.values().removeIf(Set::isEmpty);
+    return dissent;
   }
 
   private int alike(Member member) {
@@ -118,9 +137,13 @@ final class Comparison {
 
   /** The parts in which any two digests differ. */
   Set<String> differences() {
+    return differences(digests.values());
+  }
+
+  private static Set<String> differences(Collection<Map<String, Long>> all) {
     Set<String> parts = new TreeSet<>();
-    for (Map<String, Long> one : digests.values()) {
-      for (Map<String, Long> other : digests.values()) {
+    for (Map<String, Long> one : all) {
+      for (Map<String, Long> other : all) {
         one.keySet().stream()
             .filter(part -> !Objects.equals(one.get(part), other.get(part)))
             .forEach(parts::add);

@@ -29,6 +29,10 @@ final class Elections {
   /** Within {@link RaftClock}'s longest step. */
   private static final long LOOK_MILLIS = 1300;
 
+  /** A peer may hear a leader that has stopped for a little longer than this node did. */
+  private static final long OUTHEARD_MILLIS = 2000;
+
+  private static final long NEVER = Long.MAX_VALUE;
   private static final long FIRST_TURN_MS = 3;
   private static final long TURN_MS = 20;
 
@@ -45,6 +49,9 @@ final class Elections {
   private long yieldsUntil;
   private long leaderHeardAt;
   private long lastAtBeat;
+
+  /** Since when peers have refused this node's pre-votes for a leader that it does not hear. */
+  private long outheardSince = NEVER;
 
   Elections(RaftNodeImpl node, RaftClock clock, Timer timer) {
     this.node = node;
@@ -100,6 +107,22 @@ final class Elections {
       case VoteResponse _ -> mayLead();
       default -> true;
     };
+  }
+
+  /**
+   * Hears of each message that arrives, and says whether it shows that the others go on under a
+   * leader whom this node cannot hear. A pre-vote that is refused for a short log has a later term.
+   */
+  boolean showsCut(RaftMessage message) {
+    if (state.leader() != null) {
+      outheardSince = NEVER;
+    } else if (message instanceof PreVoteResponse response
+        && !response.isGranted()
+        && response.getTerm() == state.term()) {
+      outheardSince = Math.min(outheardSince, clock.millis());
+      return clock.millis() - outheardSince >= OUTHEARD_MILLIS;
+    }
+    return false;
   }
 
   /**

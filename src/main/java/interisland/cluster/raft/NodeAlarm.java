@@ -21,7 +21,7 @@ enum NodeAlarm {
       "its store at log entry %s was not what its checkpoint and its log give, and has been made again from them. This is a bug or bad memory: keep its log, and report it"),
   MEMBERS_DIFFER(
       "members-differ",
-      "the members' states differ in %s, and no majority agrees. Start any member that is down. If it lasts, find out which gateway is right. If that is a majority, empty the data folder of the others; otherwise run `interisland salvage` there"),
+      "the members' states differ in %s, and no majority agrees. Nothing is answered from those parts meanwhile. Start any member that is down. If it lasts, find out which gateway is right. If that is a majority, empty the data folder of the others; otherwise run `interisland salvage` there"),
   CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
   ENTRY_FAILED(
       "entry-failed",

@@ -61,8 +61,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final Proposer proposer;
   private final SideJournal sideJournal;
   private final LongConsumer withholder;
+  private final Runnable stranded;
   private final Applier applier;
   private final Provenance provenance;
+  private final Dissent dissent = new Dissent(this::withhold);
   private final Comparer comparer;
   private final Scrubber scrubber;
   private final Reclaimer reclaimer;
@@ -102,6 +104,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** What is wrong with the state, until the node has left the log to be refilled. */
   private @Nullable String astray;
 
+  /** The last position of a state that was given up as wrong. The state loop owns it. */
+  private long wrongThrough = -1;
+
   Participant(
       Member self,
       List<Member> seeds,
@@ -113,6 +118,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       Supplier<CompletableFuture<List<Member>>> shownVoters,
       SideJournal sideJournal,
       LongConsumer withholder,
+      Runnable stranded,
       IntSupplier format,
       long seed) {
     this.self = self;
@@ -123,6 +129,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     this.proposer = proposer;
     this.sideJournal = sideJournal;
     this.withholder = withholder;
+    this.stranded = stranded;
     random = new SplittableRandom(seed);
     clock = new RaftClock(around.raft());
     peers = new Peers(self, seeds, around);
@@ -135,7 +142,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     standing = new StatusReporter(self, around, peers, shelf);
     alarms = around.alarms();
     provenance = new Provenance(data, format);
-    comparer = new Comparer(self, around, peers, provenance, this::outvoted, this::reapply);
+    comparer =
+        new Comparer(
+            self, around, peers, provenance, dissent, format, this::outvoted, this::reapply);
     this.applier = applier.apply(comparer, this);
     scrubber = new Scrubber(data, around, this.applier, this::pin);
     reclaimer = new Reclaimer(around, this.applier.store(), this::pinNew);
@@ -145,13 +154,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     return applier;
   }
 
-  /** Any thread may call this and the next six. */
+  /** Any thread may call this and the next seven. */
   Condition condition() {
     return condition;
   }
 
   boolean diskNearlyFull() {
     return standing.diskNearlyFull();
+  }
+
+  Dissent dissent() {
+    return dissent;
   }
 
   /** Whether this node leads, and has applied all that earlier leaders committed. */
@@ -287,6 +300,19 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   @Override
+  public void cutOff() {
+    around
+        .state()
+        .execute(
+            () -> {
+              if (proposer.isCurrent() && applier.applied() >= applier.committed()) {
+                proposer.giveUp("this node cannot hear its island's leader; try another");
+                stranded.run();
+              }
+            });
+  }
+
+  @Override
   public void forgot() {
     distrust("lacks entries that this node acknowledged to the leader");
   }
@@ -300,8 +326,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       leaveTick = ticks + 1 + LEAVE_TICKS;
     }
     astray = why;
-    around.state().execute(() -> withholder.accept(Long.MAX_VALUE));
+    withhold();
     guarded(this::leaveIfAstray);
+  }
+
+  private void withhold() {
+    boolean all = astray != null || dissent.coversZones();
+    around.state().execute(() -> withholder.accept(all ? Long.MAX_VALUE : wrongThrough));
   }
 
   private void reapply() {
@@ -326,7 +357,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void leaveAstray(String why) {
     astray = null;
     distrust(why);
-    around.state().execute(() -> withholder.accept(applier.applied()));
+    around.state().execute(() -> wrongThrough = applier.applied());
+    comparer.endDispute();
+    withhold();
   }
 
   @Override
@@ -428,6 +461,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       scrubber.tick(shelf.bytes(), damage -> failed(source, damage));
     }
     leaveIfAstray();
+    comparer.tick();
     compareIfDue();
     recover();
     makeRoom();

@@ -164,6 +164,16 @@ final class Proposer {
     sent.forEach(batch -> toLeader.accept(batch.operation()));
   }
 
+  /** Fails every waiting command, without the usual patience. */
+  void giveUp(String why) {
+    if (session == 0) {
+      failAll(why);
+    } else if (hasWork()) {
+      failAll(why);
+      restart(why);
+    }
+  }
+
   private void finish(List<Proposal> proposals, List<Object> results) {
     idleTicks = 0;
     pump();

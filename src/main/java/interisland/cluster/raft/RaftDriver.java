@@ -38,7 +38,10 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // outcomes are read from the log, and senders retry
 final class RaftDriver implements RaftNodeExecutor, Transport {
-  /** The driver's owner. It has stopped when it reports anything but {@link #stepped}. */
+  /**
+   * The driver's owner. It has stopped when it reports anything but {@link #stepped} or {@link
+   * #cutOff}.
+   */
   interface Owner {
     void send(Member to, PeerMessage message);
 
@@ -52,6 +55,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
 
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
+
+    /** A peer has just stood by a leader whom this node cannot hear, so none will be elected. */
+    void cutOff();
 
     /** The log lacks entries that this node acknowledged to the present leader. */
     void forgot();
@@ -213,6 +219,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   void receive(Member sender, byte[] bytes) {
     RaftCodec.Hinted hinted = RaftCodec.decode(sender, bytes);
     RaftMessage message = hinted.message();
+    if (elections.showsCut(message)) {
+      owner.cutOff();
+    }
     if (message instanceof AppendEntriesRequest
         && message.getTerm() >= term()
         && hinted.hint() > last()) {

@@ -1,5 +1,6 @@
 package interisland.cluster.raft;
 
+import interisland.base.store.Keyspace;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,6 +46,14 @@ public interface ReplicatedLog {
   /** The voters, if each has just said that it reads the format; otherwise none. */
   default List<Member> votersIfAllRead(int format) {
     return List.of();
+  }
+
+  /**
+   * Whether members differ in these rows of the store, and nothing says who is right. No client may
+   * be answered from them meanwhile.
+   */
+  default boolean isInDoubt(Keyspace rows) {
+    return false;
   }
 
   /** Whether this node or the leader is too short of disk to take on more from clients. */

@@ -1,5 +1,6 @@
 package interisland.node.gateway;
 
+import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
 import interisland.cluster.fence.Fence;
@@ -12,6 +13,7 @@ import interisland.cluster.raft.Member;
 import interisland.cluster.raft.SideJournal;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.View;
+import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
 import interisland.dtn.link.ConvergenceLayer;
@@ -118,15 +120,12 @@ public final class Gateway {
     desk = new BatchingIssuer(island.tickets(), journal, fence);
     cluster.countOn(new SideJournal(island.tickets()::drainJournals, journal::damage));
     cluster.onAstray(fence::withhold);
+    cluster.onCutOff(fence::strand);
     island.tickets().useSecret(secret);
     counter = new TicketReader(island.tickets(), fence);
     transfers =
         new Transfers(
-            fence,
-            island.ledger(),
-            (apex, serial) -> ReusedSerials.has(island.state().store(), apex, serial),
-            around.state(),
-            ports.background());
+            fence, island.ledger(), this::hasNoSureHistory, around.state(), ports.background());
     refresher = new Refresher(state, island.upstream());
     SignedRequests exchange =
         new KeyedExchange(
@@ -146,6 +145,12 @@ public final class Gateway {
             exchange,
             around.clock(),
             island.partials().usage());
+  }
+
+  private boolean hasNoSureHistory(Name apex, int serial) {
+    return cluster.isInDoubt(Keyspace.LEDGER)
+        || cluster.isInDoubt(Keyspace.SHOWN)
+        || ReusedSerials.has(island.state().store(), apex, serial);
   }
 
   /** Returns at once. The gateway refuses lookups until it has joined its island. */

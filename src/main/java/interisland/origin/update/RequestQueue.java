@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.Replica;
@@ -161,6 +162,15 @@ final class RequestQueue {
   private void end(List<Waiting> batch, List<Object> results, @Nullable Throwable failure) {
     synchronized (this) {
       inFlight--;
+      // Each further command would wait out the same silence anew.
+      if (failure != null
+          && Failures.cause(failure) instanceof Refusal refusal
+          && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+        batch.addAll(held);
+        batch.addAll(waiting);
+        held.clear();
+        waiting.clear();
+      }
     }
     proposeMore();
     for (int i = 0; i < batch.size(); i++) {
