@@ -6,4 +6,6 @@
 
 **Cause.** The draft is only in memory, and `StoredLedger.resume` builds it again at once.
 
+**Ways not taken.** Building the draft when the state is loaded would pass the test, and only move the same pause. Having the upload start over would make an entry's result depend on which node had restarted. A fix needs the node to hold an entry back while it builds the draft in steps, which `Applier` cannot do. That was not tried.
+
 **Test.** `origin.update.KnownBugsTest.aRestartedNodeDoesNotApplyAllStagedPiecesInOneLogEntry` counts the bytes that the entry reads, and does not time a ticket.

@@ -35,10 +35,10 @@ final class UdpWorker {
   /** A larger request goes to {@link LargeRequests}. */
   static final int MAX_DATAGRAM_BYTES = 2048;
 
-  private static final int BATCH_SLOTS = 256;
+  static final int BATCH_SLOTS = 256;
 
   /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
-  private static final int MAX_WAITING_BATCHES = 6;
+  static final int MAX_WAITING_BATCHES = 6;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
   static final int MAX_HANDED_OVER = 512;
@@ -67,6 +67,7 @@ final class UdpWorker {
   private final Deque<DatagramBatch> spare = new ArrayDeque<>();
 
   private DatagramBatch open = newBatch();
+  private long admittedAt = System.nanoTime();
 
   private final Shedding shedding;
   private final WorkerScaler crew;
@@ -143,7 +144,8 @@ final class UdpWorker {
   }
 
   private long nanosToGather(long now) {
-    return pace.nanosToGather(now, rounds.nanosToGather(now));
+    long spacing = admittedAt + shedding.spacingNanos() - now;
+    return Math.max(spacing, pace.nanosToGather(now, rounds.nanosToGather(now)));
   }
 
   private void receive(long now) {
@@ -151,13 +153,14 @@ final class UdpWorker {
     crew.took(open.size(), now);
     long quiet = open.size() > 1 ? clocks.sinceLastArrival(socket) : 0;
     pace.took(open.size(), open.isFull(), quiet, now);
-    if (shedding.drops(open, quiet, now)) {
+    if (shedding.drops(open.size(), open.isFull(), quiet, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
     } else if (open.size() > 0) {
       ReturnAddress sampled = open.envelope(Math.floorMod(now >> 7, open.size()));
       answerer.counters().requesters.add(sampled.remote().getAddress(), open.size(), now);
       lobby.enter(new Taken(open, now), now);
+      admittedAt = now;
       open = spare.isEmpty() ? newBatch() : spare.pop();
     }
   }
@@ -171,7 +174,9 @@ final class UdpWorker {
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
-    answerer.counters().lookups.add(System.nanoTime() - taken.nanos(), batch.size());
+    long waited = System.nanoTime() - taken.nanos();
+    answerer.counters().lookups.add(waited, batch.size());
+    shedding.answered(waited);
     port.sendReplies(place, batch);
     spare.push(batch);
     respondent.flushCounts();

@@ -43,7 +43,7 @@ class SheddingTest {
     while (batch.size() < queries) {
       socket.awaitAndReceive(batch);
     }
-    return shedding.drops(batch, new Clocks().sinceLastArrival(socket), now);
+    return shedding.drops(batch.size(), batch.isFull(), new Clocks().sinceLastArrival(socket), now);
   }
 
   @Test
