@@ -11,7 +11,7 @@ import socket
 import threading
 
 sys.path.insert(0, str(PRODUCT.parents[1] / "bench"))
-from harness.load import Latencies, Load
+from harness.load import Latencies, Load  # noqa: E402
 
 DELAY_S, RATE = 0.012, 70_000
 IPS, PEER, RELAY = ["127.0.1.1", "127.0.1.2", "127.0.1.3"], 7053, 9999
