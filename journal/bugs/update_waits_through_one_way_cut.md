@@ -8,10 +8,10 @@ Script: `update_waits_through_one_way_cut`, K65. Found by an independent check.
 
 **Fix.** The node's own pre-votes tell it. A peer that still hears a leader refuses them in the present term. Once that has gone on for 200 ms, which is longer than two followers can differ about a dead leader, each such refusal shows a cut.
 The waiting commands then fail as unavailable: the leader may have heard them. It ends its session as at any such failure, so it sends none of them again, and none can apply after a later one.
-An update that had been applied just before the cut waited up to 60 s at the fence, for a view that would never come. Such reads are now refused too.
+An update that had been applied just before the cut waited up to 60 s at the fence, as the code reads, for a view that would never come. Such reads are now refused too.
 No message changed, so this also works beside 0.3.
 
-**Test.** `UpdateWaitsTest.aFollowerThatCannotHearItsLeaderRefusesWithinASecond`. `anElectionRefusesNone` guards the other side.
+**Test.** `UpdateWaitsTest.aFollowerThatCannotHearItsLeaderRefusesWithinASecond`. `anElectionRefusesNone` guards the other side. The fence's part has `FenceTest.aStrandedNodeRefusesTheReadsThatWaitForALaterView`.
 
 **Cost.** A cut of between 0.7 and 5 s used to delay that node's updates, and now refuses them. If the leader that the node cannot hear was elected in a term that the node has yet to learn, the first refusal can still take 5 s.
 

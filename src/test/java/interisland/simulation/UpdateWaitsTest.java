@@ -53,7 +53,6 @@ class UpdateWaitsTest {
     assertThat(world.await(update(leader, 1)).count()).isOne();
   }
 
-  /** Some updates have been applied at the follower when the cut comes, and wait for the fence. */
   @ParameterizedTest
   @MethodSource("seeds")
   void aFollowerThatCannotHearItsLeaderRefusesWithinASecond(int seed) {

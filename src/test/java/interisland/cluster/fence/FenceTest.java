@@ -163,6 +163,23 @@ class FenceTest {
   }
 
   @Test
+  void aStrandedNodeRefusesTheReadsThatWaitForALaterView() {
+    long built = island.commit();
+    island.scheduler.runFor(5);
+    island.node("b").applyMicros = 10_000_000;
+    island.scheduler.runFor(5);
+    var _ = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(300);
+    var read = island.node("b").fence.readAtLeast(built);
+    island.scheduler.runFor(300);
+    assertThat(read).isNotDone();
+
+    island.node("b").fence.strand();
+    island.scheduler.runFor(1);
+    assertThat(read).isCompletedExceptionally();
+  }
+
+  @Test
   void aNodeThatHasNotJoinedCountsInNoRound() {
     island.node("c").host.kill();
     for (int i = 0; i < 1000; i++) {
