@@ -104,8 +104,8 @@ final class MemberChanges {
             && joining != null
             && !joining.equals(old)
             && (old == null
-                ? wasMember(leaving) && (added || mayBeHalfDone(voters, -1))
-                : mayBeHalfDone(voters, 1));
+                ? wasMember(leaving) && (added || mayBeHalfDone(voters, joining, -1))
+                : mayBeHalfDone(voters, joining, 1));
     if (order != null) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.CONFLICT, "another change of members is under way"));
@@ -138,11 +138,12 @@ final class MemberChanges {
 
   /**
    * Whether a replacement may have been interrupted after a step that changed the number of voters
-   * by this much. That leaves an island of the usual size even, and any other one off from its
-   * config.
+   * by this much. That leaves an island of the usual size even, and any other one off from a config
+   * that lacks the new member.
    */
-  private boolean mayBeHalfDone(List<Member> voters, int step) {
-    return voters.size() % 2 == 0 || voters.size() == peers.seeds().size() + step;
+  private boolean mayBeHalfDone(List<Member> voters, Member joining, int step) {
+    return voters.size() % 2 == 0
+        || (voters.size() == peers.seeds().size() + step && !peers.seeds().contains(joining));
   }
 
   private boolean wasMember(String name) {

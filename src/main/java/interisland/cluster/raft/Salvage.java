@@ -10,6 +10,8 @@ import interisland.base.store.Store;
 import interisland.base.store.UnwritableException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -135,7 +137,7 @@ public final class Salvage {
   }
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
-    Set<Long> failed = new TreeSet<>(Set.of(orderedSkip(log)));
+    Set<Long> failed = givenUp(log, state.mark());
     for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
       try {
         var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
@@ -147,6 +149,29 @@ public final class Salvage {
       }
     }
     failed.stream().filter(each -> each > checkpoint.position()).forEach(owner::skipped);
+  }
+
+  /** The entries that the island skipped, and the operator's choice unless it was overruled. */
+  private Set<Long> givenUp(LogStore log, Mark from) {
+    Map<Long, Tally> tallies = new HashMap<>();
+    Mark mark = from;
+    for (LogRecord entry; (entry = following(log, mark)) != null; ) {
+      if (Operation.decode(entry.operation()) instanceof Operation.Verdict verdict) {
+        Tally before = tallies.getOrDefault(verdict.position(), Tally.NONE);
+        tallies.put(verdict.position(), before.after(verdict));
+      }
+      mark = new Mark(entry.position(), entry.term(), mark.voters());
+    }
+    Set<Long> givenUp = new TreeSet<>(Set.of(orderedSkip(log)));
+    tallies.forEach(
+        (position, tally) -> {
+          switch (tally.ruling()) {
+            case SKIP -> givenUp.add(position);
+            case APPLY -> givenUp.remove(position);
+            case WAIT -> {}
+          }
+        });
+    return givenUp;
   }
 
   private static long orderedSkip(LogStore log) {

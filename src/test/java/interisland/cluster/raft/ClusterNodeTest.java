@@ -429,6 +429,21 @@ class ClusterNodeTest {
   }
 
   @Test
+  void anIslandThatGrewRefusesAReplacementByAMember() {
+    SimulatedIsland grown = new SimulatedIsland(1, 1);
+    Node first = grown.leader();
+    for (int i = 0; i < 2; i++) {
+      Node next = grown.newNode();
+      next.start();
+      grown.run(2000);
+      grown.await(first.log.add(next.member));
+      grown.assertConverges();
+    }
+    assertThat(refusalOf(grown, grown.nodes.get(1).log.replace("node-2", first.member)))
+        .hasMessageContaining("already a member");
+  }
+
+  @Test
   void aLoneNodeGrowsToThreeAndShrinksAgain() {
     SimulatedIsland small = new SimulatedIsland(1, 1);
     Node first = small.leader();

@@ -151,6 +151,35 @@ class FailedEntriesTest {
   }
 
   @Test
+  void salvageKeepsAnEntryThatStoodAgainstAnOrderToSkipIt() {
+    found(1, 3);
+    Node survivor = island.followers().getFirst();
+    long number = island.nextCommand();
+    island.write(island.leader(), 1);
+    long position = island.highestApplied();
+    island.run(100);
+    survivor.kill();
+    Founding.skip(survivor.disk, position);
+    survivor.start();
+    island.assertConverges();
+    island.write(island.leader(), 5);
+    island.assertConverges();
+    long count = survivor.machine.count;
+    island.nodes.forEach(Node::kill);
+
+    List<ChainMachine> made = new ArrayList<>();
+    var _ =
+        Salvage.of(
+            survivor.disk,
+            store -> {
+              made.add(new ChainMachine(store, new ChainMachine.Witness() {}));
+              return made.getFirst();
+            },
+            new Salvage.Owner() {});
+    assertThat(made.getFirst().count).isEqualTo(count).isGreaterThan(number);
+  }
+
+  @Test
   void salvageLeavesOutAnEntryThatFails() {
     found(1, 1);
     Node only = island.leader();

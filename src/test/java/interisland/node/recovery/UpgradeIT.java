@@ -109,6 +109,10 @@ class UpgradeIT {
     load.awaitProgress();
     drill.lab().lab().start(node, launcher);
     drill.await(node, "load0.absent.earth.", "nxdomain");
+    // A gateway learns of its peers' alarms a moment after they have ended.
+    for (String each : NODES) {
+      eventually(() -> assertThat(drill.alarms(each)).doesNotContain("gateway-down"));
+    }
     load.awaitProgress();
   }
 
