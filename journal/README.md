@@ -255,38 +255,38 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `interrupted_replace_is_half_done` | fixed | [notes](bugs/interrupted_replace_is_half_done.md) |
 | `closed_connections_stall_tcp` | fixed | [notes](bugs/pipelined_large_answers_kill_gateways.md) |
 | `waiting_inboxes_shut_out_http_lookups` | fixed | [notes](bugs/waiting_inboxes_shut_out_http_lookups.md) |
-| `abandoned_inbox_polls_keep_their_places` | open |  |
-| `long_calls_fail_health_check` | open |  |
+| `abandoned_inbox_polls_keep_their_places` | fixed | [notes](bugs/abandoned_inbox_polls_keep_their_places.md) |
+| `long_calls_fail_health_check` | fixed | [notes](bugs/long_calls_fail_health_check.md) |
 | `update_command_hangs_on_frozen_gateway` | fixed | [notes](bugs/update_command_hangs_on_frozen_gateway.md) |
 | `override_at_apex_stops_secondaries` | fixed | [notes](bugs/override_at_apex_stops_secondaries.md) |
 | `slow_reader_loses_transfer` | fixed | [notes](bugs/slow_reader_loses_transfer.md) |
 | `primary_without_udp_is_copied_once` | fixed | [notes](bugs/primary_without_udp_is_copied_once.md) |
 | `refused_soa_query_stops_following` | fixed | [notes](bugs/refused_soa_query_stops_following.md) |
-| `quiet_link_cost` | open |  |
+| `quiet_link_cost` | partly fixed | [notes](bugs/quiet_link_cost.md) |
 | `many_confirmations_are_asked_twice` | fixed | [notes](bugs/many_confirmations_are_asked_twice.md) |
-| `update_waits_at_follower_cut_from_leader` | open |  |
-| `update_waits_through_one_way_cut` | open |  |
-| `queued_updates_outwait_lost_majority` | open |  |
+| `update_waits_at_follower_cut_from_leader` | fixed | [notes](bugs/update_waits_at_follower_cut_from_leader.md) |
+| `update_waits_through_one_way_cut` | fixed | [notes](bugs/update_waits_through_one_way_cut.md) |
+| `queued_updates_outwait_lost_majority` | fixed | [notes](bugs/queued_updates_outwait_lost_majority.md) |
 | `large_transaction_holds_up_other_zone` | fixed | [notes](bugs/large_transaction_holds_up_other_zone.md) |
 | `restart_forgets_use_of_held_name` | fixed | [notes](bugs/restart_forgets_use_of_held_name.md) |
 | `preloaded_alias_target_goes_first` | fixed | [notes](bugs/preloaded_alias_target_goes_first.md) |
 | `first_copy_past_512_mib_is_refused` | fixed | [notes](bugs/first_copy_past_512_mib_is_refused.md) |
-| `plan_within_limit_is_too_large` | open |  |
-| `update_command_drops_steady_stream` | open; a fix was undone | [notes](bugs/update_command_drops_steady_stream.md) |
+| `plan_within_limit_is_too_large` | fixed | [notes](bugs/plan_within_limit_is_too_large.md) |
+| `update_command_drops_steady_stream` | fixed | [notes](bugs/update_command_drops_steady_stream.md) |
 | `http2_upload_loses_its_error` | fixed | [notes](bugs/http2_upload_loses_its_error.md) |
-| `inbox_wait_of_30_s_is_cut` | open |  |
-| `cancelled_http2_lookups_end_other_calls` | open |  |
+| `inbox_wait_of_30_s_is_cut` | fixed | [notes](bugs/inbox_wait_of_30_s_is_cut.md) |
+| `cancelled_http2_lookups_end_other_calls` | fixed | [notes](bugs/cancelled_http2_lookups_end_other_calls.md) |
 | `later_change_gets_one_notify` | fixed | [notes](bugs/later_change_gets_one_notify.md) |
 | `rolled_back_alarm_lost_at_restart` | fixed | [notes](bugs/rolled_back_alarm_lost_at_restart.md) |
 | `removed_party_keeps_alarms` | fixed | [notes](bugs/removed_party_keeps_alarms.md) |
-| `config_edits_raise_no_alarm` | open |  |
+| `config_edits_raise_no_alarm` | fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `rotated_key_silences_notify` | fixed | [notes](bugs/rotated_key_silences_notify.md) |
 | `wrong_new_key_reported_as_followed` | fixed | [notes](bugs/new_key_keeps_other_views_records.md) |
 | `gateways_fail_in_turn_in_a_drain` | open |  |
 | `abandoned_load_deletes_later_update` | fixed | [notes](bugs/abandoned_load_deletes_later_update.md) |
 | `backup_after_rotate_is_never_heard` | fixed | [notes](bugs/backup_after_rotate_is_never_heard.md) |
 | `backup_under_fast_clock_cannot_be_restored` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
-| `bind_new_salt_skips_serials` | open | [notes](bugs/new_nsec3_salt_skips_serials.md) |
+| `bind_new_salt_skips_serials` | fixed | [notes](bugs/bind_new_salt_skips_serials.md) |
 | `burst_of_http2_updates_loses_replies` | fixed | [notes](bugs/unread_http2_refusals_exhaust_heap.md) |
 | `busy_zones_starve_timed_checks` | fixed | [notes](bugs/busy_zones_starve_timed_checks.md) |
 | `catalog_added_again_releases_held_removal` | fixed | [notes](bugs/additions_release_held_catalog_removal.md) |
@@ -324,14 +324,14 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `member_at_new_address_disowns_its_folder` | fixed | [notes](bugs/member_at_new_address_disowns_its_folder.md) |
 | `member_moved_after_a_removal_vanishes` | fixed | [notes](bugs/member_moved_after_a_removal_vanishes.md) |
 | `member_that_moves_back_vanishes` | fixed | [notes](bugs/member_that_moves_back_vanishes.md) |
-| `member_that_moves_twice_vanishes` | fixed |  |
+| `member_that_moves_twice_vanishes` | fixed | [notes](bugs/member_that_moves_twice_vanishes.md) |
 | `member_vanishes_if_new_catalog_is_unread` | fixed | [notes](bugs/moved_catalog_member_vanishes.md) |
 | `merged_zone_is_denied_in_a_drain` | fixed | [notes](bugs/merged_zone_is_denied_in_a_drain.md) |
 | `moved_zone_ages_only_from_the_news` | fixed | [notes](bugs/moved_zone_ages_only_from_the_news.md) |
 | `new_nsec3_salt_skips_serials` | fixed | [notes](bugs/new_nsec3_salt_skips_serials.md) |
 | `new_service_list_holds_up_other_zone` | open; a fix was undone | [notes](bugs/new_service_list_holds_up_other_zone.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
-| `old_export_at_relay_revives_retired_key` | fixed |  |
+| `old_export_at_relay_revives_retired_key` | fixed | [notes](bugs/old_export_at_relay_revives_retired_key.md) |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |
 | `old_neighbour_sends_restored_serial_back` | fixed | [notes](bugs/old_neighbour_sends_restored_serial_back.md) |
 | `old_note_hides_published_zone` | fixed | [notes](bugs/old_note_hides_published_zone.md) |
@@ -341,7 +341,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `own_ds_record_is_a_miss` | fixed | [notes](bugs/own_ds_record_is_a_miss.md) |
 | `power_cut_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/power_cut_after_restore_publishes_hidden_zone.md) |
 | `power_cut_after_vouch_loses_saved_update` | fixed | [notes](bugs/power_cut_after_vouch_loses_saved_update.md) |
-| `readdressed_primary_is_called_behind` | fixed |  |
+| `readdressed_primary_is_called_behind` | fixed | [notes](bugs/readdressed_primary_is_called_behind.md) |
 | `rebuilt_island_skips_inbox_answers` | fixed | [notes](bugs/rebuilt_island_skips_inbox_answers.md) |
 | `refilled_member_fails_after_power_cut` | fixed | [notes](bugs/refilled_member_fails_after_power_cut.md) |
 | `refused_list_keeps_hidden_zone` | fixed | [notes](bugs/refused_list_keeps_hidden_zone.md) |
@@ -349,7 +349,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `refused_twin_is_acknowledged_when_resent` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `refused_update_is_answered_noerror` | fixed | [notes](bugs/refused_update_is_answered_noerror.md) |
 | `relay_with_full_disk_is_not_gone_round` | fixed | [notes](bugs/relay_with_full_disk_is_not_gone_round.md) |
-| `reminder_holds_up_thin_link` | fixed |  |
+| `reminder_holds_up_thin_link` | fixed | [notes](bugs/reminder_holds_up_thin_link.md) |
 | `replace_by_a_member_only_removes` | fixed | [notes](bugs/replace_by_a_member_only_removes.md) |
 | `replaced_member_spends_vouched_wait` | fixed | [notes](bugs/replaced_member_spends_vouched_wait.md) |
 | `restart_after_rotation_raises_bad_bundles` | fixed | [notes](bugs/restart_after_rotation_raises_bad_bundles.md) |
@@ -410,11 +410,17 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preload-in-forgotten-zone-is-dropped` | fixed | [notes](bugs/preload-in-forgotten-zone-is-dropped.md) |
 | `full-disk-test-assumed-equal-nodes` | fixed | [notes](bugs/full-disk-test-assumed-equal-nodes.md) |
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
-| `merged-into-a-catch-all` | open | [notes](bugs/merged-into-a-catch-all.md) |
+| `merged-into-a-catch-all` | fixed | [notes](bugs/merged-into-a-catch-all.md) |
 | `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
 | `hidden-fork-behind-older-hub` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
 | `hidden-moved-to-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `replace-on-an-even-island` | open | [notes](bugs/replace_by_a_member_only_removes.md) |
+| `overruled_skip_empties_later_salvage` | fixed | [notes](bugs/overruled_skip_empties_later_salvage.md) |
+| `replace_on_grown_island_only_removes` | fixed | [notes](bugs/replace_on_grown_island_only_removes.md) |
+| `service_cannot_note_its_epoch` | fixed | [notes](bugs/service_cannot_note_its_epoch.md) |
+| `upgrade-test-read-an-ended-alarm` | fixed | [notes](bugs/upgrade-test-read-an-ended-alarm.md) |
+| `reminder_is_resent_to_dead_neighbour` | fixed | [notes](bugs/reminder_is_resent_to_dead_neighbour.md) |
+| `hidden-moved-unheard` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -442,7 +448,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | [no fix is known](limits-without-a-fix.md) |  |
 | K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K27. An island has one gateway, or has only two that can compare. With one, wrong state is never found. With two, both go on answering with different contents, and only raise `members-differ`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
-| K28. A member goes wrong while another still counts as a copy of the leader. It may only raise `members-differ`, and go on answering without a refill. | partly fixed | [notes](bugs/k28-wrong-member-beside-a-copy.md) |
+| K28. A member goes wrong while another still counts as a copy of the leader. It may only raise `members-differ`, and go on answering without a refill. | fixed | [notes](bugs/k28-wrong-member-beside-a-copy.md) |
 | K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | fixed |  |
 | K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open; no fix is known |  |
@@ -475,11 +481,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-key-of-another-certificate.md) |
 | K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | [no fix is known](limits-without-a-fix.md) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
-| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | open, with no test | [notes](bugs/k61-retry-storm.md) |
+| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | partly fixed: `retry_storm` | [notes](bugs/k61-retry-storm.md) |
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
 | K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | open: `gateways_fail_in_turn_in_a_drain` |  |
-| K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | open: `update_waits_at_follower_cut_from_leader`, `update_waits_through_one_way_cut` |  |
+| K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | fixed |  |
 | K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
 | K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
 | K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | [no fix is known](limits-without-a-fix.md) |  |
@@ -502,28 +508,28 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K85. A party is gone during a key rotation, or a member is down during an upgrade. The rotation or the new format waits until an operator removes it. | documented, and breaks no promise |  |
 | K86. A wildcard changes so often that its zone is swept all the time. Late verdicts for that zone get in only one message for each seal. | fixed | [notes](bugs/k86-hot-wildcard-holds-late-verdicts.md) |
 | K87. After a one-way cut of the old leader, both survivors refused everything for 433 ms and held another election. This was seen once on an earlier build, and is not explained. | open, with no test | [notes](bugs/k87-silence-after-a-one-way-cut.md) |
-| K88. An inbox call with `wait_s=30` is sometimes cut (13 of 1,500), and a poll whose client has gone keeps its place. 68 quickly cancelled lookups on one HTTP/2 connection end the other calls on it. | open: `abandoned_inbox_polls_keep_their_places`, `inbox_wait_of_30_s_is_cut`, `cancelled_http2_lookups_end_other_calls` |  |
+| K88. An inbox call with `wait_s=30` is sometimes cut (13 of 1,500), and a poll whose client has gone keeps its place. 68 quickly cancelled lookups on one HTTP/2 connection end the other calls on it. | fixed |  |
 | K89. Local lookups miss the promised p99 of 50 ms (P5) when faults strike busy machines. All four recorded runs of this version missed it, with 2.4% to 27% of lookups late in the worst 10 s against a limit of 1%. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K90. With one gateway dead or paused, the others are silent for over the promised 50 ms. All four recorded runs missed it, with up to 224 ms. Collection pauses of 20 to 100 ms also remain. | open: `gateways_fail_in_turn_in_a_drain` |  |
-| K91. After one fault, updates and tickets stop for longer than the promised 1 s: 1.3 s on this version, and on 0.2.0 3.2 s at a one-way cut, 5.4 s in a recorded run, and 12 s with a slow disk and a power cut. | open: `update_waits_through_one_way_cut` |  |
+| K91. After one fault, updates and tickets stop for longer than the promised 1 s: 1.3 s on this version, and on 0.2.0 3.2 s at a one-way cut, 5.4 s in a recorded run, and 12 s with a slow disk and a power cut. | partly fixed |  |
 | K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
-| K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | open: `long_calls_fail_health_check` |  |
-| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | open: `quiet_link_cost` |  |
+| K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
+| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | partly fixed |  |
 | K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | fixed | [notes](bugs/k96-apex-with-two-backlogs.md) |
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |
 | K99. Half of a link's 15 s contacts are missed, or Earth's leader dies after a cut. Catching up meets its target in only 22 of 36 runs, and 8 of 9. | a feature or speed, and left |  |
-| K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | open | [notes](bugs/k100-link-thinner-than-planned.md) |
+| K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | partly fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
 | K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
 | K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed | [notes](bugs/k103-move-raises-foreign-zone.md) |
 | K104. After an unplanned cut behind a relay, the dashboard's "Still to come" read 124 serials when 19,875 were left. It was right in 2 drains of 7. | open | [notes](bugs/k104-backlog-behind-a-relay.md) |
-| K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | open | [notes](bugs/k105-dashboard-stays-green.md) |
+| K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | fixed | [notes](bugs/k105-dashboard-stays-green.md) |
 | K106. The dashboard ignores a ticket link pasted into an open tab, does not show a pending ticket's name, takes "As of" from the browser's clock, and pushes ages out of view beside a long zone name at 360 px. | a feature or speed, and left |  |
 | K107. `status` prints "not shown yet" alike for zones that are unsubscribed, withheld or older, so an operator cannot tell why a name does not resolve. | a feature or speed, and left |  |
 | K108. `adopt` cannot say which transactions it will lose after a rebuilding or a fork, for a partial replica, or when the origin or a hub runs 0.2. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
-| K109. A config's `zones`, `stale_after_s`, `[members]`, `party_keys` or federation file is edited. The edit has no effect and raises no alarm; it is only logged. | open: `config_edits_raise_no_alarm` |  |
+| K109. A config's `zones`, `stale_after_s`, `[members]`, `party_keys` or federation file is edited. The edit has no effect and raises no alarm; it is only logged. | partly fixed |  |
 | K110. The runbook says that `rewind PATTERN` "shows the zones that are held back", which reads as a listing. The command starts serving older data. | fixed | [notes](bugs/k110-rewind-reads-as-a-listing.md) |
 | K111. The README says that a ticket is always answered. A verdict of over 512 KiB, a full resolver or a name that keeps failing ends the ticket as `refused`, and a failing resolver or a fork leaves it pending. | [no fix is known](limits-without-a-fix.md) |  |
 | K112. The README's and the benchmarks' link bytes leave out spare repair, which is about 13 times the backlog at Mars's delay. | fixed |  |
@@ -549,7 +555,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K132. The history checker takes P7 from the island's own count unless `--probe` is given, and its allowance at an upgrade can hide other repeats. It judges P8 by counts, so a few refusals go unseen. It excuses TSIG failures in a clock step, and 507 on a full disk. | open; about the checks |  |
 | K133. One recorded run of this version was stopped by hand and fails for coverage, and three were stopped unjudged. None had a power cut, a partition, a full or slow disk, a clock step, a move, hiding, a catalog, a resolver, a hub or a restore. | open; about the checks |  |
 | K134. The simulation has no RocksDB. It does not cover RFC 2136, transfers to secondaries, DNAME, a fork without a restore, a relay's key rotation, two disks lost at once, a restore beside a clock jump or rotation, or a link that never returns. | open; about the checks |  |
-| K135. The limits on link bytes in the tests leave out spare repair, so they no longer bound all that is sent. | open; about the checks |  |
+| K135. The limits on link bytes in the tests leave out spare repair, so they no longer bound all that is sent. | partly fixed |  |
 | K136. `ConformanceTest` and `FormatFixture` run only when a property is set. Other tests are skipped as root (`RealClusterTest`), unless root (`CommandsTest`), without user namespaces (`FullDiskIT`, `SealedSite`), without the repository's history (`UpgradeIT`), without IPv6 (`DnsServerTest`), or when a program is missing (`Shell`). | open; about the checks |  |
 | K137. Six fault scripts have no result on this version: long_calls_fail_health_check, quiet_link_cost, tickets_beside_bulk, drain_restart, miss_restart and search_list. `bench/come-back` was not run either. | open; about the checks |  |
 | K138. The full-size `miss_storm` workload failed on 0.2.0: 2 of 3,000 tickets became pending again, and only one was traced, to a moved alias. No result on this version is recorded. | open; about the checks |  |

@@ -174,9 +174,10 @@ public final class Salvage {
     return givenUp;
   }
 
+  /** An order ends once the node has passed its entry, as it may by its peers' effects. */
   private static long orderedSkip(LogStore log) {
     try {
-      return log.storedSkip();
+      return log.storedSkip() > log.onceApplied() ? log.storedSkip() : 0;
     } catch (UncheckedIOException _) {
       return 0;
     }

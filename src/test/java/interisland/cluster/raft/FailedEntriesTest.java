@@ -150,8 +150,9 @@ class FailedEntriesTest {
     throw new OutOfMemoryError("the entry was tried");
   }
 
-  @Test
-  void salvageKeepsAnEntryThatStoodAgainstAnOrderToSkipIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void salvageKeepsAnEntryThatStoodAgainstAnOrderToSkipIt(boolean withVerdicts) {
     found(1, 3);
     Node survivor = island.followers().getFirst();
     long number = island.nextCommand();
@@ -159,13 +160,22 @@ class FailedEntriesTest {
     long position = island.highestApplied();
     island.run(100);
     survivor.kill();
-    Founding.skip(survivor.disk, position);
+    if (withVerdicts) {
+      Founding.skip(survivor.disk, position);
+    }
     survivor.start();
     island.assertConverges();
     island.write(island.leader(), 5);
     island.assertConverges();
     long count = survivor.machine.count;
+    island.run(withVerdicts ? 0 : 3000);
     island.nodes.forEach(Node::kill);
+    // A node that returns by its peers' effects passes the entry with no verdict in the log.
+    DataFolder data = DataFolder.ofStopped(survivor.disk);
+    try (LogStore log = data.open(data.newestCheckpoint()).log()) {
+      log.orderSkip(position);
+      log.sync();
+    }
 
     List<ChainMachine> made = new ArrayList<>();
     var _ =

@@ -1,0 +1,13 @@
+# A mistaken replacement removed a member of an island that had grown
+
+Script: `replace_on_grown_island_only_removes`. Found by the independent check of the serial and storage fixes. [An earlier fix](replace_by_a_member_only_removes.md) had caused it.
+
+**How it showed.** An island grew from one to three. At its second gateway, `member replace earth-3 earth-1` removed the sound earth-3.
+
+**Cause.** That gateway's config has two members, so the island looked one step into a replacement for good.
+
+**Fix.** An odd island counts as half done only if the config also lacks the new member.
+
+**Test.** `ClusterNodeTest.anIslandThatGrewRefusesAReplacementByAMember`. Without the fix it got no refusal.
+
+**Cost.** None known. At a replacement's own gateway, whose config has four members, an order that names the long-gone one still only adds.
