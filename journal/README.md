@@ -421,6 +421,20 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `upgrade-test-read-an-ended-alarm` | fixed | [notes](bugs/upgrade-test-read-an-ended-alarm.md) |
 | `reminder_is_resent_to_dead_neighbour` | fixed | [notes](bugs/reminder_is_resent_to_dead_neighbour.md) |
 | `hidden-moved-unheard` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
+| `ended-plan-and-no-traffic` | open | [notes](bugs/ended-plan-and-no-traffic.md) |
+| `trial-restore-met-first` | open | [notes](bugs/trial-restore-met-first.md) |
+| `hidden-moved-without-export` | fixed | [notes](bugs/hidden-moved-without-export.md) |
+| `secondary-after-a-chosen-serial` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
+| `zone-number-given-out-twice` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
+| `full-relay-of-0.3` | open | [notes](bugs/ways-that-are-not-left.md) |
+| `replies-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
+| `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
+| `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
+| `secondaries-share-an-address` | open | [notes](bugs/secondary-after-a-chosen-serial.md) |
+| `many-zones-after-a-rollback` | open | [notes](bugs/zone-number-given-out-twice.md) |
+| `hidden-moved-to-a-new-island` | open | [notes](bugs/hidden-moved-unheard.md) |
+| `fast-clock-in-unplanned-cut` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
+| `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
