@@ -76,6 +76,7 @@ public final class Island implements ZoneLists {
   public final TicketIssuer desk;
   public final TicketReader counter;
   public final Set<Name> hidden = new TreeSet<>();
+  public final Set<Name> hiddenByName = new TreeSet<>();
   public final Set<String> followed = new TreeSet<>();
   public final Set<Name> forked = new TreeSet<>();
   public final Set<Name> listed = new TreeSet<>();
@@ -150,6 +151,11 @@ public final class Island implements ZoneLists {
   @Override
   public boolean isHidden(Name apex) {
     return hidden.contains(apex);
+  }
+
+  @Override
+  public boolean isHiddenByName(Name apex) {
+    return hiddenByName.contains(apex);
   }
 
   @Override

@@ -30,6 +30,7 @@ final class Fetcher {
   /** After this many failures in a row, a new name is taken without the types that keep failing. */
   private static final int PATIENCE = 3;
 
+  private static final String EXPIRED = "it has only an expired answer";
   private static final int FAILURES_AN_ALARM = 5;
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
   private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
@@ -172,7 +173,13 @@ final class Fetcher {
     }
     long beganAt = replica.clock().now();
     long successesAtStart = successes;
-    return new Inquiry(client, way, name, zone.zone().verdict(name) != null, replica.format())
+    return new Inquiry(
+            client,
+            way,
+            replica.zones().snapshot(),
+            name,
+            zone.zone().verdict(name) != null,
+            replica.format())
         .run()
         .handleAsync(
             (finding, failure) -> {
@@ -184,7 +191,7 @@ final class Fetcher {
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              return OverrideFilter.repeatsOverride(replica, zone.apex, name, finding.verdict())
+              return OverrideFilter.repeatsOverride(replica, name, finding.verdict())
                   ? look.fail("it repeats this island's override")
                   : look.take(finding, failures);
             },
@@ -212,15 +219,17 @@ final class Fetcher {
 
     CompletableFuture<Agenda.Next> take(Inquiry.Finding finding, int failures) {
       if (held == null) {
+        // It may be refreshing. And only a time of its own can show that the name is old.
+        if (finding.stale() && (failures == 0 || !outside.areOwnTimesRead())) {
+          return fail(EXPIRED);
+        }
         return finding.failures().isEmpty() || failures >= PATIENCE
             ? takeFirst(finding)
             : fail(firstFailure(finding));
       }
       if (finding.stale()) {
         // Many resolvers give an expired answer while they refresh, so only a second is trouble.
-        return entry.isSound()
-            ? store(Renewal.unchanged(name, held), retry())
-            : fail("it has only an expired answer");
+        return entry.isSound() ? store(Renewal.unchanged(name, held), retry()) : fail(EXPIRED);
       }
       Renewal renewal = Renewal.of(name, held, finding);
       if (renewal.unconfirmed().isEmpty()) {
@@ -234,15 +243,21 @@ final class Fetcher {
       return store(renewal, retry());
     }
 
-    /** An expired answer is better than none, but the name then counts as failing. */
+    /**
+     * An expired answer is better than none, but the name then counts as failing. Its age is not
+     * known, so it is dated well past the bound.
+     */
     private CompletableFuture<Agenda.Next> takeFirst(Inquiry.Finding finding) {
-      confirmations.put(name, beganAt);
-      var resolved = new OutsideCommand.Resolved(zone.apex, name, finding.verdict());
       if (!finding.stale()) {
-        return commit(resolved, succeed(finding));
+        confirmations.put(name, beganAt);
+        return commit(
+            new OutsideCommand.Resolved(zone.apex, name, finding.verdict()), succeed(finding));
       }
+      confirmations.remove(name);
+      Verdict old =
+          Renewal.unchanged(name, finding.verdict()).apart(beganAt - 2 * bound()).verdict();
       // A node's commands apply in the order proposed.
-      var _ = replica.propose(led(resolved));
+      var _ = replica.propose(led(new OutsideCommand.Resolved(zone.apex, name, old)));
       return commit(new OutsideCommand.Failed(zone.apex, name), retry());
     }
 

@@ -7,6 +7,7 @@ import interisland.dns.Rr;
 import interisland.external.xfr.DnsClient;
 import interisland.zone.Admission;
 import interisland.zone.Verdict;
+import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
@@ -31,9 +33,10 @@ import org.xbill.DNS.Type;
  * so it is absent only if it is denied for every type. The verdict lists the types that got a sound
  * reply, so that no other is ever denied. Any thread may call.
  *
+ * @param zones the island's, by which an override's denial is known
  * @param held if so, an expired reply for a type other than A counts as that type's failure
  */
-record Inquiry(DnsClient client, WayOut way, Name name, boolean held, int format) {
+record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean held, int format) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
@@ -157,6 +160,7 @@ record Inquiry(DnsClient client, WayOut way, Name name, boolean held, int format
     boolean refers = false;
     for (org.xbill.DNS.Record record : reply.getSection(Section.AUTHORITY)) {
       if (record instanceof SOARecord soa) {
+        checkDenial(absent, type, Rr.of(soa));
         return new Part(absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale);
       }
       refers |= record.getType() == Type.NS;
@@ -164,8 +168,16 @@ record Inquiry(DnsClient client, WayOut way, Name name, boolean held, int format
     if (refers && !absent) {
       throw unsound("it gave a referral");
     }
+    checkDenial(absent, type, null);
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
     return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale);
+  }
+
+  /** An overridden name exists, so an override denies only types. */
+  private void checkDenial(boolean absent, int type, @Nullable Rr soa) {
+    if (!absent && OverrideFilter.mayDeny(zones, name, type, soa)) {
+      throw unsound("its denial may be that of this island's override");
+    }
   }
 
   /** A resolver's TTLs count down, and would make every refresh a change, so all get the floor. */

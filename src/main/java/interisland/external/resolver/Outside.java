@@ -95,7 +95,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
         (apex, zone) ->
             standings.add(
                 new Standing(
-                    way(apex),
+                    asSet(zone),
                     zone.serial(),
                     zone.size(),
                     zone.failingCount(),
@@ -128,6 +128,11 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
 
   WayOut way(Name apex) {
     return Objects.requireNonNull(ways.get(apex));
+  }
+
+  /** The way out with its zone's bound, which `zone set` may have changed since it was opened. */
+  private WayOut asSet(OutsideZone zone) {
+    return way(zone.apex).withBound(zone.zone().info().staleAfterMs());
   }
 
   @Nullable String trouble(Name apex) {
@@ -237,7 +242,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
   public void advance(Name apex) {
     OutsideZone zone = zones.get(apex);
     if (zone != null) {
-      zone.configure(way(apex));
+      zone.configure(replica.format() > 3 ? asSet(zone) : way(apex));
     }
   }
 

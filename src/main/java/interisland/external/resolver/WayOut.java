@@ -59,6 +59,10 @@ public record WayOut(
     }
   }
 
+  WayOut withBound(long boundMs) {
+    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types);
+  }
+
   /** The least weight of a requester that has asked for a good part of the limit. */
   int heavyWeight() {
     return Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();

@@ -175,6 +175,11 @@ public final class Endings {
     return apexes;
   }
 
+  /** Whether {@link #removed} has this apex. */
+  public boolean wasRemoved(Name apex) {
+    return replica.store().get(key(apex)) != null;
+  }
+
   /** Adds an own zone. */
   public void begin(Zone built, ZoneInfo info) {
     begin(Ledger.Copy.of(built), info);

@@ -300,6 +300,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().isHidden(apex);
   }
 
+  /** Whether a hidden pattern is this very name, which is then taken for the apex of a zone. */
+  public boolean isHiddenByName(Name apex) {
+    return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
+  }
+
   /**
    * Whether an own zone may not leave yet, as a restore or a move may have lost an order to hide
    * it.

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
 import java.util.Collections;
 import java.util.List;
@@ -62,8 +63,26 @@ final class Hiding {
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs && context.replica().format() > 3) {
       note(before);
+      announceAbsent(old);
     }
     return differs;
+  }
+
+  /** A zone that is not here is hidden too, as a resolver may still know its names. */
+  private void announceAbsent(Choice old) {
+    List<ZonePattern> after = registry.get().settings.hidden;
+    Stream<Name> named =
+        Stream.concat(old.patterns().stream(), after.stream())
+            .filter(each -> old.patterns().contains(each) != after.contains(each))
+            .map(ZonePattern::name)
+            .filter(apex -> !apex.isWildcard());
+    Stream<Name> removed =
+        new Endings(context.replica(), context.ledger())
+            .removed().stream().filter(apex -> old.matches(apex) != registry.get().isHidden(apex));
+    Stream.concat(named, removed)
+        .distinct()
+        .filter(apex -> context.editor().snapshot().get(apex) == null)
+        .forEach(changed);
   }
 
   /** Writes a new note, and remembers what has been published, so that no older note hides it. */

@@ -9,6 +9,7 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.Endings;
 import interisland.replication.partial.Watches.Range;
 import interisland.replication.partial.Watches.State;
 import interisland.replication.partial.Watches.Subscription;
@@ -55,6 +56,7 @@ final class Subscriptions implements Ledger.Listener {
   final Ledger ledger;
   final Replica replica;
   private final Store store;
+  private final Endings endings;
   final ZoneLists lists;
 
   private final Supplier<Partials.Resolver> resolver;
@@ -73,6 +75,7 @@ final class Subscriptions implements Ledger.Listener {
     this.lists = lists;
     this.replica = replica;
     store = replica.store();
+    endings = new Endings(replica, ledger);
     watches = new Watches(store);
   }
 
@@ -232,9 +235,21 @@ final class Subscriptions implements Ledger.Listener {
     }
     Zone nearest =
         zone.whole() || replica.format() < 3 ? null : replica.zones().snapshot().enclosing(name);
-    return nearest != null && isHidden(nearest)
+    return nearest != null && (isHidden(nearest) || isInAbsentHiddenZone(name, nearest))
         ? resolver.get().denial(zone.apex(), name)
         : zone.verdict(name);
+  }
+
+  /** A hidden zone stays hidden once it is removed, and before it has come. */
+  private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
+    for (Name apex = name;
+        replica.format() > 3 && apex.length() > nearest.apex().length();
+        apex = apex.parent()) {
+      if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || endings.wasRemoved(apex))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether requests for its names must wait, after a restore, a new founding or a move. */

@@ -26,6 +26,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether an order to hide names this very apex, and not only a pattern that covers it. */
+  default boolean isHiddenByName(Name apex) {
+    return false;
+  }
+
   /** Whether requests for an own zone must wait, as it is not known yet whether it is hidden. */
   default boolean isHidingInDoubt(Name apex) {
     return false;
@@ -104,6 +109,11 @@ public interface ZoneLists {
       @Override
       public boolean isHidden(Name apex) {
         return feeds.isHidden(apex);
+      }
+
+      @Override
+      public boolean isHiddenByName(Name apex) {
+        return feeds.isHiddenByName(apex);
       }
 
       @Override

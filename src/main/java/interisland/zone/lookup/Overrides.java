@@ -60,7 +60,7 @@ public final class Overrides {
    * name, so it is that of the zone around it, or else is made up at the name itself. So it is in a
    * resolver's zone, whose apex may lie above the zone that the client forwards.
    */
-  static Rr denial(Zones zones, Name name) {
+  public static Rr denial(Zones zones, Name name) {
     Zone around = zones.enclosing(name);
     Rr soa =
         around == null || around.info().withheld() || Delegations.isResolvers(around)
@@ -121,6 +121,11 @@ public final class Overrides {
       Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), (int) sequence);
       editor.advance(APEX, soa, new Head(0, sequence, new byte[0], new byte[0]));
     }
+  }
+
+  /** Whether a name, of any length, is overridden. */
+  public static boolean has(Zones zones, Name name) {
+    return !name.isRoot() && fits(name.length()) && !of(zones, name).isEmpty();
   }
 
   /** The records that override a name. */

@@ -22,6 +22,7 @@ import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -385,6 +386,100 @@ class OutsideTest {
         .allMatch(name -> status(name, Type.A) == Status.NXDOMAIN);
     assertThat(mars.lookUp("old.vault.earth.").zones().getFirst().serial()).isGreaterThan(before);
     assertThat(earth.records("new.vault.earth.")).hasSize(1);
+  }
+
+  @Test
+  void aHiddenZoneStaysHiddenOnceItIsRemovedAndBeforeItHasCome() {
+    publish(
+        "db.vault.earth. 5 IN A 10.66.0.1",
+        "db.coming.earth. 5 IN A 10.66.0.2",
+        "www.earth. 5 IN A 10.0.0.1");
+    Name vault = Name.of("vault.earth.");
+    earth.hiddenByName.add(Name.of("coming.earth."));
+    // A wildcard covers names that never were zones, too.
+    earth.hidden.addAll(List.of(vault, Name.of("coming.earth."), Name.of("www.earth.")));
+    earth.create("vault.earth.", "db.vault.earth. 5 IN A 10.66.0.1");
+    fetch(mars, "db.vault.earth.", "db.coming.earth.", "www.earth.");
+    earth.replica.await(earth.replica.state.propose(new OwnZoneCommand.Remove(vault)));
+    world.scheduler.runFor(200_000);
+    assertThat(List.of("db.vault.earth.", "db.coming.earth."))
+        .allMatch(name -> status(name, Type.A) == Status.NXDOMAIN);
+    assertThat(mars.records("www.earth.")).hasSize(1);
+  }
+
+  @Test
+  void aBoundThatWasSetOutlastsTheUpgradeAndAHiddenZone() {
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Close(APEX)));
+    earth.replica.useFormat(3);
+    open(100);
+    earth.replica.await(earth.replica.state.propose(new OwnZoneCommand.SetBound(APEX, 400_000)));
+    earth.replica.upgrade();
+    fetch(mars, "www.earth.");
+    earth.hidden.add(Name.of("vault.earth."));
+    earth.create("vault.earth.");
+    world.scheduler.runFor(15_000);
+    assertThat(List.of(earth, mars))
+        .allMatch(island -> island.zone("earth").info().staleAfterMs() == 400_000);
+    assertThat(outside.standings().getFirst().way().staleAfterMs()).isEqualTo(400_000);
+  }
+
+  private void override(String text) {
+    Rr record = RecordText.parse(text);
+    earth.replica.await(
+        earth.replica.state.propose(
+            new PartialCommand.SetOverride(record.owner(), List.of(record))));
+  }
+
+  @Test
+  void theOverrideOfAnOutsideNameStaysOnItsIsland() {
+    override("time.earth. 300 IN A 10.7.7.7");
+    publish("time.earth. 300 IN A 10.7.7.7");
+    String ticket = mars.ask("time.earth.");
+    world.scheduler.runFor(100_000);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOverridesDenialOfATypeStaysOnItsIslandAndARealOneDoesNot(boolean withSoa) {
+    override("www.earth. 300 IN A 10.7.7.7");
+    Rr ours = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
+    Rr real = RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
+    publish("www.earth. 5 IN A 10.0.0.1");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          int type = request.getQuestion().getType();
+          if (type == Type.AAAA || (type == Type.MX && withSoa)) {
+            reply.addRecord((type == Type.MX ? ours : real).toDnsjava(), Section.AUTHORITY);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "www.earth.");
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.OK);
+    assertThat(status("www.earth.", Type.AAAA)).isEqualTo(Status.NODATA);
+    assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.UNKNOWN_TYPE);
+  }
+
+  @Test
+  void aNameThatFirstComesExpiredIsStaleAloneUntilItIsConfirmed() {
+    fetch(mars, "other.earth.");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getQuestion().getName().toString().equals("www.earth.")) {
+            var expired = new ExtendedErrorCodeOption(ExtendedErrorCodeOption.STALE_ANSWER);
+            reply.addRecord(new OPTRecord(1232, 0, 0, 0, expired), Section.ADDITIONAL);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "www.earth.");
+    assertThat(List.of(earth, mars)).allMatch(island -> island.lookUp("www.earth.").stale());
+    assertThat(mars.lookUp("other.earth.").stale()).isFalse();
+
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(65_000);
+    assertThat(mars.lookUp("www.earth.").stale()).isFalse();
   }
 
   @Test
