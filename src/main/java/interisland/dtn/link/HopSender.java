@@ -153,7 +153,11 @@ final class HopSender implements OutboundSession.Outcomes {
   @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
     boolean spared = relied && takesSpare(window, timing);
     redundancy.relyOnSpare(spared);
-    clean = spared && !silent && shown.isClean(timing.roundTrip());
+    clean =
+        spared
+            && !silent
+            && shown.isClean(timing.roundTrip())
+            && SpareSchedule.coversFew(window, timing.roundTrip());
     if (window.startMs() != contactStart) {
       contactStart = window.startMs();
       redundancy.contactOpened();

@@ -49,6 +49,11 @@ final class SpareSchedule {
   private double owed;
   private int packetBytes = BundleFraming.MAX_PACKET_BYTES;
 
+  /** Whether the link is wide enough to repeat a few packets within a round trip. */
+  static boolean coversFew(Window window, long roundTripMs) {
+    return window.sendingMs(FEW * Packet.MAX_BYTES) <= SHARE_FOR_FEW * roundTripMs;
+  }
+
   /** Call it while the window is open, before all else. */
   void passTime(Window window, long now, double speed) {
     long passed = Math.max(0, now - Math.max(passedAt, window.startMs()));

@@ -20,6 +20,7 @@ class CleanHopTest {
   private Island a;
   private Island b;
   private long lightMs;
+  private long bitsPerSecond = 2_000_000;
 
   @ParameterizedTest
   @CsvSource({"5, 4, 40", "240, 120, 100"})
@@ -77,6 +78,14 @@ class CleanHopTest {
   }
 
   @Test
+  void aLossOnAThinHopCostsNoRoundTrip() {
+    bitsPerSecond = 9600;
+    open(5, 10);
+    lose(there, 1);
+    requestArrivesWithin(2 * SECOND);
+  }
+
+  @Test
   void aFewPacketsDoNotShowAVeryLongHopToBeClean() {
     open(240, 20);
     lose(there, 100);
@@ -95,7 +104,7 @@ class CleanHopTest {
 
   private void open(long lightS, int heartbeats) {
     lightMs = lightS * SECOND;
-    space.link("a", "b", ALWAYS, 2_000_000, lightMs, Noise.NONE).publish();
+    space.link("a", "b", ALWAYS, bitsPerSecond, lightMs, Noise.NONE).publish();
     a = new Island(space, "a");
     b = new Island(space, "b");
     beat(heartbeats);
