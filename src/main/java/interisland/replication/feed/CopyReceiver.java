@@ -55,6 +55,15 @@ final class CopyReceiver {
   }
 
   void apply(Feed feed, FeedMessage.CopyEnds ends) {
+    if (!feed.own
+        && FeedMessage.items(ends.groups())
+            .map(end -> feed.catalog.require(end.last().id()).apex())
+            .anyMatch(apex -> replicas.awaitsComparison(feed, apex))) {
+      feed.state.rejection =
+          "a full copy was put off until the origin has confirmed the history of the names held";
+      feed.endSession();
+      return;
+    }
     for (FeedMessage.Sealed<FeedMessage.CopyEnd> group : ends.groups()) {
       Map<Long, Copies.Parts> staged = new HashMap<>();
       Seal.Opened opened = open(feed, group, staged, feed::nextNumber);

@@ -110,6 +110,14 @@ final class FeedOrders {
       news |= feed.wants(apex);
     }
     restart(feed, feed.state.refills.addAll(feed.state.forked) || news);
+    if (context.replica().format() > 3) {
+      // No copy will replace a zone that was kept only for its fork.
+      feed.state.forked.stream()
+          .map(feed.catalog::require)
+          .filter(listing -> !feed.wants(listing.apex()))
+          .toList()
+          .forEach(listing -> replicas.place(feed, listing));
+    }
   }
 
   void refill(Name apex) {

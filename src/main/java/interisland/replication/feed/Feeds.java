@@ -12,6 +12,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
 import interisland.zone.Head;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -36,6 +37,19 @@ public final class Feeds implements StateModule<FeedCommand> {
   public interface Listener {
     /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
     default void zoneChanged(Name apex) {}
+
+    /** The names that a whole replica should go on answering once it is partial. */
+    default List<Name> namesToKeep(String origin, Name apex) {
+      return List.of();
+    }
+
+    /** A replica has become partial, with these verdicts and the head that it had. */
+    default void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {}
+
+    /** Whether the origin may have gone back, and has yet to confirm a partial replica's head. */
+    default boolean isSuspect(String origin, Name apex) {
+      return false;
+    }
 
     /** Suffixes have changed hands, and the replicas have followed. */
     default void suffixesMoved() {}
@@ -176,6 +190,21 @@ public final class Feeds implements StateModule<FeedCommand> {
     @Override
     public void zoneChanged(Name apex) {
       listeners.forEach(listener -> listener.zoneChanged(apex));
+    }
+
+    @Override
+    public List<Name> namesToKeep(String origin, Name apex) {
+      return listeners.stream().flatMap(each -> each.namesToKeep(origin, apex).stream()).toList();
+    }
+
+    @Override
+    public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
+      listeners.forEach(listener -> listener.namesKept(origin, apex, verdicts));
+    }
+
+    @Override
+    public boolean isSuspect(String origin, Name apex) {
+      return listeners.stream().anyMatch(listener -> listener.isSuspect(origin, apex));
     }
 
     @Override

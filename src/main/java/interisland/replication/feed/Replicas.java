@@ -3,13 +3,17 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.zone.Head;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -116,16 +120,65 @@ final class Replicas {
       makePartial(feed, listing, 0);
     } else if (zone.whole()
         && !feed.isSetAside(apex)
+        && !awaitsAdoption(feed, listing.id())
         && !(listing.shape().whole() && feed.wants(apex))) {
-      boolean sameHistory = feed.holdings.get(listing.id()) != null;
-      letGo(feed, listing);
-      makePartial(feed, listing, sameHistory ? zone.head().sequence() : 0);
+      shrink(feed, listing);
     } else if (!zone.whole() && zone.head().epoch() != listing.shape().epoch()) {
       makePartial(feed, listing, 0);
     } else {
       reinstate(feed, zone);
       refresh(feed, listing);
     }
+  }
+
+  /** Whether a whole replica may have changes that its origin lacks, and must stay as it is. */
+  private boolean awaitsAdoption(Feed feed, long id) {
+    Feed.State state = feed.state;
+    return context.replica().format() > 3
+        && feed.held(id) != null
+        && (state.offeredEpoch > feed.epoch()
+            || (state.forked.contains(id) && !state.refills.contains(id)));
+  }
+
+  /** Makes a whole replica partial. If it was shown, the names that are held on demand stay. */
+  private void shrink(Feed feed, Listing listing) {
+    Name apex = listing.apex();
+    boolean followed = feed.holdings.get(listing.id()) != null;
+    boolean adopted = context.replica().format() > 3 && feed.state.forked.contains(listing.id());
+    letGo(feed, listing);
+    Zone whole = requireNonNull(context.zone(apex));
+    Head head = whole.head();
+    ZoneInfo info = whole.info();
+    Rr soa = whole.soa();
+    Map<Name, Verdict> kept = new LinkedHashMap<>();
+    if (context.replica().format() > 3 && followed && !adopted && !info.withheld()) {
+      listener
+          .namesToKeep(feed.origin, apex)
+          .forEach(name -> kept.put(name, requireNonNull(whole.verdict(name))));
+    }
+    empty(feed, listing, followed && !adopted ? head.sequence() : 0);
+    if (adopted) {
+      adopt(feed, apex);
+      return;
+    }
+    if (!kept.isEmpty()
+        && requireNonNull(context.zone(apex)).head().sequence() == head.sequence()) {
+      kept.forEach((name, verdict) -> context.editor().hold(apex, name, verdict));
+      context.editor().advance(apex, requireNonNull(soa), head);
+      context.editor().setInfo(apex, info);
+      listener.namesKept(feed.origin, apex, kept);
+    }
+    listener.zoneChanged(apex);
+  }
+
+  /** Whether a copy must wait, as the names that it would replace may be of another history. */
+  boolean awaitsComparison(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    return context.replica().format() > 3
+        && zone != null
+        && !zone.whole()
+        && zone.size() > 0
+        && listener.isSuspect(feed.origin, apex);
   }
 
   /** Shows a withdrawn zone that is listed again, unless a restore of this island withholds it. */
@@ -139,6 +192,11 @@ final class Replicas {
   }
 
   void makePartial(Feed feed, Listing listing, long sequence) {
+    empty(feed, listing, sequence);
+    listener.zoneChanged(listing.apex());
+  }
+
+  private void empty(Feed feed, Listing listing, long sequence) {
     Zone zone = context.zone(listing.apex());
     if (zone != null && zone.whole()) {
       context.ledger().remove(listing.apex());
@@ -153,7 +211,6 @@ final class Replicas {
             listing.apex(),
             new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), 0, false),
             new Head(epoch, floor, new byte[0], new byte[0]));
-    listener.zoneChanged(listing.apex());
   }
 
   /** Empties a forked partial replica, so that it fills from the origin's side of the fork. */

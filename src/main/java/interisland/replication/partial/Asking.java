@@ -7,6 +7,7 @@ import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.Collection;
 import java.util.HashMap;
@@ -191,6 +192,16 @@ final class Asking {
     if (zone != null && !zone.whole() && zone.size() == 0 && holdings.anyIn(apex)) {
       recovery.refill(origin(zone.info().origin()), apex);
     }
+  }
+
+  void namesKept(String island, Name apex, Map<Name, Verdict> verdicts) {
+    recovery.namesKept(origin(island), apex, verdicts);
+  }
+
+  boolean isSuspect(String island, Name apex) {
+    Origin origin = origins.get(island);
+    Repairs.Doubt doubt = origin == null ? null : repairs.doubt(origin, apex);
+    return doubt != null && doubt.suspect();
   }
 
   void discarded(String island) {

@@ -100,7 +100,8 @@ final class AskingAgain {
   }
 
   void begin(Origin origin, Scope scope, Name apex) {
-    begin(origin, scope, Holdings.prefix(apex), 0);
+    byte[] prefix = scope == Scope.DOUBTED ? Repairs.key(origin, apex) : Holdings.prefix(apex);
+    begin(origin, scope, prefix, 0);
   }
 
   private void begin(Origin origin, Scope scope, byte[] prefix, long sentBy) {
@@ -156,7 +157,8 @@ final class AskingAgain {
         origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
       }
     } else if (scope == Scope.DOUBTED) {
-      compare(origin, Name.fromWire(row.key(), prefix.length), Repairs.Doubt.of(row.value()));
+      Name apex = Name.fromWire(row.key(), Repairs.prefix(origin).length);
+      compare(origin, apex, Repairs.Doubt.of(row.value()));
     } else {
       Holding holding = Holding.of(row);
       Zone zone =
@@ -175,7 +177,7 @@ final class AskingAgain {
     Zone zone = replica.zones().snapshot().get(apex);
     if (doubt != null) {
       Head held = zone == null ? ReplySection.head(0, 0) : zone.head();
-      Turn turn = doubt.afresh() ? Turn.URGENT : Turn.LAST;
+      Turn turn = doubt.afresh() && !doubt.wasWhole() ? Turn.URGENT : Turn.LAST;
       origin.unsent.add(
           new NameRequest(
               NameRequest.Kind.RESEND, apex, Name.ROOT, turn, Comparison.of(held, doubt.afresh())));

@@ -27,7 +27,10 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
 
   void passOver(Origin origin, ReplySection section, Seal seal) {
     for (Item item : section.items()) {
-      holdings.remove(new HeldName(section.apex(), item.name()));
+      // From format 4 the name stays listed, for when its zone is partial again.
+      if (replica.format() < 4) {
+        holdings.remove(new HeldName(section.apex(), item.name()));
+      }
       if (item.verdict() != null) {
         origin.forget(section.apex(), item.name());
       }

@@ -6,6 +6,8 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.replication.partial.PartialCommand.HeldName;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,12 @@ final class Holdings {
             remove(held);
           }
         });
+  }
+
+  List<Name> namesIn(Name apex) {
+    List<Name> names = new ArrayList<>();
+    Page.walk(store, prefix(apex), row -> names.add(Holding.of(row).held().name()));
+    return names;
   }
 
   boolean anyIn(Name apex) {

@@ -24,6 +24,7 @@ import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,22 @@ public final class Partials implements StateModule<PartialCommand> {
             asking.refill(apex);
             subscriptions.released(apex);
             Partials.this.zoneChanged(apex);
+          }
+
+          @Override
+          public List<Name> namesToKeep(String origin, Name apex) {
+            // An older origin cannot say whether they are of its history.
+            return post.format(origin) > 2 ? holdings.namesIn(apex) : List.of();
+          }
+
+          @Override
+          public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
+            asking.namesKept(origin, apex, verdicts);
+          }
+
+          @Override
+          public boolean isSuspect(String origin, Name apex) {
+            return asking.isSuspect(origin, apex);
           }
 
           @Override
@@ -495,9 +512,12 @@ public final class Partials implements StateModule<PartialCommand> {
     if (holding != null && !holding.origin().equals(replica.island())) {
       Origin origin = asking.origin(holding.origin());
       origin.forget(held.apex(), held.name());
-      // No reply is taken from an origin that has lost the zone.
+      // No reply is taken from an origin that has lost the zone, and a name whose subscription
+      // ended while its zone was whole gets none.
       Zones zones = replica.zones().snapshot();
-      if (replica.format() > 3 && !Leftovers.speaksFor(origin, zones, held.apex())) {
+      Zone zone = zones.get(held.apex());
+      boolean fetched = zone != null && !zone.whole() && zone.verdict(held.name()) != null;
+      if (replica.format() > 3 && !(fetched && Leftovers.speaksFor(origin, zones, held.apex()))) {
         holdings.remove(held);
       }
     } else if (holding != null

@@ -8,6 +8,7 @@ import interisland.replication.partial.AskingAgain.Scope;
 import interisland.replication.partial.Comparison.Finding;
 import interisland.replication.partial.Comparison.Result;
 import interisland.replication.partial.Repairs.Doubt;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.Comparator;
@@ -87,7 +88,7 @@ final class Recovery {
   }
 
   private void askAgain(Origin origin, boolean suspect, Predicate<Zone> comparable) {
-    startOver(origin, new Doubt(false, suspect), comparable);
+    startOver(origin, new Doubt(false, suspect, false), comparable);
     origin.dropLateReplies();
     origin.applied.clear();
     again.begin(origin, Scope.HELD);
@@ -121,7 +122,7 @@ final class Recovery {
 
   private void repair(Origin origin, boolean suspect) {
     int format = post.format(origin.island);
-    startOver(origin, new Doubt(true, suspect), _ -> format > 2);
+    startOver(origin, new Doubt(true, suspect, false), _ -> format > 2);
     again.begin(origin, Scope.DOUBTED);
     for (Zone zone : zonesOf(origin.island)) {
       if (format == 1) {
@@ -144,7 +145,10 @@ final class Recovery {
         Doubt earlier = repairs.doubt(origin, zone.apex());
         doubts.put(
             zone.apex(),
-            new Doubt(cause.afresh(), cause.suspect() || (earlier != null && earlier.suspect())));
+            new Doubt(
+                cause.afresh(),
+                cause.suspect() || (earlier != null && earlier.suspect()),
+                earlier != null && earlier.wasWhole()));
       }
     }
     origin.startOver();
@@ -161,7 +165,7 @@ final class Recovery {
           isShowable(origin, replica.zones().snapshot().get(apex))
               && (finding.result() == Result.FORKED
                   || (finding.result() == Result.UNKNOWN && doubt.suspect()));
-      repairs.endDoubt(origin, apex, doubt.afresh() && !forked);
+      repairs.endDoubt(origin, apex, doubt, doubt.afresh() && !forked);
       if (forked) {
         lists.forked(apex);
       }
@@ -173,13 +177,15 @@ final class Recovery {
     if (replica.format() < 3 || zone == null || !isShowable(origin, zone)) {
       return false;
     }
+    Doubt doubt = repairs.doubt(origin, zone.apex());
     // This is all the evidence that an origin of format 2 gives.
     if (zone.head().epoch() == seal.epoch()
+        && (doubt == null || !doubt.wasWhole())
         && seal.isBehind(zone.head())
         && !zone.apex().isRoot()) {
       lists.forked(zone.apex());
     }
-    return lists.isForked(zone.apex()) || repairs.doubt(origin, zone.apex()) != null;
+    return lists.isForked(zone.apex()) || doubt != null;
   }
 
   private static boolean isShowable(Origin origin, @Nullable Zone zone) {
@@ -188,6 +194,23 @@ final class Recovery {
         && zone.soa() != null
         && zone.size() > 0
         && zone.info().origin().equals(origin.island);
+  }
+
+  /**
+   * A whole replica has become partial, and has kept these names. Their subscriptions may have
+   * ended, and the origin's replies may be at another serial.
+   */
+  void namesKept(Origin origin, Name apex, Map<Name, Verdict> verdicts) {
+    drafts.remove(apex);
+    drafts.setDigest(
+        apex,
+        verdicts.entrySet().stream()
+            .mapToLong(each -> ReplySection.digest(apex, each.getKey(), each.getValue()))
+            .sum());
+    replica.store().delete(origin.aheadKey(apex));
+    repairs.setDoubt(origin, apex, new Doubt(true, false, true));
+    again.begin(origin, Scope.HELD, apex);
+    again.begin(origin, Scope.DOUBTED, apex);
   }
 
   /** The feeds empty a partial replica when its zone starts a new history. */

@@ -18,6 +18,7 @@ final class Repairs {
   private static final int DOUBTED = 1;
   private static final int AFRESH = 2;
   private static final int SUSPECT = 4;
+  private static final int WAS_WHOLE = 8;
   private static final int NAMED_IN_ALARM = 5;
 
   /**
@@ -25,11 +26,14 @@ final class Repairs {
    *
    * @param afresh replies were lost, so its names must all be sent again
    * @param suspect the origin has forgotten what it told us, so only a match clears it of a fork
+   * @param wasWhole its names come from a whole replica, which replies may not have reached yet
    */
-  record Doubt(boolean afresh, boolean suspect) {
+  record Doubt(boolean afresh, boolean suspect, boolean wasWhole) {
     static @Nullable Doubt of(byte @Nullable [] row) {
       int flags = row == null || row.length == 0 ? 0 : row[0];
-      return flags == 0 ? null : new Doubt((flags & AFRESH) != 0, (flags & SUSPECT) != 0);
+      return flags == 0
+          ? null
+          : new Doubt((flags & AFRESH) != 0, (flags & SUSPECT) != 0, (flags & WAS_WHOLE) != 0);
     }
   }
 
@@ -66,14 +70,18 @@ final class Repairs {
   }
 
   void setDoubt(Origin origin, Name apex, Doubt doubt) {
-    int flags = DOUBTED | (doubt.afresh ? AFRESH : 0) | (doubt.suspect ? SUSPECT : 0);
+    int flags =
+        DOUBTED
+            | (doubt.afresh ? AFRESH : 0)
+            | (doubt.suspect ? SUSPECT : 0)
+            | (doubt.wasWhole ? WAS_WHOLE : 0);
     store.put(key(origin, apex), new byte[] {(byte) flags});
   }
 
   /** {@code afresh} says that the origin is now sending every name again. */
-  void endDoubt(Origin origin, Name apex, boolean afresh) {
+  void endDoubt(Origin origin, Name apex, Doubt doubt, boolean afresh) {
     if (afresh) {
-      store.put(key(origin, apex), WRONG);
+      store.put(key(origin, apex), doubt.wasWhole ? QUIETLY : WRONG);
     } else {
       store.delete(key(origin, apex));
     }
@@ -84,6 +92,7 @@ final class Repairs {
     byte[] prefix = prefix(origin);
     return Page.read(store, prefix, Store.after(prefix), NAMED_IN_ALARM).rows().stream()
         .filter(row -> row.value().length > 0 && (row.value()[0] & (DOUBTED | AFRESH)) != DOUBTED)
+        .filter(row -> (row.value()[0] & WAS_WHOLE) == 0)
         .map(row -> Name.fromWire(row.key(), prefix.length))
         .toList();
   }
@@ -92,7 +101,7 @@ final class Repairs {
     return PartialTable.REPAIRS.key(origin.island).toBytes();
   }
 
-  private static byte[] key(Origin origin, Name apex) {
+  static byte[] key(Origin origin, Name apex) {
     return PartialTable.REPAIRS.key(origin.island).raw(apex.wire()).toBytes();
   }
 }

@@ -1,0 +1,155 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
+import interisland.zone.Head;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** A hub has fetched names of a zone, and for a while holds it whole for an island behind it. */
+class WholeForOthersTest {
+  private static final List<Name> HELD = List.of(Name.of("host1.earth"), Name.of("earth"));
+
+  private final Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+  private final Island earth = sea.found("earth");
+  private final Island hub = sea.found("hub");
+  private final Island ceres = sea.found("ceres");
+  private final Partials partials = hub.addPartials();
+
+  @BeforeEach
+  void fetch() {
+    var _ = earth.addPartials();
+    earth.edit("earth", 3, 1, 1);
+    hub.replica.entry(() -> HELD.forEach(name -> partials.want(name, Type.A, false)));
+    sea.run(70_000);
+    assertThat(answers()).isTrue();
+  }
+
+  @Test
+  void itsNamesAreAnsweredThroughABlackoutAndThenFollowAgain() {
+    subscribe();
+    sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
+    earth.edit("earth");
+    unsubscribe();
+    hub.restart();
+    assertThat(hub.zone("earth").whole()).isFalse();
+    assertThat(answers()).isTrue();
+    assertThat(hub.ageMs("earth")).isGreaterThan(60_000);
+
+    sea.network.open = (_, _) -> true;
+    assertThat(sea.scheduler.runUntil(() -> !answers() || !hub.alarms().isEmpty(), 130_000))
+        .isFalse();
+    earth.edit("earth");
+    sea.run(70_000);
+    assertThat(hub.zone("earth").soa()).isEqualTo(earth.zone("earth").soa());
+  }
+
+  @Test
+  void aNameThatChangedMeanwhileIsStillHeld() {
+    subscribe();
+    earth.add("earth", 1); // it no longer has host1
+    sea.awaitEqual("earth", earth, hub);
+    sea.run(70_000);
+    unsubscribe();
+    earth.add("earth", 3);
+    sea.run(70_000);
+    assertThat(answers()).isTrue();
+    assertThat(hub.alarms()).isEmpty();
+  }
+
+  @Test
+  void aReplyThatTheFeedOvertookIsNoFork() {
+    subscribe();
+    List<StreamMessage> slow = holdReplies();
+    for (int i = 0; i < 2; i++) {
+      earth.edit("earth");
+      sea.run(70_000);
+    }
+    unsubscribe();
+    deliver(slow);
+    assertThat(hub.alarms()).isEmpty();
+    assertThat(answers()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itKeepsTheWholeZoneUntilTheAdoption(boolean restored) {
+    subscribe();
+    Head held = hub.zone("earth").head();
+    if (restored) {
+      earth.restore();
+    } else {
+      fork();
+    }
+    sea.run(200_000);
+    unsubscribe();
+    assertThat(hub.shows("earth", held)).isTrue();
+
+    hub.order(new FeedCommand.Adopt("earth"));
+    sea.run(200_000);
+    assertThat(hub.zone("earth").whole()).isFalse();
+    assertThat(hub.zone("earth").soa()).isEqualTo(sea.islands.get("earth").zone("earth").soa());
+    assertThat(answers()).isTrue();
+  }
+
+  @Test
+  void aCopyDoesNotReplaceNamesThatAwaitAComparison() {
+    Head held = hub.zone("earth").head();
+    List<StreamMessage> slow = holdReplies();
+    Island back = fork();
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.run(130_000);
+    deliver(slow);
+    assertThat(hub.zone("earth").head()).isEqualTo(held);
+    assertThat(hub.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+
+    hub.order(new FeedCommand.Adopt("earth"));
+    sea.awaitEqual("earth", back, hub, ceres);
+  }
+
+  private Island fork() {
+    Island back = sea.rollBack("earth");
+    var _ = back.addPartials();
+    back.edit("earth", 5, 1, 2);
+    return back;
+  }
+
+  private List<StreamMessage> holdReplies() {
+    List<StreamMessage> slow = new ArrayList<>();
+    sea.network.lost = sent -> sent.channel() == Transport.Channel.REPLY && slow.add(sent);
+    return slow;
+  }
+
+  private void deliver(List<StreamMessage> slow) {
+    sea.network.lost = _ -> false;
+    slow.forEach(hub.post::receive);
+    sea.run(130_000);
+  }
+
+  private void subscribe() {
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth", earth, hub, ceres);
+  }
+
+  private void unsubscribe() {
+    ceres.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+  }
+
+  private boolean answers() {
+    return HELD.stream().allMatch(name -> hub.zone("earth").verdict(name) != null)
+        && Lookup.answer(hub.zones(), HELD.getFirst(), Type.A, sea.now()).status() == Status.OK;
+  }
+}
