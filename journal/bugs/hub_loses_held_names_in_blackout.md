@@ -1,0 +1,13 @@
+# A hub lost its fetched names when a zone turned partial
+
+Script: `hub_loses_held_names_in_blackout`. Found by the independent record of mixed versions and hubs.
+
+**How it showed.** An island behind a hub unsubscribed in a blackout. The names that the hub's own hosts had fetched or preloaded missed until the link came back.
+
+**Cause.** The whole zone was replaced by an empty partial replica, and the names were only asked for again.
+
+**Fix.** From format 4, `Replicas.shrink` takes the held names' verdicts from the whole zone, with its SOA, head and age. The replica is then in doubt: it takes no seal until the origin has compared that head, and then has its names sent afresh. A reply that the feed had overtaken is not taken for a fork. A zone that was withheld, or whose origin is of version 0.2, is still emptied.
+
+**Test.** `WholeForOthersTest.itsNamesAreAnsweredThroughABlackoutAndThenFollowAgain`.
+
+**Cost.** One command copies all of a zone's held names, and they cross the link twice.
