@@ -4,10 +4,12 @@ Script: `copy_replaces_forked_partial_unseen`. Found by the independent record o
 
 **How it showed.** An origin went back in a blackout, and an island behind a hub subscribed to the zone. The hub took a copy of the other side of the fork, and showed two contents for one serial with no alarm.
 
-**Cause.** The copy outran the origin's answer to the comparison, and that answer was ignored for a zone that had become whole.
+**Cause.** `Replicas.install` compared only epochs and sequences, and the origin's answer to a comparison was ignored once the zone was whole.
 
-**Fix.** From format 4, a copy is put off while the origin is known to have gone back and has yet to answer the comparison. The session starts again after its usual pause. This leaves one case, which was not run: a copy that comes through a hub before the island has had any sign from the origin that it went back. Closing it needs the partial replica's head in the request for a copy, which there was no time for.
+**Fix.** From format 4, a copy at the partial replica's own version must have its hash chain, or else the zone has forked. Any copy is put off while the origin is known to have gone back and has yet to answer the comparison. That second rule was tried alone first, and the script still failed, probably because the copy comes before any reply has shown that the origin went back.
 
-**Test.** `WholeForOthersTest.aCopyDoesNotReplaceNamesThatAwaitAComparison`.
+**Still open.** A copy of another version that comes before such a reply is still taken: `checks/known/later_copy_replaces_forked_partial.py`. Closing it needs the partial replica's head in the request for a copy, or a comparison before every such copy. Neither was tried, for lack of time.
 
-**Cost.** The copy is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too.
+**Test.** `WholeForOthersTest.aCopyWithAnotherHistoryAtTheSameVersionIsAFork` and `aCopyDoesNotReplaceNamesThatAwaitAComparison`.
+
+**Cost.** A copy that is put off is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too.

@@ -55,18 +55,13 @@ final class CopyReceiver {
   }
 
   void apply(Feed feed, FeedMessage.CopyEnds ends) {
-    if (!feed.own
-        && FeedMessage.items(ends.groups())
-            .map(end -> feed.catalog.require(end.last().id()).apex())
-            .anyMatch(apex -> replicas.awaitsComparison(feed, apex))) {
-      feed.state.rejection =
-          "a full copy was put off until the origin has confirmed the history of the names held";
-      feed.endSession();
-      return;
-    }
     for (FeedMessage.Sealed<FeedMessage.CopyEnd> group : ends.groups()) {
       Map<Long, Copies.Parts> staged = new HashMap<>();
       Seal.Opened opened = open(feed, group, staged, feed::nextNumber);
+      if (!feed.own && group.items().values().stream().anyMatch(end -> refuses(feed, end))) {
+        feed.endSession(); // later messages build on this copy
+        return;
+      }
       for (FeedMessage.CopyEnd end : group.items().values()) {
         if (end.install() && !feed.own) {
           install(feed, end, requireNonNull(staged.get(end.last().id())));
@@ -74,6 +69,20 @@ final class CopyReceiver {
       }
       keepForSubscribers(feed, group, opened, staged);
     }
+  }
+
+  /** Whether the copy would replace fetched names that are, or may be, of another history. */
+  private boolean refuses(Feed feed, FeedMessage.CopyEnd end) {
+    Name apex = feed.catalog.require(end.last().id()).apex();
+    if (replicas.findsFork(feed, apex, end.head())) {
+      return true;
+    }
+    boolean waits = replicas.awaitsComparison(feed, apex);
+    if (waits) {
+      feed.state.rejection =
+          "a full copy was put off until the origin has confirmed the history of the names held";
+    }
+    return waits;
   }
 
   /** Checks a seal, and notes the staged parts that each of its ends follows. */

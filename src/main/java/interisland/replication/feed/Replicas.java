@@ -11,6 +11,7 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,28 @@ final class Replicas {
       listener.namesKept(feed.origin, apex, kept);
     }
     listener.zoneChanged(apex);
+  }
+
+  /**
+   * Notes a fork if a copy has another history at the very version that a partial replica shows.
+   */
+  boolean findsFork(Feed feed, Name apex, Head copied) {
+    Zone zone = context.zone(apex);
+    if (context.replica().format() < 4 || !feed.takes(apex) || zone == null || zone.whole()) {
+      return false;
+    }
+    Head held = zone.head();
+    int known = Math.min(held.chain().length, copied.chain().length); // a seal has only its start
+    boolean forked =
+        zone.size() > 0
+            && held.epoch() == copied.epoch()
+            && held.sequence() == copied.sequence()
+            && !Arrays.equals(held.chain(), 0, known, copied.chain(), 0, known);
+    if (forked) {
+      feed.state.forkedPartials.add(apex);
+      stopClock(feed, apex);
+    }
+    return forked;
   }
 
   /** Whether a copy must wait, as the names that it would replace may be of another history. */

@@ -10,10 +10,12 @@ import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
@@ -117,6 +119,21 @@ class WholeForOthersTest {
 
     hub.order(new FeedCommand.Adopt("earth"));
     sea.awaitEqual("earth", back, hub, ceres);
+  }
+
+  @Test
+  void aCopyWithAnotherHistoryAtTheSameVersionIsAFork(@TempDir Path folder) {
+    Runnable rollBack = earth.replica.snapshot(folder);
+    earth.edit("earth");
+    sea.run(70_000);
+    Head held = hub.zone("earth").head();
+    var _ = holdReplies();
+    rollBack.run();
+    earth.edit("earth");
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.run(900_000);
+    assertThat(hub.zone("earth").head()).isEqualTo(held);
+    assertThat(hub.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
   private Island fork() {
