@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -123,16 +124,26 @@ class WholeForOthersTest {
 
   @Test
   void aCopyWithAnotherHistoryAtTheSameVersionIsAFork(@TempDir Path folder) {
+    expectForkFromCopy(folder, 1);
+  }
+
+  @Test
+  @KnownBug("later-copy-over-a-fork")
+  void aCopyWithAnotherHistoryAtALaterVersionIsAFork(@TempDir Path folder) {
+    expectForkFromCopy(folder, 2);
+  }
+
+  private void expectForkFromCopy(Path folder, int otherTransactions) {
     Runnable rollBack = earth.replica.snapshot(folder);
     earth.edit("earth");
     sea.run(70_000);
     Head held = hub.zone("earth").head();
     var _ = holdReplies();
     rollBack.run();
-    earth.edit("earth");
+    earth.edit("earth", otherTransactions, 1, 4);
     ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
     sea.run(900_000);
-    assertThat(hub.zone("earth").head()).isEqualTo(held);
+    assertThat(hub.zone("earth").head()).as("later-copy-over-a-fork").isEqualTo(held);
     assertThat(hub.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
